@@ -49,17 +49,26 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
+- [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
+- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md). Fixed, but for a remnant. No release has it.
+- [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md). Fixed in format 4, but for a remnant. No release has it.
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 - [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md). Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
 - [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md). Fixed in part: where the start shows that the clock was fast. Open where it does not. No release has it.
+- [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
+- [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md). Fixed, but for a remnant.
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
+- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+- [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
 - [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md). Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
+- [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md). Fixed, on right clocks. 1.0.0 has it.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
@@ -70,7 +79,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
 - [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
+- [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md). Fixed, for two catalogs. 1.0.0 has it.
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
+- [unread-answers](unread-answers.md). Fixed, but for a remnant.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 - [witness-moved-once-waits](witness-moved-once-waits.md). Fixed in part: the advice that lost a write is, and the wait is open.
 
@@ -117,7 +128,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
-- [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
@@ -164,14 +174,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
-- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
+- [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
-- [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
 - [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
@@ -228,7 +237,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
-- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
@@ -262,7 +270,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-slewing-clock](one-slewing-clock.md)
 - [one-suspended-node](one-suspended-node.md)
-- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -282,7 +289,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
-- [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
@@ -299,7 +305,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
 - [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)
-- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
 - [rebuild-followed-late](rebuild-followed-late.md)
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
@@ -327,7 +332,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsals-route-stays](rehearsals-route-stays.md)
 - [rehearsed-copy](rehearsed-copy.md)
 - [rehearsed-disk-gives-a-backup](rehearsed-disk-gives-a-backup.md)
-- [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [rehearsed-owner-deletes-a-replica](rehearsed-owner-deletes-a-replica.md)
 - [rehearsed-owner-overwrites-sound-nodes](rehearsed-owner-overwrites-sound-nodes.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
@@ -339,7 +343,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
-- [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
@@ -427,7 +430,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
-- [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md)
 - [two-restores-never-end](two-restores-never-end.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-drops-then](typescript-drops-then.md)
@@ -436,7 +438,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unchecked-input](unchecked-input.md)
 - [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
 - [undated-jump-spreads](undated-jump-spreads.md)
-- [unread-answers](unread-answers.md)
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)

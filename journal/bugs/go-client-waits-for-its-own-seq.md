@@ -1,6 +1,6 @@
 # go-client-waits-for-its-own-seq
 
-**State.** Fixed. No release has it.
+**State.** Fixed, but for a remnant. No release has it.
 
 **Found by** an independent test of the fix of [cut-after-a-small-leap](cut-after-a-small-leap.md), which caused it.
 

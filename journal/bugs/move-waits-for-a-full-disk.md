@@ -1,6 +1,6 @@
 # move-waits-for-a-full-disk
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant.
 
 **Found by** a test of [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md). 1.0.0 has it too.
 

@@ -1,6 +1,6 @@
 # one-token-stops-follow-ups
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of access, after 1.0.0.
 

@@ -1,6 +1,6 @@
 # oversize-put-wedges-outbox
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of the clients, by reading.
 

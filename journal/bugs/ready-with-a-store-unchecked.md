@@ -1,6 +1,6 @@
 # ready-with-a-store-unchecked
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant.
 
 **Found by** a drill before 1.0.0, which [mended it for small stores only](../old-disks.md#ready-with-a-bad-block-unread).
 
