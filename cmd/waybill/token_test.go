@@ -54,6 +54,7 @@ func TestIssuedUntilEndsTheTokensThatWereDatedAhead(t *testing.T) {
 }
 
 func TestTheIssuedUntilOfAnOldCommandEndsAReplacement(t *testing.T) {
+	t.Parallel()
 	keys := t.TempDir()
 	_, err := pki.OpenAuthority(keys)
 	require.NoError(t, err)
@@ -64,6 +65,7 @@ func TestTheIssuedUntilOfAnOldCommandEndsAReplacement(t *testing.T) {
 	request := fmt.Sprintf(`{"name":"van","until":%q}`, time.Now().Format(time.RFC3339))
 	node.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", admin.RevocationsPath, strings.NewReader(request)))
 	require.True(t, list.Revoked(replacement))
+	require.False(t, list.Revoked(issueToken(t, keys, "van", "--replace")), "the next one")
 }
 
 func TestIssuedUntilFailsThroughANodeThatGoesByDatesAlone(t *testing.T) {

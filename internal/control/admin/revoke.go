@@ -71,6 +71,10 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 		request.Until = latest
 	} else if request.Made.IsZero() && !request.AnyDate && !request.DatesOnly {
 		request.Made = request.Until // That is the --issued-until of 1.0.0.
+		// That command does not wait, and a replacement must fall in a later second. A restore's old dates need no wait.
+		if latest.Sub(request.Until) < 2*token.MaxAhead {
+			defer time.Sleep(time.Second)
+		}
 	}
 	// Nothing undoes a revocation, so one in the future would lock the name out until then.
 	if request.Until.After(latest) {
