@@ -62,6 +62,8 @@ var ruleCases = []testCase{
 	{"outbox-cancels-its-own", time.Hour, outboxCancelsItsOwn},
 	{"outbox-heeds-a-cancel", time.Hour, outboxHeedsACancel},
 	{"outbox-cancels-too-late", time.Hour, outboxCancelsTooLate},
+	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
+	{"outbox-restored-past-a-cancel", time.Hour, outboxRestoredPastACancel},
 	{"too-large-for-a-gateway", time.Hour, tooLargeForAGateway},
 	{"outbox-behind-a-refusal", window, outboxBehindARefusal},
 	{"outbox-gets-no-answer", time.Hour, outboxGetsNoAnswer},

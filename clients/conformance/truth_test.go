@@ -3,6 +3,7 @@ package conformance
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"math"
@@ -10,9 +11,11 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -289,6 +292,70 @@ func outboxCancelsTooLate(t *testing.T, r *rig) {
 	restore()
 	requireApplied(t, r.start(settings).wait(number), collected(1)...)
 	r.requireStored(parcel, "sound")
+}
+
+// outboxRestoredInvalid restores a write that the cluster has refused. The outbox's own cancel must not become its result.
+func outboxRestoredInvalid(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	r.network.setOnline(false)
+	d := r.start(settings)
+	put, _ := d.ask("put", object{"key": parcel, "ops": []object{add(strings.Repeat("f", 100), 1)}, "note": ""})
+	if put.Error != "" { // A library may know that limit itself.
+		return
+	}
+	d.kill()
+	_, restore := saveFolder(t, path)
+	r.network.setOnline(true)
+	for range 2 {
+		d = r.start(settings)
+		require.Equal(t, "INVALID", d.wait(put.Number).Outcome)
+		d.kill()
+		restore()
+	}
+}
+
+// outboxRestoredPastACancel restores a write that applied under its second id, after a forced recovery. LOST names only the next record.
+func outboxRestoredPastACancel(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	queueOffline(r, settings, 1)
+	_, restore := saveFolder(t, path)
+	var first atomic.Int64
+	r.garbleOneWrite(func(body []byte) {
+		var id writeID
+		json.Unmarshal(body, &id)
+		seq, _ := strconv.ParseInt(id.Seq, 10, 64)
+		first.Store(seq)
+	})
+	r.network.setOnline(true)
+	d := r.start(settings)
+	last, err := strconv.ParseInt(d.wait(1).ID.Seq, 10, 64)
+	require.NoError(t, err)
+	d.kill()
+	if first.Load() == 0 || first.Load() == last { // The faults don't reach a stream, and a sound copy may have come first.
+		return
+	}
+
+	cancel := first.Load() + 1
+	for _, fence := range []int64{first.Load(), last + 1000} { // It came before the write, or after.
+		restore()
+		r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
+			seq, _ := strconv.ParseInt(r.URL.Query().Get("seq"), 10, 64)
+			if r.URL.Path != "/v1/outcome" || seq >= fence || seq == cancel || seq == last {
+				return false
+			}
+			var position int64
+			if seq < cancel {
+				position = cancel
+			} else if seq < last {
+				position = last
+			}
+			return answerWith(http.StatusGone, fmt.Sprintf(`{"outcome":"EXPIRED","cause":"LOST","position":"%d","now":"%d"}`, position, time.Now().UnixMicro()))(w, r)
+		})
+		d = r.start(settings)
+		requireApplied(t, d.wait(1), collected(1)...)
+		d.kill()
+	}
+	r.requireStored(parcel, "1")
 }
 
 // tooLargeForAGateway puts writes that no node would take, behind a gateway that keeps them from hearing so. The largest that a node does take must go.

@@ -80,7 +80,8 @@ class Courier:
         if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
             return False
         id = WriteID(**entry.pop("id"))
-        if id.client == entry.get("client"):
+        entry.setdefault("client", f"{self._name}/{id.seq:016x}")  # A write of 1.0.0 has no identity yet, and its backup must come to the same one.
+        if id.client == entry["client"]:
             entry["floor"] = id.seq + (2 if entry.get("cancelling") else 1)
         entry.pop("cancelling", None)
         self._save(number, entry)
@@ -97,7 +98,7 @@ class Courier:
             if not may_go(found.shard):
                 return False
             if not _never_sent(found):  # The file has gone back in time, or is a copy.
-                latest = WriteID(client, named, key) if (named := _named(found)) else self._recall(client, key, since)
+                latest = self._past_cancels(WriteID(client, named, key)) if (named := _named(found)) else self._recall(client, key, since)
                 entry["id"] = asdict(self._before_own_cancel(latest))
                 self._save(number, entry)
                 return True
@@ -154,6 +155,18 @@ class Courier:
             else:
                 return WriteID(client, middle, key)
         return WriteID(client, low, key)
+
+    def _past_cancels(self, id: WriteID) -> WriteID:
+        """LOST may name any later record, and not the latest. Only a cancel can have another after it."""
+        while settle.look_up(self._transport, id, _patience()).cause == "CANCELLED":
+            after = replace(id, seq=id.seq + 1)
+            found = settle.look_up(self._transport, after, _patience())
+            if found.cause == "SUPERSEDED":
+                return self._recall(id.client, id.key, after.seq)
+            if not _named(found) and found.outcome != "APPLIED" and found.cause not in ("CANCELLED", "CONDITION_FAILED"):
+                break
+            id = replace(id, seq=max(after.seq, _named(found)))
+        return id
 
     def _before_own_cancel(self, latest: WriteID) -> WriteID:
         """The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome."""

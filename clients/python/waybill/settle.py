@@ -28,12 +28,14 @@ def send(transport: Transport, id: WriteID, write: dict, patience: Patience, shu
     if shut_out:
         shut_out()
     cancelled = cancel(transport, id, patience)
-    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED" or (shut_out and cancelled.cause == "CANCELLED"):
+    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
         return cancelled
     # The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
     with contextlib.suppress(Unavailable):
         if isinstance(_post(transport, "/v1/write", id, write, patience), Invalid):
             return outcome
+    if shut_out and cancelled.cause == "CANCELLED":
+        return cancelled
     return NotApplied(id, "NEVER_ARRIVED", f"the write was refused on its way: {outcome.reason}")
 
 

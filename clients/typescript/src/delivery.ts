@@ -92,6 +92,7 @@ export class Courier {
       return false;
     }
     const id = entry.id!;
+    entry.client ??= `${this.name}/${BigInt(id.seq).toString(16).padStart(16, "0")}`; // A write of 1.0.0 has no identity yet, and its backup must come to the same one.
     if (id.client === entry.client) {
       entry.floor = String(BigInt(id.seq) + (entry.cancelling ? 2n : 1n));
     }
@@ -114,7 +115,7 @@ export class Courier {
         return false;
       }
       if (!neverSent(found)) { // The file has gone back in time, or is a copy.
-        entry.id = await this.#beforeOwnCancel(named(found) ? idAt(named(found)) : await this.#recall(idAt, since));
+        entry.id = await this.#beforeOwnCancel(named(found) ? await this.#pastCancels(idAt, named(found)) : await this.#recall(idAt, since));
         this.save(entry);
         return true;
       }
@@ -182,6 +183,23 @@ export class Courier {
       }
     }
     return idAt(low);
+  }
+
+  /** LOST may name any later record, and not the latest. Only a cancel can have another after it. */
+  async #pastCancels(idAt: (seq: bigint) => WriteID, seq: bigint): Promise<WriteID> {
+    const lookUp = (seq: bigint) => settle.lookUp(this.transport, idAt(seq), this.#patience());
+    while ((await lookUp(seq)).body.cause === "CANCELLED") {
+      const found = await lookUp(seq + 1n);
+      const { outcome, cause } = found.body;
+      if (cause === "SUPERSEDED") {
+        return this.#recall(idAt, seq + 1n);
+      }
+      if (!named(found) && outcome !== "APPLIED" && cause !== "CANCELLED" && cause !== "CONDITION_FAILED") {
+        break;
+      }
+      seq = later(seq + 1n, named(found));
+    }
+    return idAt(seq);
   }
 
   /** The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome. */

@@ -29,15 +29,18 @@ export async function send(transport: Transport, id: WriteID, write: Content, pa
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
   await shutOut?.();
   const cancelled = await cancel(transport, id, patience);
-  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED" || (shutOut && cancelled.cause === "CANCELLED")) {
+  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
     return cancelled;
   }
   // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
   const again = await post(transport, "/v1/write", id, write, patience).catch(unknown(id));
-  if (again.outcome !== "INVALID") {
-    return { outcome: "NOT_APPLIED", id, cause: "NEVER_ARRIVED", reason: `the write was refused on its way: ${answer.reason}` };
+  if (again.outcome === "INVALID") {
+    return answer;
   }
-  return answer;
+  if (shutOut && cancelled.cause === "CANCELLED") {
+    return cancelled;
+  }
+  return { outcome: "NOT_APPLIED", id, cause: "NEVER_ARRIVED", reason: `the write was refused on its way: ${answer.reason}` };
 }
 
 export async function cancel(transport: Transport, id: WriteID, patience: Patience): Promise<Outcome> {

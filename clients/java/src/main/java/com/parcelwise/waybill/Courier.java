@@ -90,6 +90,9 @@ final class Courier {
         if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
             return false;
         }
+        if (entry.client.isEmpty()) { // A write of 1.0.0 has no identity yet, and its backup must come to the same one.
+            entry.client = name + "/" + String.format("%016x", entry.id.seq);
+        }
         if (entry.id.client.equals(entry.client)) {
             entry.floor = entry.id.seq + (entry.cancelling ? 2 : 1);
         }
@@ -126,7 +129,7 @@ final class Courier {
                 return false;
             }
             if (!neverSent(look.found)) { // The file has gone back in time, or is a copy.
-                saveId(entry, beforeOwnCancel(named(look.found) != 0 ? idAt(entry, named(look.found)) : recall(entry, look.since)));
+                saveId(entry, beforeOwnCancel(named(look.found) != 0 ? pastCancels(entry, named(look.found)) : recall(entry, look.since)));
                 return true;
             }
             // An id that is made in a token's last moments may find it ended, and then ages until the next one comes.
@@ -205,6 +208,21 @@ final class Courier {
         entry.cancelling = true;
         saver.save(entry);
         Settle.cancel(transport, new WriteId(entry.id.client, entry.id.seq + 1, entry.id.key), patience());
+    }
+
+    /** LOST may name any later record, and not the latest. Only a cancel can have another after it. */
+    private WriteId pastCancels(Entry entry, long seq) throws Unavailable {
+        while (Settle.lookUp(transport, idAt(entry, seq), patience()).cause.equals("CANCELLED")) {
+            Response found = Settle.lookUp(transport, idAt(entry, seq + 1), patience());
+            if (found.cause.equals("SUPERSEDED")) {
+                return recall(entry, seq + 1);
+            }
+            if (named(found) == 0 && !found.outcome.equals("APPLIED") && !found.cause.matches("CANCELLED|CONDITION_FAILED")) {
+                break;
+            }
+            seq = Math.max(seq + 1, named(found));
+        }
+        return idAt(entry, seq);
     }
 
     /** The latest record may be the cancel that was to shut out an id, and came too late. Then that id has the write's outcome. */

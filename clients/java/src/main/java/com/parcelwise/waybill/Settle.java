@@ -29,11 +29,12 @@ final class Settle {
             closeId.run();
         }
         Outcome cancelled = cancel(transport, id, patience);
-        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED") || (closeId != null && cancelled.cause.equals("CANCELLED"))) {
+        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
             return cancelled;
         }
         // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
-        Outcome shutOut = new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason);
+        Outcome shutOut = closeId != null && cancelled.cause.equals("CANCELLED") ? cancelled
+            : new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason);
         try {
             return post(transport, "/v1/write", id, write.json, patience).kind == Kind.INVALID ? outcome : shutOut;
         } catch (Unavailable e) {
