@@ -33,6 +33,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
+- [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
@@ -248,6 +249,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
+- [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
@@ -356,8 +358,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
+- [restored-old-outbox-applies-twice](restored-old-outbox-applies-twice.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
+- [restored-outbox-says-cancelled-for-invalid](restored-outbox-says-cancelled-for-invalid.md)
+- [restored-outbox-takes-its-own-cancel](restored-outbox-takes-its-own-cancel.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
