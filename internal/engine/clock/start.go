@@ -117,6 +117,10 @@ func (c *Clock) takeFromFew(heard *hearing) {
 	if median.low > few.cluster+tolerance && c.Lost() < timeout.Contact {
 		return
 	}
+	// A node that took a lead which its own clock denies would help to bear it out. That clock may as well be slow, so it waits to hear most.
+	if ahead := few.cluster - c.ownWall(); !median.exist() && ahead > tolerance && ahead <= int64(few.Lead)*1000+tolerance {
+		return
+	}
 	c.follow(few)
 	c.known, c.sure = true, true
 	switch low, proven := median.low, c.proven-c.mono.Microseconds(); {

@@ -109,6 +109,29 @@ func TestANewDeadlineWaitsForAllThatHalfMayHaveGained(t *testing.T) {
 	})
 }
 
+// One node of five has run alone on a fast clock. Two start, and hear only that one. If they took its time, the three would bear it out.
+func TestStartingNodesProveNoLeadThatTheirClocksDeny(t *testing.T) {
+	tell(t, 5, func(s script) {
+		fast, first, second := s.cast()
+		s.applyFor(fast, 49*time.Second)
+		for _, m := range append(s.others(), first, second) {
+			m.stop(killed)
+		}
+		fast.slew(1.1)
+		s.runFor(40 * time.Second)
+		s.cut(first, second, 8*time.Second)
+		s.cut(second, first, 8*time.Second)
+		first.start()
+		second.start()
+		s.runFor(7 * time.Second)
+		s.Nil(s.read(fast).GetNotFound())
+
+		// They take the time once they hear each other.
+		s.until("both have the time", func() bool { return first.process.hasSoundTime() && second.process.hasSoundTime() })
+		s.startAll()
+	})
+}
+
 // Five of eleven are enough for a panel.
 func TestCutOffPanelsClocksGoWrongTogether(t *testing.T) {
 	for name, spoil := range map[string]func(script, *machine){
