@@ -36,6 +36,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
@@ -417,6 +418,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [start-forgets-a-jump](start-forgets-a-jump.md)
+- [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md)
 - [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
 - [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
