@@ -88,6 +88,7 @@ type fakeLane struct {
 
 type fakeCall struct {
 	node    *fakeNode
+	conn    net.Conn
 	request *api.Request
 	out     chan<- fakeReply
 	arrived time.Time
@@ -262,7 +263,7 @@ func (f *fakeCluster) stream(n *fakeNode, conn net.Conn, reader io.Reader) {
 	})
 	for request := readRequest(reader); request != nil; request = readRequest(reader) {
 		f.mu.Lock()
-		f.take(&fakeCall{node: n, request: request, out: out, arrived: time.Now()})
+		f.take(&fakeCall{node: n, conn: conn, request: request, out: out, arrived: time.Now()})
 		f.mu.Unlock()
 	}
 }

@@ -14,12 +14,20 @@ import (
 )
 
 // mostOpen keeps count of the most requests that the nodes have held at once.
+// A scanner that moves to another node hangs up on the first, so what that still holds doesn't count.
 func (f *fakeCluster) mostOpen() *int {
 	most := new(int)
 	f.with(func() {
 		f.answer = func(_ *fakeNode, r *api.Request) *api.Response {
 			if r.Key() != "" {
-				*most = max(*most, len(f.waiting)+1)
+				open := 1
+				for _, c := range f.waiting {
+					// A pipe refuses this as soon as its other end is closed.
+					if c.conn.SetWriteDeadline(time.Time{}) == nil {
+						open++
+					}
+				}
+				*most = max(*most, open)
 			}
 			return nil
 		}
