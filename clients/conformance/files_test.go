@@ -308,13 +308,14 @@ func TestOutboxesOfTheFirstRelease(t *testing.T) {
 			requireApplied(t, d.wait(5), collected(3)...)
 			r.requireStored(parcel, "3", "4", "5")
 
-			// A write that has an id needs another, and then its backup must find that one.
+			// A write that has an id needs another, and then its backup must find that one, also under another name.
 			r = newRig(t, driver, patience, 1)
 			settings, path = withOutbox(t)
 			shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path+"; /usr/bin/python3 testdata/stamp.py "+path+" "+language)
 			_, restore := saveFolder(t, path)
 			garbled := r.garbleOneWrite(func([]byte) {})
-			for range 2 {
+			for _, name := range []string{device, device, "renamed"} { // The token stays that of the id's name.
+				settings["name"] = name
 				d = r.start(settings)
 				requireApplied(t, d.wait(3), collected(1)...)
 				d.kill()

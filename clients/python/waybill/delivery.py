@@ -80,7 +80,8 @@ class Courier:
         if not isinstance(outcome, NotApplied) or outcome.cause not in ("NEVER_ARRIVED", "SUPERSEDED"):
             return False
         id = WriteID(**entry.pop("id"))
-        entry.setdefault("client", f"{self._name}/{id.seq:016x}")  # A write of 1.0.0 has no identity yet, and its backup must come to the same one.
+        # A write of 1.0.0 has no identity yet, and its backup must come to the same one, under any name.
+        entry.setdefault("client", f"{id.client.rpartition('/')[0]}/{id.seq:016x}")
         if id.client == entry["client"]:
             entry["floor"] = id.seq + (2 if entry.get("cancelling") else 1)
         entry.pop("cancelling", None)

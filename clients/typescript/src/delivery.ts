@@ -92,7 +92,8 @@ export class Courier {
       return false;
     }
     const id = entry.id!;
-    entry.client ??= `${this.name}/${BigInt(id.seq).toString(16).padStart(16, "0")}`; // A write of 1.0.0 has no identity yet, and its backup must come to the same one.
+    // A write of 1.0.0 has no identity yet, and its backup must come to the same one, under any name.
+    entry.client ??= `${id.client.replace(/\/[^/]*$/, "")}/${BigInt(id.seq).toString(16).padStart(16, "0")}`;
     if (id.client === entry.client) {
       entry.floor = String(BigInt(id.seq) + (entry.cancelling ? 2n : 1n));
     }

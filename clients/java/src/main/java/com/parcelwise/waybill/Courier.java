@@ -90,8 +90,8 @@ final class Courier {
         if (outcome.kind != Kind.NOT_APPLIED || !outcome.cause.matches("NEVER_ARRIVED|SUPERSEDED")) {
             return false;
         }
-        if (entry.client.isEmpty()) { // A write of 1.0.0 has no identity yet, and its backup must come to the same one.
-            entry.client = name + "/" + String.format("%016x", entry.id.seq);
+        if (entry.client.isEmpty()) { // A write of 1.0.0 has no identity yet, and its backup must come to the same one, under any name.
+            entry.client = entry.id.client.replaceFirst("/[^/]*$", "") + "/" + String.format("%016x", entry.id.seq);
         }
         if (entry.id.client.equals(entry.client)) {
             entry.floor = entry.id.seq + (entry.cancelling ? 2 : 1);

@@ -1,0 +1,13 @@
+# cancelled-write-ends-as-invalid
+
+**State.** Open.
+
+**Found by** an independent test of the latest fixes. [An earlier fix](restored-outbox-says-cancelled-for-invalid.md) caused it.
+
+**How it showed.** A person cancels a sound write, and a gateway garbles both of its copies. The Java, Python or TypeScript outbox ends it as `INVALID`, and not as `CANCELLED`. Either way it has not applied, and gets no new id.
+
+**Cause.** A second refusal is taken to show that the write is at fault, also if the id is `CANCELLED`. In a restored file that cancel may be the outbox's own.
+
+**What was tried.** Nothing. To let `CANCELLED` win would undo that fix.
+
+**Test.** `test/known/cancelled-write-ends-as-invalid`, which is expected to fail.
