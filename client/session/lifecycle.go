@@ -146,9 +146,8 @@ func (s *Session) start(w *Call) {
 		if s.lanes.join(w, s.stamper.identity); w.lane.stuck {
 			s.calls.putOnBench(w)
 		}
-	} else if w.takesPlace() && s.calls.bench.dead[w.shard] != nil {
-		s.calls.putOnBench(w)
-		s.calls.bench.awaitOwner(w)
+	} else {
+		s.calls.benchIfDead(w)
 	}
 	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
 	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.sameID(w) {

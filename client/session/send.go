@@ -73,6 +73,7 @@ func (s *Session) send(w *Call) bool {
 		s.calls.bench.freePlace(w)
 		return false
 	}
+	s.calls.benchIfDead(w)
 	if w.charged {
 		unpaid := &s.unpaid
 		if w.stuck() {

@@ -51,6 +51,14 @@ func (cs *calls) putOnBench(w *Call) {
 	}
 }
 
+// benchIfDead is for a read that has had no refusal of its own: it is new, or the client hung up on its attempt.
+func (cs *calls) benchIfDead(w *Call) {
+	if w.lane == nil && !w.benched && w.takesPlace() && cs.bench.dead[w.shard] != nil {
+		cs.putOnBench(w)
+		cs.bench.awaitOwner(w)
+	}
+}
+
 // keepPlace is for a refused write whose successor is out. That holds its place until w has applied, or the node gives up on it.
 // If w gave up its own, the next in the lane would take it, and the lane would wait for itself.
 func (b *bench) keepPlace(w *Call) {
