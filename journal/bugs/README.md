@@ -5,6 +5,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
+- [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
 - [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
@@ -15,6 +17,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
@@ -27,15 +30,18 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
+- [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
+- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
@@ -241,6 +247,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [move-crowds-a-zone](move-crowds-a-zone.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
+- [moved-reads-hold-their-places](moved-reads-hold-their-places.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [named-link-hides-backups](named-link-hides-backups.md)
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
@@ -360,6 +367,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-old-outbox-applies-twice](restored-old-outbox-applies-twice.md)
+- [restored-old-outbox-under-another-name](restored-old-outbox-under-another-name.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
 - [restored-outbox-says-cancelled-for-invalid](restored-outbox-says-cancelled-for-invalid.md)

@@ -1,0 +1,16 @@
+# bare-majority-never-ends-a-tie
+
+**State.** Open. It costs time, and nothing is lost. 1.0.0 has it.
+
+**Found by** an independent test of the clocks.
+
+**How it showed.** After an outage of all seven nodes, four started, one with its clock 0.7 s slow. They should take a time after 4 s, and had none after 25 s. A fifth node ended that at once.
+It takes nodes that don't all watch each other: 7 with 2 shards, or 15 with 64.
+
+**Cause.** A peer that is not watched is asked again only once its sample has expired (`clock/readings.go`). The majority lapses meanwhile, and the 4 s begin anew.
+
+**Tried.** To ask at half of a sample's life mended it in two runs of two. That doubles the asking, and has not been through the simulator, so it is not in.
+
+**Way out.** Mend the clock, or start one more node.
+
+**Test.** `test/known/bare-majority-never-ends-a-tie` is expected to fail.
