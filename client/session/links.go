@@ -163,8 +163,11 @@ func (s *Session) linkFailed(link *Link, err error) {
 // closeLink resends what was out on link at once, in order, and free of the budget.
 func (s *Session) closeLink(link *Link) {
 	s.links.close(link)
-	for link.out.first != nil {
-		s.sendAt(link.out.first, s.now)
+	for w := link.out.first; w != nil; w = link.out.first {
+		if w.dead != nil {
+			w.dead.triedAt = 0 // An attempt that is cut short was not its shard's turn.
+		}
+		s.sendAt(w, s.now)
 	}
 	for held := &link.throttle.held; held.first() != nil; {
 		s.sendAt(held.first(), s.now)

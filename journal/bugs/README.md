@@ -247,6 +247,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [move-crowds-a-zone](move-crowds-a-zone.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
+- [moved-read-loses-its-turn](moved-read-loses-its-turn.md)
 - [moved-reads-hold-their-places](moved-reads-hold-their-places.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [named-link-hides-backups](named-link-hides-backups.md)
