@@ -165,7 +165,7 @@ func (s *Session) closeLink(link *Link) {
 	s.links.close(link)
 	for w := link.out.first; w != nil; w = link.out.first {
 		if w.dead != nil {
-			w.dead.triedAt = 0 // An attempt that is cut short was not its shard's turn.
+			w.dead.triedAt = 1 // An attempt that is cut short was not its turn. Only calls whose shard is back come before it.
 		}
 		s.sendAt(w, s.now)
 	}

@@ -15,6 +15,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
+- [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)

@@ -8,7 +8,8 @@
 
 **Cause.** That shard's turn came just as the client moved to another node. The attempt was cut short, and yet the shard went to the end of [the line](dead-reads-starve-go-writes.md).
 
-**Fix.** A shard whose attempt ends with its connection goes to the head of the line (`closeLink` in `client/session/links.go`).
+**Fix.** A shard whose attempt ends with its connection goes to the head of the line, behind only the calls whose shard is back (`closeLink` in `client/session/links.go`).
+At first it tied with those, and an independent test saw writes wait 40 s behind 2,000 reads after a cut. That is mended, but has no test of its own.
 
 **Cost.** None that we know of.
 
