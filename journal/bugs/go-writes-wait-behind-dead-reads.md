@@ -13,4 +13,4 @@ In 2 to 4 of 12 clients with one connection they reached their deadlines of 70 s
 
 **Way out.** Give reads a deadline.
 
-**Test.** None.
+**Test.** `test/known/go-writes-wait-behind-dead-reads` is expected to fail.
