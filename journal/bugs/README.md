@@ -1,6 +1,6 @@
 # Bugs since 1.0.0
 
-One page for each: who found it, how it showed, its cause, the fix with its cost, and the test. [The README](../../README.md#known-issues) has the open ones in a user's words.
+One page for each: who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../docs/known-issues.md) have the open ones in a user's words.
 Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open

@@ -19,6 +19,6 @@
 No other source can exist. In one history all five were down for an hour. In the other the two were down for a second, their clocks are an hour fast, and the three run on, cut off. The two see the same in both,
 and [the same calls need opposite answers](long-pause-stops-a-minority.md) as after a long pause.
 
-After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/operations.md#after-a-reboot) anyway.
+After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/reboots.md) anyway.
 
 **Test.** `test/known/minority-waits-after-an-outage`, which is expected to fail.

@@ -10,6 +10,6 @@
 
 **Tried.** Without that condition the seed passes. It was not kept: the condition keeps a rehearsal's disk from emptying sound nodes, as [a like one](old-disk-waits-for-a-new-one.md) does.
 
-**Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/operations.md#after-a-reboot), and keep its directory.
+**Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/reboots.md), and keep its directory.
 
 **Test.** `test/known/restarted-witness-is-ignored`, which is expected to fail.
