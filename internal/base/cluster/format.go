@@ -28,9 +28,19 @@ const (
 	//   - to the word that a replica is removed, whether it comes from a later generation;
 	//   - to the answer to a replica in doubt, which replica gives it, who its group's members are, and whether its log was cut.
 	AuditedFormat Format = 4
+	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
+	BaseFormat Format = 5
 	// NewestFormat is the last that this program reads and writes.
-	NewestFormat = AuditedFormat
+	NewestFormat = BaseFormat
 )
+
+// Revision tells apart the drafts of NewestFormat, which don't read each other's data. Each change
+// of what is stored or sent adds a line to revisions. The release empties the list.
+const Revision = len(revisions)
+
+var revisions = [...]string{
+	"nodes speak only waybill-peer/2",
+}
 
 // Formats is where a cluster, or one node, stands in an upgrade.
 type Formats struct {
