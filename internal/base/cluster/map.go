@@ -61,6 +61,10 @@ type Map struct {
 	Founding   [][]NodeID  `json:"founding"`
 	// Generations is indexed by shard, and empty while all are in generation 0.
 	Generations []uint64 `json:"generations,omitempty"`
+	// Recoveries are the lineage's steps after ID, oldest first.
+	Recoveries []Recovery `json:"recoveries,omitempty"`
+	// Answered has the run of each node that answered the last of them.
+	Answered map[NodeID]RunID `json:"answered,omitempty"`
 	// Restore is set from when the cluster begins to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`
 	// Retired closes the cluster to clients, as another takes its place.
