@@ -6,7 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// An election waits for the candidate's disk and for the voters'. With Env.EarlyVotes the two
+// An election waits for the candidate's disk and for the voters'. The two
 // sync side by side, so the candidate may crash and forget what it asked for. Two things make that safe:
 //
 //   - It counts no vote until its own is synced. The others' votes are enough to win, and

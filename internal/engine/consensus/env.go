@@ -16,8 +16,6 @@ import (
 type Env struct {
 	Limits *limit.Table
 	Batch  raftlog.Batch
-	// EarlyVotes lets a candidate ask for votes before its own is synced: see ballot.go.
-	EarlyVotes bool
 	// Fallbacks counts the times that a replica left the fast path.
 	Fallbacks uint64
 

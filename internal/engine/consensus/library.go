@@ -111,9 +111,7 @@ func (r *Raft) handle(ready raft.Ready) {
 				r.sendForLibrary(m)
 			}
 		case pb.MsgVote:
-			if r.env.EarlyVotes {
-				r.sendForLibrary(m)
-			}
+			r.sendForLibrary(m)
 			// A second copy makes up for a lost one, without which two rivals would not see that the vote is split.
 			r.afterSync([]*pb.Message{m})
 		case pb.MsgHeartbeat:

@@ -22,16 +22,10 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_NOT_SERVING, "this node is starting, and has not reached the others yet")
 		return
 	}
-	if c.refusesFormat(next) {
-		return
-	}
 	shard := next.Shard(len(c.slots))
 	if int(shard) >= len(c.slots) {
 		next.Refuse(api.Cause_MALFORMED, "the cluster has no such shard")
 		return
-	}
-	if c.layout.Formats.InUse < cluster.AuditedFormat {
-		next.Sender = 0 // It could not be forwarded, and direct calls must not fare differently.
 	}
 	next.Deadline = c.now.Mono + timeout.Call
 	l := c.laneOf(shard)

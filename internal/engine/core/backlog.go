@@ -1,9 +1,6 @@
 package core
 
 import (
-	"slices"
-	"time"
-
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 )
@@ -66,16 +63,6 @@ func (l *lane) collectWishes() {
 		c.backlogs[w.to] = append(c.backlogs[w.to], w.slot)
 	}
 	l.wishes = l.wishes[:0]
-}
-
-// linkWait returns how long an owner's entries have to wait for room at present. It counts only before format 4.
-func (c *Core) linkWait() (longest time.Duration) {
-	for _, backlog := range c.backlogs {
-		if i := slices.IndexFunc(backlog, (*slot).Owns); i >= 0 {
-			longest = max(longest, c.now.Mono-backlog[i].waitsSince)
-		}
-	}
-	return longest
 }
 
 // drainBacklogs gives out the room that the lanes have left.

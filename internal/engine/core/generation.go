@@ -14,9 +14,7 @@ import (
 // refound starts a generation of a shard on this node, from staged data and its summary. The catalog
 // must have issued the generation, which may be offered only once, and to one node. Source is the id of the data's cluster.
 func (c *Core) refound(source string, summary shard.Summary, generation uint64, data state.Staged, reply func(installed bool)) {
-	if c.layout.Formats.InUse >= cluster.AuditedFormat {
-		summary.Parent = shard.Lineage(source, summary.Replica.Generation())
-	}
+	summary.Parent = shard.Lineage(source, summary.Replica.Generation())
 	summary = summary.Refounded(generation, c.config.Self, c.config.Identity.Disk, c.now.Cluster)
 	c.receiveState(replacement{summary: summary, data: data, reply: reply, founds: true})
 }

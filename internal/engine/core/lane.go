@@ -104,10 +104,6 @@ func (l *lane) takeConditions() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
-	l.shards.Owners.NotesEnds = c.layout.Formats.InUse >= cluster.AuditedFormat
-	l.shards.Owners.DateDeadlines(c.layout.Formats.InUse >= cluster.AuditedFormat)
-	l.shards.Owners.MaySpill = c.layout.Formats.InUse >= cluster.AuditedFormat
-	l.shards.Raft.EarlyVotes = c.layout.Formats.InUse >= cluster.AuditedFormat
 	l.shards.Caution = c.standing.caution
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 	l.shards.Owners.CheckpointDue = c.standing.checkpointDue

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 )
@@ -23,9 +22,7 @@ func (c *Core) adjustClock() {
 	if c.takesPart() == nil && !c.standing.health.leftOver {
 		c.clock.Rejoined()
 	}
-	if c.layout.Formats.InUse >= cluster.AuditedFormat {
-		c.clock.CallRoll(c.config.Self, nodes)
-	}
+	c.clock.CallRoll(c.config.Self, nodes)
 	if c.layout.Restore != nil {
 		c.clock.Inherit(c.layout.Restore.Skip, c.layout.Restore.Fence)
 	}
@@ -61,7 +58,7 @@ func (l *lane) submitInTime(arrivals []arrival) {
 
 // timeIsDue holds as soon as the node has found the time. A crash before that is on the disk would leave a start of all nothing to count from.
 func (c *Core) timeIsDue() bool {
-	return c.now.Sure() && c.now.Mono >= c.saveTimeAt && c.layout.Formats.InUse >= cluster.AuditedFormat
+	return c.now.Sure() && c.now.Mono >= c.saveTimeAt
 }
 
 // noteTime adds the time to what the node logs next.
@@ -69,9 +66,7 @@ func (c *Core) noteTime() {
 	if c.timeIsDue() {
 		c.saveTimeAt = c.now.Mono + saveTimeInterval
 	}
-	if c.layout.Formats.InUse >= cluster.AuditedFormat {
-		c.batch.Note(c.clock.Save().Append([]byte{timeNote}))
-	}
+	c.batch.Note(c.clock.Save().Append([]byte{timeNote}))
 }
 
 // replayNotes gives the notes of the time to saved, and all others to rest.

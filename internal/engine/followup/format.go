@@ -75,7 +75,7 @@ type State struct {
 	// The list of refused follow-ups has the positions above Cleared, up to Refused.
 	Cleared, Refused uint64
 	// Spill is the first position that found the ring full, or 0. It and all later ones have places beyond
-	// the ring, until the list is empty again. It needs cluster.AuditedFormat.
+	// the ring, until the list is empty again.
 	Spill uint64
 }
 

@@ -67,11 +67,11 @@ func TestLateAcksKeepContactOnceANodeIsLost(t *testing.T) {
 	p := pairWithoutTheThird(t)
 	p.True(p.talkLate(10*time.Second, 2*time.Second))
 
-	for range timeout.Contact / timeout.Heartbeat {
+	for range timeout.Longest / timeout.Heartbeat {
 		p.wait(timeout.Heartbeat)
 		p.send(p.b, p.a)
 	}
-	p.False(p.a.InContact(2), "a one-way cut takes no longer to show")
+	p.False(p.a.InContact(2), "a one-way cut shows within the longest time-out, which a late link has earned")
 }
 
 func TestAcksMayBeOnlySoLate(t *testing.T) {

@@ -55,7 +55,7 @@ func (t *Table) reviewLinks() (own, usual, toldAt time.Duration) {
 			told = append(told, p.theirSent+p.window.lag)
 		}
 	}
-	if len(links) == 0 || !t.TellsOfLinks {
+	if len(links) == 0 {
 		return 0, 0, 0
 	}
 	slices.Sort(links)

@@ -67,7 +67,7 @@ func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
 		return false, stale
 	case !id.Doubted():
 		// A run of this disk elsewhere needed the word of all its peers, so others will say the same.
-		// That leaves no need to rely on Strayed alone, which some rehearsals and older formats don't show.
+		// That leaves no need to rely on Strayed alone, which some rehearsals don't show.
 		if passed && genuine && (id.Remembers(h.Witnessed.Boot) || h.Mark.Boot.Count <= p.against(h.Mark).Boot.Count+1) {
 			return false, stale
 		}

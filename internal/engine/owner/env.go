@@ -39,12 +39,8 @@ type Env struct {
 	CheckpointDue bool
 	// Overloaded means that calls are queueing for admission.
 	Overloaded bool
-	// MaySpill means that the format lets a list of refused follow-ups grow beyond its ring.
-	MaySpill bool
 	// Closed means that the cluster is being restored.
 	Closed bool
-	// NotesEnds means that all nodes note the ends of histories, so that a cursor may rely on it.
-	NotesEnds bool
 	// WaitingReads counts the reads that wait for events at these owners, and WaitingElsewhere those at the node's others.
 	WaitingReads, WaitingElsewhere int
 	Stats                          Stats
@@ -80,9 +76,6 @@ type Env struct {
 	note        once.Note
 	then        [api.MaxFollowUps][]byte
 }
-
-// DateDeadlines says whether the format lets a head tell when its deadline was set.
-func (env *Env) DateDeadlines(dates bool) { env.evaluator.Dates = dates }
 
 // Stats count what owners have done.
 type Stats struct {

@@ -125,7 +125,7 @@ func (r *rig) manyExpire(records int) (left func() int) {
 	for i := range records {
 		r.settled(r.send(r.change(fmt.Sprint(i), ops...)))
 	}
-	r.applied.Expiring, r.env.NotesEnds = true, true
+	r.applied.Expiring = true
 	r.failOver(0)
 	return func() (left int) {
 		for i := range records {

@@ -68,7 +68,6 @@ func TestOneNameLeavesTheReserveHoweverManyTargetsAreAway(t *testing.T) {
 func TestRefusedFollowUpsHoldUpNoOthers(t *testing.T) {
 	r := newRig(t)
 	sent := r.catchDeliveries(1)
-	r.env.MaySpill = true
 	ask := func(request *api.Request) *api.Response { return r.settled(r.submit(request)).response }
 	operate := func(request *api.RefusedRequest) *api.RefusedPage {
 		return ask(&api.Request{Request: &api.Request_Refused{Refused: request}}).GetRefused()

@@ -30,13 +30,10 @@ func (l *refusedList) ringIsFull() bool {
 	return l.owner.env.Limits.Reached(limit.RefusedFollowUps, l.len())
 }
 
-// isFull is hardly ever true once the list may spill. A follow-up that waited for room would hold up all
+// isFull is hardly ever true, as the list spills. A follow-up that waited for room would hold up all
 // behind it, and any client can make such. It takes no more of the disk here than if it had applied.
 func (l *refusedList) isFull() bool {
-	if l.spill != 0 {
-		return l.last+1-l.spill >= followup.MaxSpilled
-	}
-	return !l.owner.env.MaySpill && l.ringIsFull()
+	return l.spill != 0 && l.last+1-l.spill >= followup.MaxSpilled
 }
 
 func (l *refusedList) fullAnswer() *api.Answer {

@@ -43,7 +43,7 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 		o.answer(t, refusal)
 		return
 	}
-	if request.Cursor != "" && history.Length == 0 && (o.env.NotesEnds || start.EmptyAt != 0) {
+	if request.Cursor != "" && history.Length == 0 {
 		if !o.hasRecentMoment(t) {
 			return
 		}

@@ -11,7 +11,6 @@ import (
 )
 
 func (r *rig) firstCursor() string {
-	r.env.NotesEnds = true
 	cursor := r.follow(api.NewCursor, time.Minute).response.GetHistory().GetCursor()
 	require.NotEmpty(r.t, cursor, "a reader waits only with a cursor")
 	return cursor
@@ -101,10 +100,6 @@ func TestAFirstCursorNoticesARestore(t *testing.T) {
 	require.Equal(t, api.Cause_REWOUND, r.follow(cursor, 0).answer().GetCause())
 }
 
-func TestAFirstCursorKeepsItsOldFormUntilAllNodesNoteEnds(t *testing.T) {
-	r := newRig(t)
-	cursor := r.follow(api.NewCursor, 0).response.GetHistory().GetCursor()
-	require.Equal(t, "0-0-1", cursor)
-	r.env.NotesEnds = true
-	require.Regexp(t, "^8[0-9a-f]{15}-0-1$", r.follow(cursor, 0).response.GetHistory().GetCursor())
+func TestAFirstCursorOfTheFirstReleaseGetsAMoment(t *testing.T) {
+	require.Regexp(t, "^8[0-9a-f]{15}-0-1$", newRig(t).follow("0-0-1", 0).response.GetHistory().GetCursor())
 }

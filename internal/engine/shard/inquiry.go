@@ -22,7 +22,7 @@ type inquiry struct {
 func (d *doubt) inquiry() inquiry {
 	q, at := inquiry{roster: d.roster, words: d.words, group: d.state.Group}, d.state.Applied
 	for _, w := range d.words {
-		if w.Holds && !w.terse && at.Before(w.Applied) {
+		if w.Holds && at.Before(w.Applied) {
 			q.group, at = w.Group, w.Applied
 		}
 	}
@@ -46,10 +46,8 @@ func (q inquiry) verdict() verdict {
 	}
 
 	var absent, gone []cluster.NodeID
-	terse := false
 	for _, m := range q.group.Members {
 		node := m.ID.Node()
-		terse = terse || q.words[node].terse
 		switch {
 		case !m.Votes() || q.spoke(m) || !q.needsWordOf(node):
 		case q.forgot(m):
@@ -58,9 +56,9 @@ func (q inquiry) verdict() verdict {
 			absent = append(absent, node)
 		}
 	}
-	if len(gone) > 0 || terse {
+	if len(gone) > 0 {
 		// Those that could have told of a move may not have.
-		for _, node := range q.mayKnowOfAMove(len(gone) > 0) {
+		for _, node := range q.mayKnowOfAMove() {
 			if q.needsWordOf(node) && !q.knowsNoLater(node) && !slices.Contains(absent, node) {
 				absent = append(absent, node)
 			}
@@ -82,38 +80,18 @@ func (q inquiry) verdict() verdict {
 		return verdict{enough: true, excused: len(gone) > 0}
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
 		return verdict{awaited: gone}
-	case q.overtaken():
-		if q.env.Suspect {
-			return verdict{awaited: gone}
-		}
-		return verdict{enough: true, excused: true}
 	}
 	return verdict{} // Only a forced recovery can help.
 }
 
 // mayKnowOfAMove returns the nodes of the placement. But that may be as old as our disk, and a voter
 // that is gone may have been the only other one to know better. The shard may then be on any node, even one that so old a catalog lists as gone.
-func (q inquiry) mayKnowOfAMove(voterGone bool) []cluster.NodeID {
+func (q inquiry) mayKnowOfAMove() []cluster.NodeID {
 	nodes := slices.Clone(q.env.Map.Placements[q.state.Shard].Nodes)
-	if voterGone {
-		for _, node := range q.env.Map.Nodes {
-			nodes = append(nodes, node.ID)
-		}
+	for _, node := range q.env.Map.Nodes {
+		nodes = append(nodes, node.ID)
 	}
 	return nodes
-}
-
-// overtaken reports whether the shard has gone on among members that terse words can't name, while most
-// of the replica's own are gone. Any node may be one of them, and all have been asked. One of them may
-// also have lost its disk, which would not show, so if anything tells against ours, only an operator can let it go on.
-func (q inquiry) overtaken() bool {
-	left := func(m membership.Member) bool { return m.ID == q.state.Replica || q.spoke(m) || !q.forgot(m) }
-	for _, w := range q.words {
-		if w.terse && !w.Holds && q.state.Applied.Before(w.Last) {
-			return !q.group.HasMajority(left)
-		}
-	}
-	return false
 }
 
 // cutWithUs returns the other voters whose logs were cut, if ours was too and together we are a majority.
@@ -184,7 +162,7 @@ func (q inquiry) reached(node cluster.NodeID) raftlog.EntryID {
 	switch m, _ := q.group.Member(w.Replica); {
 	case q.waived(node) && q.cannotWin(node):
 		return raftlog.EntryID{}
-	case w.terse || m.Votes() && (!w.Lost || q.env.Suspect):
+	case m.Votes() && (!w.Lost || q.env.Suspect):
 		return w.Last
 	}
 	return w.Applied

@@ -161,7 +161,7 @@ func (m *move) tellDeparted() {
 	case m.state.Applied.Index >= m.settledAt:
 		for _, id := range m.departed {
 			kind := wire.Removed
-			if id.Generation() < m.state.Replica.Generation() && m.env.Map.Formats.InUse >= cluster.AuditedFormat {
+			if id.Generation() < m.state.Replica.Generation() {
 				kind = wire.Supplanted
 			}
 			if id.Node() != m.state.Replica.Node() {

@@ -52,16 +52,15 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Removed, ID: 6},
 		{Kind: wire.Supplanted, ID: 6},
 		{Kind: wire.HowFar, ID: 7},
-		{Kind: wire.ThisFar, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}},
 		{Kind: wire.Word, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}, Body: []byte("word")},
 		{Kind: wire.StillLeads, ID: 6, Term: 3},
 		{Kind: wire.LeadsNot, ID: 6, Term: 3},
 		{Kind: wire.Lost, ID: 7},
 	} {
 		m.Shard = uint32(shard)
-		sent := liveness.Heartbeat{Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
+		sent := liveness.Heartbeat{Format: cluster.NewestFormat, Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
 		if shard%3 == 0 {
-			sent.Format, sent.Suspect, sent.Retired = cluster.AuditedFormat, true, shard%2 == 0
+			sent.Suspect, sent.Retired = true, shard%2 == 0
 			sent.Pace.Link, sent.Strayed, sent.Since = 5, 6, 7
 		}
 		packet := pack(&sent, []wire.Message{m, m})
@@ -84,9 +83,11 @@ func FuzzPacket(f *testing.F) {
 }
 
 // Even a packet that has nothing new shuts out a program that is too old for its cluster.
-func TestPacketOfALaterFormatIsNotRead(t *testing.T) {
-	_, _, err := unpack(pack(&liveness.Heartbeat{Format: cluster.NewestFormat + 1}, nil))
-	require.ErrorContains(t, err, "this node reads only")
-	require.EqualValues(t, cluster.AuditedFormat, pack(&liveness.Heartbeat{Format: cluster.AuditedFormat}, nil)[0])
-	require.EqualValues(t, cluster.OldestFormat, pack(&liveness.Heartbeat{Format: cluster.FeedFormat, Suspect: true}, nil)[0])
+func TestPacketOfAnotherFormatIsNotRead(t *testing.T) {
+	for _, format := range []cluster.Format{cluster.BaseFormat - 1, cluster.NewestFormat + 1} {
+		packet := pack(&liveness.Heartbeat{}, nil)
+		packet[0] = byte(format)
+		_, _, err := unpack(packet)
+		require.ErrorContains(t, err, "this node reads only")
+	}
 }

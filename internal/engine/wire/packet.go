@@ -15,10 +15,9 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
-// A packet begins with the format that it needs. Format 3 adds Pace.Taken after the heartbeat, which stays 0 until all
-// nodes read it. From format 4 on, every packet names the one in use, whatever it holds. So a program that
-// is too old for its cluster hears nothing, and can't own a shard or take an entry that it would misread.
-// What it adds to the heartbeat goes in notes, which are numbered after the sections, and left out if they have nothing to say.
+// A packet begins with the format in use, whatever it holds. So a program that is too old for its cluster
+// hears nothing, and can't own a shard or take an entry that it would misread.
+// The rarer parts of a heartbeat go in notes, which are numbered after the sections, and left out if they have nothing to say.
 const (
 	takenNote = Sections + iota
 	suspectNote
@@ -125,13 +124,7 @@ func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) [
 }
 
 func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
-	if h.Format < cluster.AuditedFormat {
-		if h.Pace.Taken == 0 {
-			return h.Append(codec.AppendUint(buf, cluster.OldestFormat))
-		}
-		return codec.AppendUint(h.Append(codec.AppendUint(buf, cluster.RivalsFormat)), h.Pace.Taken)
-	}
-	buf = h.Append(codec.AppendUint(buf, h.Format))
+	buf = h.Append(codec.AppendUint(buf, max(h.Format, cluster.BaseFormat)))
 	if h.Pace.Taken != 0 {
 		buf = codec.AppendUint(append(buf, takenNote), h.Pace.Taken)
 	}
@@ -184,22 +177,16 @@ type Packet struct {
 func Unpack(data []byte) (Packet, error) {
 	r := codec.NewReader(data)
 	format := cluster.Format(r.Uint())
-	if format < cluster.OldestFormat || format > cluster.NewestFormat {
-		return Packet{}, fmt.Errorf("a packet has format %d, and this node reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
+	if format < cluster.BaseFormat || format > cluster.NewestFormat {
+		return Packet{}, fmt.Errorf("a packet has format %d, and this node reads only %d to %d", format, cluster.BaseFormat, cluster.NewestFormat)
 	}
 	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
 	h := &packet.Heartbeat
-	if format >= cluster.AuditedFormat {
-		h.Format = format
-	} else if format == cluster.RivalsFormat {
-		h.Pace.Taken = r.Uint()
-	}
+	h.Format = format
 	for r.More() {
 		switch part := r.Uint(); {
 		case part < Sections:
 			packet.Sections[part] = r.Bytes()
-		case h.Format == 0:
-			r.Fail()
 		case part == takenNote:
 			h.Pace.Taken = r.Uint()
 		case part == linkNote:

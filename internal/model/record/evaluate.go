@@ -31,9 +31,6 @@ func (e *Effect) ApplyTo(head []byte) []byte { return apply(head, e.Patch, e.fir
 
 // Evaluator works out effects. It holds scratch space, for one goroutine.
 type Evaluator struct {
-	// Dates means that the format lets a head say when its deadline was set.
-	Dates bool
-
 	// old has the head's fields, and next is the offset of the one after the last that was found.
 	old  []byte
 	next int
@@ -101,7 +98,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 	switch {
 	case !expires:
 		e.patch = keepExpiry(e.patch[:0], head)
-	case e.Dates && ttl != 0:
+	case ttl != 0:
 		e.patch = appendDated(e.patch[:0], deadline(ttl, now), ttl)
 	default:
 		e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), deadline(ttl, now))

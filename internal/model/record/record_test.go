@@ -113,17 +113,16 @@ func TestPatchesAddUpInAnyGrouping(t *testing.T) {
 func TestAHeadKeepsWhenItsDeadlineWasSet(t *testing.T) {
 	const set, expires = 7_000_000, 67_000_000
 	var head []byte
-	write := func(dates bool, now uint64, ops ...*api.Op) []uint64 {
-		effect, err := (&record.Evaluator{Dates: dates}).Evaluate(head, operation.Pack(nil, ops...), now, 0)
+	write := func(now uint64, ops ...*api.Op) []uint64 {
+		effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), now, 0)
 		require.NoError(t, err)
 		head = effect.ApplyTo(head)
 		require.EqualValues(t, 1, record.Read(head).Counters["bags"])
 		return []uint64{record.DeadlineSetAt(head), record.ExpiresAt(head)}
 	}
-	require.Equal(t, []uint64{0, expires}, write(false, set, client.Add("bags", 1), client.ExpireAfter(time.Minute)))
-	require.Equal(t, []uint64{set, expires}, write(true, set, client.ExpireAfter(time.Minute)))
-	require.Equal(t, []uint64{set, expires}, write(true, 2*set, client.Append("h", "loaded")))
+	require.Equal(t, []uint64{set, expires}, write(set, client.Add("bags", 1), client.ExpireAfter(time.Minute)))
+	require.Equal(t, []uint64{set, expires}, write(2*set, client.Append("h", "loaded")))
 	head = record.Apply(head, record.Incarnate(head, "h", 1, 0))
-	require.Equal(t, []uint64{set, expires}, write(true, 2*set, client.Delete("h")))
-	require.Equal(t, []uint64{0, 0}, write(true, 2*set, client.KeepForever()))
+	require.Equal(t, []uint64{set, expires}, write(2*set, client.Delete("h")))
+	require.Equal(t, []uint64{0, 0}, write(2*set, client.KeepForever()))
 }

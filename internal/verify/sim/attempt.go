@@ -160,7 +160,6 @@ func (a *attempt) Reply(response *api.Response) {
 	w.checkReply(a, response)
 	a.response = response
 	switch {
-	case w.shape.upgrades && w.refusedAsTooNew(a, response):
 	case a.write != nil:
 		w.checkAnswer(a, response.GetAnswer())
 	default:

@@ -22,10 +22,6 @@ func (w *world) found() {
 		Formats:  cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat},
 		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes},
 	}
-	if s.upgrades {
-		layout.Formats = cluster.Formats{Required: cluster.OldestFormat, InUse: cluster.OldestFormat}
-		w.after(w.dice.between(time.Second, s.faultTime/2), w.finalizeUpgrade)
-	}
 	for i := range s.nodes {
 		m := &machine{world: w, id: cluster.NodeID(i + 1), disk: w.newDisk(), member: i < s.founders}
 		m.rate = 1 + s.drift*(2*w.dice.Float64()-1)

@@ -44,18 +44,15 @@ type cursorsPast struct {
 	// These are for a firstCursor. It is forgotten if the shard need keep nothing from its time.
 	ends      endCounts
 	forgotten bool
-	// needsMoment is set if the cluster has always had the format for one.
-	needsMoment bool
 }
 
 func (w *world) pastOf(l *ledger, a *attempt) cursorsPast {
 	request := a.request.GetHistory()
 	start, _ := request.Start()
 	return cursorsPast{
-		rewound:     (start.Incarnation != 0 || start.EmptyAt != 0) && w.lineages[lineage{l.shard, start.Lineage}] != l,
-		ends:        w.feed(a.request.Key()).firstCursors[firstCursor{request.GetField(), start.EmptyAt}],
-		forgotten:   start.EmptyAt < l.last.times.KeptFrom,
-		needsMoment: !w.shape.upgrades,
+		rewound:   (start.Incarnation != 0 || start.EmptyAt != 0) && w.lineages[lineage{l.shard, start.Lineage}] != l,
+		ends:      w.feed(a.request.Key()).firstCursors[firstCursor{request.GetField(), start.EmptyAt}],
+		forgotten: start.EmptyAt < l.last.times.KeptFrom,
 	}
 }
 

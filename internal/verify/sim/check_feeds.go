@@ -258,7 +258,7 @@ func (v version) shows(a *attempt, past cursorsPast, response *api.Response) boo
 			return false
 		}
 		given := cursorOf(page)
-		if field.events == nil && given.EmptyAt == 0 && (start.EmptyAt != 0 || past.needsMoment) {
+		if field.events == nil && given.EmptyAt == 0 {
 			return false
 		}
 		want.Cursor = api.Cursor{Incarnation: field.incarnation, Lineage: given.Lineage, Position: uint64(from + len(want.Events)), EmptyAt: given.EmptyAt}.String()

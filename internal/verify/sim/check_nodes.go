@@ -116,10 +116,6 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 				continue
 			}
 			request := forwarded(&m)
-			w.checkFormatSent(from, to, request)
-			if m.Sender != 0 && w.isUpgrading() {
-				w.violate(OldFormat, "%v tells %v who sent %v", from, to, request)
-			}
 			if request.Key() == "" {
 				continue // It is a delivery or an operator's, and not a client's.
 			}

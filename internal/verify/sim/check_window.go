@@ -142,7 +142,7 @@ func (w *world) noteTime(p *process, before front) {
 	if w.time.mostOff && jump > time.Second/10 {
 		w.time.jumped += jump
 		blank := func(m *machine) bool { return m.process != nil && !m.process.savedTime }
-		w.time.unseen = w.time.unseen || w.shape.upgrades || w.most(p.core.Map().Nodes, blank)
+		w.time.unseen = w.time.unseen || w.most(p.core.Map().Nodes, blank)
 	}
 }
 

@@ -168,7 +168,7 @@ func (c *client) pursue(wr *write) {
 
 func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	switch answer := response.GetAnswer(); {
-	case !slices.Contains(c.open, wr), answer.Cause == api.Cause_MALFORMED: // It waits for the upgrade.
+	case !slices.Contains(c.open, wr):
 	case answer.Outcome == api.Outcome_EXPIRED && request.GetOutcome() == nil:
 		wr.toldExpired = true
 	case answer.Cause == api.Cause_RESTORING && c.world.endedByJump(wr.request.Key, wr.request.Seq, wr.request.Seq+uint64(c.world.shape.window.Microseconds())):

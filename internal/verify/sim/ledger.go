@@ -161,7 +161,6 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 	var logged entry.Write
 	for reader := entry.Read(e.data); reader.Next(&logged); {
-		w.checkFormatLogged(l, &logged)
 		switch {
 		case logged.IsNote():
 			// Reads show whether those of histories' ends are right, and checkNoted seeks those of follow-ups.

@@ -119,19 +119,9 @@ var plantedDiskBugs = []plantedBug{
 		old:  "heed = id.InDoubt || passed && genuine", new: "heed = id.InDoubt",
 	},
 	{
-		name: "reboot-waits-for-replaced-peers", breaks: Liveness, script: "TestRebootAfterBothPeersWereReplacedInTheOldFormat",
-		file: "engine/shard/inquiry.go",
-		old:  "case q.overtaken():", new: "case false:",
-	},
-	{
-		name: "reboot-asks-only-the-placement", breaks: SameEntries, script: "TestDiskGoesBackToReplacedPeersInTheOldFormat",
-		file: "engine/shard/inquiry.go",
-		old:  "if voterGone {", new: "if false {",
-	},
-	{
 		name: "reboot-trusts-its-old-placement", breaks: SameEntries, script: "TestDiskGoesBackAndAFormerMemberIsEmpty",
 		file: "engine/shard/inquiry.go",
-		old:  "if voterGone {", new: "if false {",
+		old:  "range q.env.Map.Nodes {", new: "range q.env.Map.Nodes[:0] {",
 	},
 	{
 		name: "reboot-takes-a-new-node-for-removed", breaks: SameEntries, script: "TestDiskGoesBackToAMapThatLacksTheHolder",

@@ -159,16 +159,6 @@ var plantedFollowUpBugs = []plantedBug{
 		old:  "s.owner.logBlank(followup.SlotKey(s.queue.Withdraw(target)))", new: "s.queue.Withdraw(target)",
 	},
 	{
-		name: "follow-up-before-the-upgrade", breaks: OldFormat, seeds: UpgradeSeeds,
-		file: "engine/core/format.go",
-		old:  "needed = max(needed, cluster.FollowUpFormat, ", new: "needed = max(needed, ",
-	},
-	{
-		name: "new-format-before-all-require-it", breaks: OldFormat, seeds: UpgradeSeeds,
-		file: "engine/core/format.go",
-		old:  "case needed <= formats.InUse:", new: "case needed <= formats.Required:",
-	},
-	{
 		name: "delivery-not-relayed", breaks: Liveness, script: "TestFollowUpsGoRoundACutToAStranger",
 		file: "engine/route/search.go",
 		old:  "r.relay = from", new: "",

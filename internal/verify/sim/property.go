@@ -35,7 +35,6 @@ const (
 	OneOwner      Property = "a term has one owner"
 	SameEntries   Property = "replicas apply the same entries"
 	OneForward    Property = "no call is forwarded twice"
-	OldFormat     Property = "nothing of a new format is sent or logged until every node reads it"
 	HealthyDisks  Property = "a healthy disk is never declared stale"
 	LastCopies    Property = "data set aside stays until it is replaced"
 	TrueStore     Property = "the real store answers as its model does"

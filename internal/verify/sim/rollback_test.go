@@ -120,14 +120,6 @@ func TestDiskGoesBackAndItsWitnessIsACopy(t *testing.T) {
 	})
 }
 
-// useOldFormat takes the cluster back to before its upgrade was finalized.
-func (s script) useOldFormat() {
-	s.edit(func(layout *cluster.Map) {
-		layout.Formats = cluster.Formats{Required: cluster.FeedFormat, InUse: cluster.FeedFormat}
-	})
-	s.runFor(15 * time.Second)
-}
-
 // replacePeers moves a stopped node's shard to two other nodes, and wipes the two that it leaves.
 func (s script) replacePeers(stays *machine, leave, join []*machine) {
 	s.place(0, join[0].id, join[1].id, stays.id)
@@ -140,39 +132,21 @@ func (s script) replacePeers(stays *machine, leave, join []*machine) {
 	}
 }
 
-func TestRebootAfterBothPeersWereReplacedInTheOldFormat(t *testing.T) {
+func TestRebootAfterBothPeersWereReplaced(t *testing.T) {
 	tell(t, 6, func(s script) {
-		s.useOldFormat()
 		owner, first, rebooted := s.cast()
 		rebooted.stop(powerCut)
 		s.replacePeers(rebooted, []*machine{owner, first}, s.others())
 		rebooted.start()
 		s.await(mendTime, rebooted.process.core.Ready)
-		s.finalizeUpgrade()
-	})
-}
-
-func TestCopyWhosePeersWereReplacedInTheOldFormatSaysWhatEndsItsWait(t *testing.T) {
-	tell(t, 6, func(s script) {
-		s.useOldFormat()
-		owner, first, copied := s.cast()
-		copied.stop(powerCut)
-		s.replacePeers(copied, []*machine{owner, first}, s.others())
-		copied.disk.copies++
-		copied.start()
-		s.runFor(5 * timeout.Longest)
-		s.acceptLoss(copied, owner, first)
-		s.await(mendTime, copied.process.core.Ready)
-		s.finalizeUpgrade()
 	})
 }
 
 // The one holder is neither among the members that the old disk knows, nor in the placement.
-func TestDiskGoesBackToReplacedPeersInTheOldFormat(t *testing.T) {
+func TestDiskGoesBackToReplacedPeers(t *testing.T) {
 	shape := calmShape(6)
 	shape.window = 3 * time.Minute
 	tellOn(t, shape, func(s script) {
-		s.useOldFormat()
 		owner, first, victim := s.cast()
 		join := s.others()
 		holder, lagging, next := join[0], join[1], join[2]
@@ -191,19 +165,6 @@ func TestDiskGoesBackToReplacedPeersInTheOldFormat(t *testing.T) {
 		s.runFor(time.Second)
 		s.forgetMarks(victim)
 		s.putBack(victim)
-		s.after(25*time.Second, s.finalizeUpgrade)
-		s.waitsForHolder(wr, holder)
-	})
-}
-
-// Until an upgrade is finalized, the answers have only a term and an entry.
-func TestDiskGoesBackInTheOldFormat(t *testing.T) {
-	shape := calmShape(3)
-	shape.window = 2 * time.Minute // The retry comes after the upgrade, which waits for a map that may be late.
-	tellOn(t, shape, func(s script) {
-		s.useOldFormat()
-		wr, _, holder, _ := s.leaveOneHolder(powerCut)
-		s.after(25*time.Second, s.finalizeUpgrade)
 		s.waitsForHolder(wr, holder)
 	})
 }

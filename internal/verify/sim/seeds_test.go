@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, UpgradeMarks, []Mark{FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, []Mark{FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -152,7 +152,7 @@ func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMark
 
 func TestRecoveredFollowUpSeeds(t *testing.T) { testFamily(t, RecoveredFollowUpSeeds, RecoveredMarks) }
 
-func TestUpgradeSeeds(t *testing.T) { testFamily(t, UpgradeSeeds, UpgradeMarks) }
+func TestMixedSeeds(t *testing.T) { testFamily(t, MixedSeeds, nil) }
 
 func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 

@@ -76,9 +76,6 @@ func (w *world) owner(shard uint32) *machine {
 
 // unrest returns the first reason why the cluster is not at rest.
 func (w *world) unrest() error {
-	if w.isUpgrading() {
-		return errors.New("the upgrade has not ended")
-	}
 	for _, m := range w.machines {
 		if m.member && m.process == nil {
 			return fmt.Errorf("%v is down", m)

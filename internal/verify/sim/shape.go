@@ -61,8 +61,6 @@ type shape struct {
 	followUps float64
 	// feeds is the chance that a call is for one, and deletes that an operation on one is a delete.
 	feeds, deletes float64
-	// upgrades starts the cluster in the oldest format.
-	upgrades bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

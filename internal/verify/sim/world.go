@@ -52,6 +52,9 @@ const FollowUpSeeds = 5 * ExpiringSeeds
 // FeedSeeds is the first of the seeds that trim, delete and follow histories. Some also shrink the limits, or run package store.
 const FeedSeeds = 8 * ExpiringSeeds
 
+// MixedSeeds is the first of the FeedSeeds whose clients use follow-ups too.
+const MixedSeeds = FeedSeeds + ExpiringSeeds/10
+
 // Run runs one seed. If log is not nil, it tells the story there.
 func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
@@ -79,8 +82,8 @@ func Run(seed uint64, log io.Writer) Result {
 		shape.useFollowUps(dice)
 	} else if seed/ExpiringSeeds == FeedSeeds/ExpiringSeeds {
 		shape.useFeeds(dice)
-		if seed >= UpgradeSeeds {
-			shape.upgrades, shape.followUps = true, 0.5
+		if seed >= MixedSeeds {
+			shape.followUps = 0.5
 		}
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
