@@ -1,5 +1,16 @@
 package api
 
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// Checksum returns what an INVALID answer to a request's body has in that field.
+func Checksum(body []byte) string {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:8])
+}
+
 // Refusal returns the answer that goes with cause.
 func Refusal(cause Cause, reason string) *Answer {
 	return &Answer{Outcome: cause.outcome(), Cause: cause, Reason: reason}

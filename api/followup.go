@@ -3,6 +3,9 @@ package api
 // followUp returns the size of its events.
 func (c *checker) followUp(f *FollowUp) (size int) {
 	c.name("a follow-up's key", f.GetKey(), MaxKeySize)
+	if IsClaim(f.GetKey()) {
+		c.refuse(Cause_MALFORMED, "a follow-up can't change an outbox's claims")
+	}
 	if len(f.GetOps()) == 0 {
 		c.refuse(Cause_MALFORMED, "a follow-up's ops is empty: give at least one, such as add or append")
 	}

@@ -34,6 +34,12 @@ const (
 	// MaxWait bounds how long a read may wait for an event.
 	MaxWait = 5 * time.Minute
 
+	// MaxBatch bounds the writes of a batch, and the keys of a read of many records. MaxBatchSize bounds the body of either.
+	MaxBatch     = 1000
+	MaxBatchSize = 2 << 20
+	// MaxRecordsSize bounds the answer to such a read, as protobuf. gRPC's clients take 4 MiB unless they are told otherwise.
+	MaxRecordsSize = 3 << 20
+
 	// MaxFrameSize bounds one encoded request or response.
 	MaxFrameSize = 1 << 20
 )
@@ -80,6 +86,9 @@ func (c *checker) refuse(cause Cause, format string, args ...any) {
 
 func (c *checker) write(w *WriteRequest) {
 	c.id(w.GetClient(), w.GetSeq())
+	if IsClaim(w.GetKey()) {
+		c.claim(w)
+	}
 	switch after := w.GetAfter(); {
 	case after >= w.GetSeq():
 		c.refuse(Cause_MALFORMED, "after must be less than seq: it names an earlier write")

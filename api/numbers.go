@@ -9,12 +9,13 @@ const (
 
 	keyRequestKey = 1
 
-	writeClient = 1
-	writeSeq    = 2
-	writeAfter  = 3
-	writeKey    = 4
-	writeOps    = 5
-	writeThen   = 6
+	writeClient  = 1
+	writeSeq     = 2
+	writeAfter   = 3
+	writeKey     = 4
+	writeOps     = 5
+	writeThen    = 6
+	writeLineage = 7
 
 	followUpKey = 1
 	followUpOps = 2

@@ -61,6 +61,7 @@ paths:
         - {name: client, in: query, required: true, schema: {$ref: "#/components/schemas/Client"}}
         - {name: seq, in: query, required: true, schema: {$ref: "#/components/schemas/Uint64"}}
         - $ref: "#/components/parameters/Key"
+        - {name: lineage, in: query, schema: {$ref: "#/components/schemas/Lineage"}}
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -223,6 +224,13 @@ components:
     Key: {type: string, minLength: 1, maxLength: 512}
     Field: {type: string, minLength: 1, maxLength: 64}
     State: {type: string, maxLength: 128}
+    Lineage:
+      description: |
+        Names the cluster and its latest forced recovery. It is opaque. A client may keep the one that it was last
+        told as a part of a new id, and must then send it unchanged with every copy, cancel and look-up.
+      type: string
+      pattern: "^[A-Za-z0-9._~-]*$"
+    Shards: {description: "A key's shard is its XXH64, with the seed 0, modulo this.", type: integer, minimum: 1}
     WriteRequest:
       description: |
         `client` and `seq` are the request id. `seq` is cluster time at the first send, in
@@ -238,6 +246,20 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         ops: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Op"}}
         then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
+        lineage: {$ref: "#/components/schemas/Lineage"}
+    WriteBatch:
+      type: object
+      additionalProperties: false
+      properties:
+        writes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/WriteRequest"}}
+    AnswerBatch:
+      description: An answer for each write, in the same order.
+      type: object
+      properties:
+        answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+        now: {$ref: "#/components/schemas/Uint64"}
+        lineage: {$ref: "#/components/schemas/Lineage"}
+        shards: {$ref: "#/components/schemas/Shards"}
     FollowUp:
       description: |
         A change to another record. If the write applies, it applies exactly once, a little later, or is listed if its record refuses it.
@@ -327,6 +349,7 @@ components:
         client: {$ref: "#/components/schemas/Client"}
         seq: {$ref: "#/components/schemas/Uint64"}
         key: {$ref: "#/components/schemas/Key"}
+        lineage: {$ref: "#/components/schemas/Lineage"}
     Answer:
       type: object
       properties:
@@ -336,6 +359,15 @@ components:
         position: {$ref: "#/components/schemas/Uint64"}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         now: {$ref: "#/components/schemas/Uint64"}
+        lineage: {$ref: "#/components/schemas/Lineage"}
+        original: {$ref: "#/components/schemas/Answer"}
+        checksum:
+          description: |
+            With `INVALID`, if the node read the request to its end: the first 16 hex digits of the SHA-256 of the body,
+            or of a GET's query. If it is not that of what was sent, the answer counts as silence.
+          type: string
+          pattern: "^[0-9a-f]{16}$"
+        stuck: {description: "With `UNKNOWN`: the shard has had no owner for seconds. The node may then answer without waiting for one.", type: boolean}
     Outcome:
       type: string
       enum: [APPLIED, NOT_APPLIED, UNKNOWN, EXPIRED, INVALID]
@@ -364,6 +396,33 @@ components:
         states: {type: object, additionalProperties: {$ref: "#/components/schemas/State"}}
         histories: {type: object, additionalProperties: {$ref: "#/components/schemas/Uint64"}}
         expiresAt: {$ref: "#/components/schemas/Uint64"}
+    RecordsRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        keys: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+        last: {description: How many of the newest events to give of each history., type: integer, minimum: 0, maximum: 1000}
+        partial:
+          description: If set, a record that can't be read now, or does not fit into the answer, gets a `refusal`. If not, the whole call does.
+          type: boolean
+    RecordBatch:
+      description: A record for each key, in the same order.
+      type: object
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/KeyedRecord"}}
+    KeyedRecord:
+      description: A record with its key, and the newest events of its histories. With a `refusal`, nothing is known of it.
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        found: {type: boolean}
+        counters: {type: object, additionalProperties: {$ref: "#/components/schemas/Int64"}}
+        states: {type: object, additionalProperties: {$ref: "#/components/schemas/State"}}
+        histories: {type: object, additionalProperties: {$ref: "#/components/schemas/Uint64"}}
+        expiresAt: {$ref: "#/components/schemas/Uint64"}
+        events: {type: object, additionalProperties: {$ref: "#/components/schemas/HistoryPage"}}
+        refusal: {$ref: "#/components/schemas/Answer"}
     HistoryPage:
       description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one."
       type: object
@@ -393,3 +452,5 @@ components:
       required: [now]
       properties:
         now: {$ref: "#/components/schemas/Uint64"}
+        lineage: {$ref: "#/components/schemas/Lineage"}
+        shards: {$ref: "#/components/schemas/Shards"}

@@ -12,6 +12,7 @@ const maxPlainSize = MaxEventSize
 // Plain reads the commonest requests where they lie, and allocates nothing. A request is plain if
 //
 //   - it is a read of a record, or a write of adds, appends and moves, with any follow-ups of those,
+//   - it names no outbox's claims,
 //   - it has its fields in the order of their numbers, as encoders lay them out, and
 //   - it would pass Screen and Check.
 //
@@ -24,6 +25,8 @@ type Plain struct {
 	// These are a write's.
 	Client     []byte
 	Seq, After uint64
+	// Lineage follows the follow-ups, and so is known only once NextFollowUp has passed the last.
+	Lineage []byte
 
 	rest fields
 	// opsField is the number of the operations in the message that is being read.
@@ -68,13 +71,13 @@ func (p *Plain) Begin(message []byte) bool {
 	}
 	p.Client, p.Seq, p.After, p.Key = r.bytes(writeClient), r.number(writeSeq), r.number(writeAfter), r.bytes(writeKey)
 	timely := p.Seq >= MinSeq && p.Seq <= MaxSeq && p.After < p.Seq && (p.After == 0 || p.After >= MinSeq)
-	return timely && isName(p.Client, MaxClientSize) && isName(p.Key, MaxKeySize) && p.More()
+	return timely && isName(p.Client, MaxClientSize) && isPlainKey(p.Key) && p.More()
 }
 
 // More reports whether there is an operation for Next.
 func (p *Plain) More() bool {
 	r := &p.rest
-	return r.at < r.end && (r.data[r.at]>>3 != writeThen || p.opsField != writeOps)
+	return r.at < r.end && (r.data[r.at]>>3 == writeOps || p.opsField != writeOps)
 }
 
 // Next reads an operation, and reports whether the write is still plain.
@@ -108,6 +111,8 @@ func (p *Plain) Next(op *PlainOp) bool {
 	r.end = outer
 	return good && r.at == end && isName(op.Field, MaxFieldSize)
 }
+
+func isPlainKey(key []byte) bool { return isName(key, MaxKeySize) && !IsClaim(key) }
 
 func isName(text []byte, limit int) bool { return len(text) > 0 && isText(text, limit) }
 

@@ -2,18 +2,16 @@ package api
 
 // A follow-up is plain if its operations are, and have no condition.
 
-// A follow-up is plain if its operations are, and have no condition.
-
 // NextFollowUp goes on from the last operation of a write or of its follow-up. It returns the next one's key, and More and
 // Next are then for its operations. It returns nil after the last, and good says whether the write is still plain.
 func (p *Plain) NextFollowUp() (key []byte, good bool) {
 	r := &p.rest
 	r.end = len(r.data)
-	if r.at == r.end {
-		return nil, true
+	if !r.enter(writeThen) {
+		p.Lineage = r.bytes(writeLineage)
+		return nil, r.at == r.end
 	}
-	p.followUps++
-	if p.followUps > MaxFollowUps || !r.enter(writeThen) {
+	if p.followUps++; p.followUps > MaxFollowUps {
 		return nil, false
 	}
 	return p.enterFollowUp()
@@ -21,7 +19,7 @@ func (p *Plain) NextFollowUp() (key []byte, good bool) {
 
 func (p *Plain) enterFollowUp() (key []byte, good bool) {
 	p.opsField, key = followUpOps, p.rest.bytes(followUpKey)
-	return key, isName(key, MaxKeySize) && p.More()
+	return key, isPlainKey(key) && p.More()
 }
 
 // BeginQueued is Begin for a QueuedFollowUp.
@@ -43,8 +41,8 @@ func PlainFollowUps(list [][]byte, message []byte) [][]byte {
 	for p.More() {
 		p.rest.bytes(writeOps)
 	}
-	for p.rest.at < p.rest.end {
-		list = append(list, p.rest.bytes(writeThen))
+	for followUp := p.rest.bytes(writeThen); followUp != nil; followUp = p.rest.bytes(writeThen) {
+		list = append(list, followUp)
 	}
 	return list
 }

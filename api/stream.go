@@ -2,7 +2,7 @@ package api
 
 // The library's stream starts as an HTTP/1.1 GET of StreamPath with
 // "Connection: Upgrade" and "Upgrade: " + StreamProtocol, which the node
-// answers with 101, and its cluster's id in ClusterHeader. From then on each side sends frames:
+// answers with 101, and its cluster's id in ClusterHeader and its lineage in LineageHeader. From then on each side sends frames:
 // Requests one way and Responses, in any order, the other.
 //
 // A frame is the length of its message and the message's CRC-32C, each in four
@@ -14,6 +14,9 @@ package api
 // lost nothing, so sending again would not help. After a frame that is too long
 // or fails its checksum, it sends an UNKNOWN notice and hangs up.
 //
+// A notice also tells when the lineage has changed. No answer repeats it, and none has a checksum
+// of its request: a frame that was damaged on its way fails its own.
+//
 // While a large frame arrives, with the client's pings behind it, the node sends notices that
 // hold nothing but when the next is due.
 //
@@ -23,6 +26,7 @@ const (
 	StreamPath     = "/v1/stream"
 	StreamProtocol = "waybill/1"
 	ClusterHeader  = "Waybill-Cluster"
+	LineageHeader  = "Waybill-Lineage"
 
 	FrameHeaderSize = 8
 )

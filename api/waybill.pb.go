@@ -109,7 +109,7 @@ const (
 	Cause_TIMED_OUT Cause = 14
 	// This node is starting or stopping. Use another.
 	Cause_NOT_SERVING Cause = 15
-	// A look-up found the id neither recorded nor shut out.
+	// A look-up found the id neither recorded nor shut out, or a write was undecided when its batch was answered.
 	Cause_STILL_OPEN Cause = 16
 	// The shard is being restored or recovered, or time that passed in an outage is not yet believed. No other node will do better.
 	Cause_RESTORING Cause = 17
@@ -227,7 +227,10 @@ type WriteRequest struct {
 	Key   string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Ops   []*Op  `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
 	// If the write applies, each of these applies exactly once, a little later, or is listed if its record refuses it. If not, none does.
-	Then          []*FollowUp `protobuf:"bytes,6,rep,name=then,proto3" json:"then,omitempty"`
+	Then []*FollowUp `protobuf:"bytes,6,rep,name=then,proto3" json:"then,omitempty"`
+	// The lineage that a node last told when the id was made, if the client keeps that. It is then
+	// a part of the id: every copy, cancel and look-up has it unchanged.
+	Lineage       string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +307,128 @@ func (x *WriteRequest) GetThen() []*FollowUp {
 	return nil
 }
 
+func (x *WriteRequest) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+// WriteBatch has up to 1,000 writes. It is not atomic: each has its own id and its own answer.
+// A client's writes to a shard apply in the order of their seqs, so only its first to each shard needs `after`.
+type WriteBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*WriteRequest        `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteBatch) Reset() {
+	*x = WriteBatch{}
+	mi := &file_waybill_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBatch) ProtoMessage() {}
+
+func (x *WriteBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
+func (*WriteBatch) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WriteBatch) GetWrites() []*WriteRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// AnswerBatch has an answer for each write of a batch, in the same order. The rest is as in Time.
+type AnswerBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Now           uint64                 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	Lineage       string                 `protobuf:"bytes,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Shards        uint32                 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerBatch) Reset() {
+	*x = AnswerBatch{}
+	mi := &file_waybill_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerBatch) ProtoMessage() {}
+
+func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
+func (*AnswerBatch) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AnswerBatch) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *AnswerBatch) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *AnswerBatch) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *AnswerBatch) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 // FollowUp is a change to another record, on any shard. Its operations have no conditions.
 type FollowUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +440,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +452,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +465,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{1}
+	return file_waybill_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FollowUp) GetKey() string {
@@ -375,7 +500,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +512,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +525,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{2}
+	return file_waybill_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Op) GetOp() isOp_Op {
@@ -532,7 +657,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +669,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +682,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{3}
+	return file_waybill_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Add) GetField() string {
@@ -599,7 +724,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +736,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +749,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{4}
+	return file_waybill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Append) GetField() string {
@@ -653,7 +778,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +790,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +803,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{5}
+	return file_waybill_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetField() string {
@@ -715,7 +840,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +852,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +865,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{6}
+	return file_waybill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expire) GetTtlSeconds() uint32 {
@@ -762,7 +887,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +899,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +912,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trim) GetField() string {
@@ -815,7 +940,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +952,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +965,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Set) GetField() string {
@@ -868,7 +993,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1005,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1018,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delete) GetField() string {
@@ -921,7 +1046,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1058,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1071,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -1063,14 +1188,24 @@ type Answer struct {
 	Now   uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	Cause Cause  `protobuf:"varint,5,opt,name=cause,proto3,enum=waybill.v1.Cause" json:"cause,omitempty"`
 	// With TRIMMED the first that is kept, with REWOUND the last that is sure to be what it was, and with REPLACED the last that there was, if that is known.
-	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	// As in Time. A batch has it once for all its answers, and the stream tells it in other ways.
+	Lineage string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// With EXPIRED, if it was a leap of the clocks that expired the id: the answer that is recorded for it, if any.
+	Original *Answer `protobuf:"bytes,8,opt,name=original,proto3" json:"original,omitempty"`
+	// With INVALID over HTTP and gRPC, if the node read the request to its end: the first 16 digits, in lower-case hex, of
+	// the SHA-256 of the body, of a GET's query, or of the inflated message. In a batch it is that of the whole batch.
+	// If it is not that of what was sent, the request was damaged on its way, and the answer counts as silence.
+	Checksum string `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// With UNKNOWN: the shard has had no owner for seconds. Over HTTP and gRPC the node then answers without waiting for one.
+	Stuck         bool `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1217,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1230,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1140,19 +1275,48 @@ func (x *Answer) GetPosition() uint64 {
 	return 0
 }
 
+func (x *Answer) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Answer) GetOriginal() *Answer {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *Answer) GetChecksum() string {
+	if x != nil {
+		return x.Checksum
+	}
+	return ""
+}
+
+func (x *Answer) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
 // WriteID names a write to cancel or look up. The key finds its shard.
 type WriteID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Lineage       string                 `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1328,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1341,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteID) GetClient() string {
@@ -1201,6 +1365,13 @@ func (x *WriteID) GetKey() string {
 	return ""
 }
 
+func (x *WriteID) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
 type KeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1210,7 +1381,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1393,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1406,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -1259,7 +1430,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1442,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1455,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1315,6 +1486,217 @@ func (x *Record) GetExpiresAt() uint64 {
 	return 0
 }
 
+// RecordsRequest reads up to 1,000 records. Each is a strong read of its own.
+type RecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// How many of the newest events to give of each history.
+	Last uint32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// If set, a record that can't be read now, or does not fit into the answer, gets a refusal. If not, the whole call does.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordsRequest) Reset() {
+	*x = RecordsRequest{}
+	mi := &file_waybill_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordsRequest) ProtoMessage() {}
+
+func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
+func (*RecordsRequest) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecordsRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RecordsRequest) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RecordsRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// KeyedRecord is a Record with its key.
+type KeyedRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Found     bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Counters  map[string]int64       `protobuf:"bytes,3,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	States    map[string]string      `protobuf:"bytes,4,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Histories map[string]uint64      `protobuf:"bytes,5,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ExpiresAt uint64                 `protobuf:"varint,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// By history: its newest events, oldest first.
+	Events map[string]*HistoryPage `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only if the request allowed it. Nothing is then known of the record, and found says nothing.
+	Refusal       *Answer `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyedRecord) Reset() {
+	*x = KeyedRecord{}
+	mi := &file_waybill_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyedRecord) ProtoMessage() {}
+
+func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
+func (*KeyedRecord) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *KeyedRecord) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KeyedRecord) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *KeyedRecord) GetCounters() map[string]int64 {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetStates() map[string]string {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetHistories() map[string]uint64 {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetExpiresAt() uint64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *KeyedRecord) GetEvents() map[string]*HistoryPage {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *KeyedRecord) GetRefusal() *Answer {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+// RecordBatch has a record for each key, in the same order.
+type RecordBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*KeyedRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBatch) Reset() {
+	*x = RecordBatch{}
+	mi := &file_waybill_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBatch) ProtoMessage() {}
+
+func (x *RecordBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
+func (*RecordBatch) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecordBatch) GetRecords() []*KeyedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1335,7 +1717,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1729,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1742,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -1425,7 +1807,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1819,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1832,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1495,7 +1877,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1889,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1902,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -1557,7 +1939,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1951,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1964,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1621,7 +2003,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +2015,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,19 +2028,25 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
+// Time has what a client needs to make ids.
 type Time struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Now           uint64                 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Cluster time, in microseconds since 1970.
+	Now uint64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	// Names the cluster and its latest forced recovery. It is opaque, and safe in a URL.
+	Lineage string `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A key's shard is its XXH64, with the seed 0, modulo this.
+	Shards        uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +2058,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,12 +2071,26 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Time) GetNow() uint64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *Time) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Time) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return 0
 }
@@ -1705,7 +2107,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2119,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2132,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -1769,7 +2171,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2183,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2196,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -1846,7 +2248,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2260,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2273,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -1934,7 +2336,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2348,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2361,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -1993,7 +2395,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2407,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2420,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -2069,7 +2471,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2483,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2496,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -2171,7 +2573,7 @@ type FollowUpGap struct {
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2585,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2598,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -2254,7 +2656,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2668,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2681,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -2315,7 +2717,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2729,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2742,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -2377,7 +2779,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2791,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2804,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -2443,7 +2845,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2857,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2870,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -2493,7 +2895,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2907,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2920,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -2580,7 +2982,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2994,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +3007,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -2789,7 +3191,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3203,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3216,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -2850,13 +3252,15 @@ type Response struct {
 	// With UNKNOWN: how long to wait before the resend, or 0 for a client's own backoff.
 	// With the notice that requests wait their turn: how long the node may now be silent.
 	RetryAfterMicros uint32 `protobuf:"varint,11,opt,name=retry_after_micros,json=retryAfterMicros,proto3" json:"retry_after_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in the notice that the lineage is no longer the one that the stream began with, or was last told.
+	Lineage       string `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3272,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3285,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3007,6 +3411,13 @@ func (x *Response) GetRetryAfterMicros() uint32 {
 	return 0
 }
 
+func (x *Response) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
 type isResponse_Response interface {
 	isResponse_Response()
 }
@@ -3071,14 +3482,23 @@ var File_waybill_proto protoreflect.FileDescriptor
 const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"\rwaybill.proto\x12\n" +
-	"waybill.v1\"\xac\x01\n" +
+	"waybill.v1\"\xc6\x01\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12 \n" +
 	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\x12(\n" +
-	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\">\n" +
+	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\x12\x18\n" +
+	"\alineage\x18\a \x01(\tR\alineage\">\n" +
+	"\n" +
+	"WriteBatch\x120\n" +
+	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"\x7f\n" +
+	"\vAnswerBatch\x12,\n" +
+	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x18\n" +
+	"\alineage\x18\x03 \x01(\tR\alineage\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\">\n" +
 	"\bFollowUp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
 	"\x03ops\x18\x02 \x03(\v2\x0e.waybill.v1.OpR\x03ops\"\xae\x02\n" +
@@ -3124,18 +3544,24 @@ const file_waybill_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
 	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
 	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
-	"\x06result\"\xd4\x01\n" +
+	"\x06result\"\xd0\x02\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
 	"\aresults\x18\x03 \x03(\v2\x12.waybill.v1.ResultR\aresults\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x04R\x03now\x12'\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x11.waybill.v1.CauseR\x05cause\x12\x1a\n" +
-	"\bposition\x18\x06 \x01(\x04R\bposition\"E\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\x12\x18\n" +
+	"\alineage\x18\a \x01(\tR\alineage\x12.\n" +
+	"\boriginal\x18\b \x01(\v2\x12.waybill.v1.AnswerR\boriginal\x12\x1a\n" +
+	"\bchecksum\x18\t \x01(\tR\bchecksum\x12\x14\n" +
+	"\x05stuck\x18\n" +
+	" \x01(\bR\x05stuck\"_\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\x1e\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
+	"\alineage\x18\x04 \x01(\tR\alineage\"\x1e\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x94\x03\n" +
@@ -3153,7 +3579,35 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"R\n" +
+	"\x0eRecordsRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\x8f\x05\n" +
+	"\vKeyedRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12A\n" +
+	"\bcounters\x18\x03 \x03(\v2%.waybill.v1.KeyedRecord.CountersEntryR\bcounters\x12;\n" +
+	"\x06states\x18\x04 \x03(\v2#.waybill.v1.KeyedRecord.StatesEntryR\x06states\x12D\n" +
+	"\thistories\x18\x05 \x03(\v2&.waybill.v1.KeyedRecord.HistoriesEntryR\thistories\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\x04R\texpiresAt\x12;\n" +
+	"\x06events\x18\a \x03(\v2#.waybill.v1.KeyedRecord.EventsEntryR\x06events\x12,\n" +
+	"\arefusal\x18\b \x01(\v2\x12.waybill.v1.AnswerR\arefusal\x1a;\n" +
+	"\rCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a9\n" +
+	"\vStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eHistoriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aR\n" +
+	"\vEventsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.waybill.v1.HistoryPageR\x05value:\x028\x01\"@\n" +
+	"\vRecordBatch\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\"\xaf\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x12\n" +
@@ -3177,9 +3631,11 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\"\a\n" +
-	"\x05Empty\"\x18\n" +
+	"\x05Empty\"J\n" +
 	"\x04Time\x12\x10\n" +
-	"\x03now\x18\x01 \x01(\x04R\x03now\"m\n" +
+	"\x03now\x18\x01 \x01(\x04R\x03now\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\tR\alineage\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"m\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
@@ -3259,7 +3715,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\arefused\x18\v \x01(\v2\x1a.waybill.v1.RefusedRequestH\x00R\arefusedB\t\n" +
 	"\arequest\"\x1a\n" +
 	"\x04Pong\x12\x12\n" +
-	"\x04open\x18\x01 \x03(\x04R\x04open\"\xdf\x04\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xf9\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -3275,7 +3731,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\arefused\x18\x0e \x01(\v2\x17.waybill.v1.RefusedPageH\x00R\arefused\x12#\n" +
 	"\rgather_micros\x18\n" +
 	" \x01(\rR\fgatherMicros\x12,\n" +
-	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicrosB\n" +
+	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicros\x12\x18\n" +
+	"\alineage\x18\x0f \x01(\tR\alineageB\n" +
 	"\n" +
 	"\bresponse*g\n" +
 	"\aOutcome\x12\x17\n" +
@@ -3339,114 +3796,133 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),            // 0: waybill.v1.Outcome
 	(Cause)(0),              // 1: waybill.v1.Cause
 	(*WriteRequest)(nil),    // 2: waybill.v1.WriteRequest
-	(*FollowUp)(nil),        // 3: waybill.v1.FollowUp
-	(*Op)(nil),              // 4: waybill.v1.Op
-	(*Add)(nil),             // 5: waybill.v1.Add
-	(*Append)(nil),          // 6: waybill.v1.Append
-	(*Move)(nil),            // 7: waybill.v1.Move
-	(*Expire)(nil),          // 8: waybill.v1.Expire
-	(*Trim)(nil),            // 9: waybill.v1.Trim
-	(*Set)(nil),             // 10: waybill.v1.Set
-	(*Delete)(nil),          // 11: waybill.v1.Delete
-	(*Result)(nil),          // 12: waybill.v1.Result
-	(*Answer)(nil),          // 13: waybill.v1.Answer
-	(*WriteID)(nil),         // 14: waybill.v1.WriteID
-	(*KeyRequest)(nil),      // 15: waybill.v1.KeyRequest
-	(*Record)(nil),          // 16: waybill.v1.Record
-	(*HistoryRequest)(nil),  // 17: waybill.v1.HistoryRequest
-	(*Event)(nil),           // 18: waybill.v1.Event
-	(*HistoryPage)(nil),     // 19: waybill.v1.HistoryPage
-	(*Route)(nil),           // 20: waybill.v1.Route
-	(*Empty)(nil),           // 21: waybill.v1.Empty
-	(*Time)(nil),            // 22: waybill.v1.Time
-	(*QueuedFollowUp)(nil),  // 23: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),    // 24: waybill.v1.DeliveryMark
-	(*Delivery)(nil),        // 25: waybill.v1.Delivery
-	(*Delivered)(nil),       // 26: waybill.v1.Delivered
-	(*RefusedRequest)(nil),  // 27: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil), // 28: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),     // 29: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),     // 30: waybill.v1.RefusedPage
-	(*Hint)(nil),            // 31: waybill.v1.Hint
-	(*NodeAddress)(nil),     // 32: waybill.v1.NodeAddress
-	(*MapRequest)(nil),      // 33: waybill.v1.MapRequest
-	(*ShardMap)(nil),        // 34: waybill.v1.ShardMap
-	(*Request)(nil),         // 35: waybill.v1.Request
-	(*Pong)(nil),            // 36: waybill.v1.Pong
-	(*Response)(nil),        // 37: waybill.v1.Response
-	nil,                     // 38: waybill.v1.Record.CountersEntry
-	nil,                     // 39: waybill.v1.Record.StatesEntry
-	nil,                     // 40: waybill.v1.Record.HistoriesEntry
+	(*WriteBatch)(nil),      // 3: waybill.v1.WriteBatch
+	(*AnswerBatch)(nil),     // 4: waybill.v1.AnswerBatch
+	(*FollowUp)(nil),        // 5: waybill.v1.FollowUp
+	(*Op)(nil),              // 6: waybill.v1.Op
+	(*Add)(nil),             // 7: waybill.v1.Add
+	(*Append)(nil),          // 8: waybill.v1.Append
+	(*Move)(nil),            // 9: waybill.v1.Move
+	(*Expire)(nil),          // 10: waybill.v1.Expire
+	(*Trim)(nil),            // 11: waybill.v1.Trim
+	(*Set)(nil),             // 12: waybill.v1.Set
+	(*Delete)(nil),          // 13: waybill.v1.Delete
+	(*Result)(nil),          // 14: waybill.v1.Result
+	(*Answer)(nil),          // 15: waybill.v1.Answer
+	(*WriteID)(nil),         // 16: waybill.v1.WriteID
+	(*KeyRequest)(nil),      // 17: waybill.v1.KeyRequest
+	(*Record)(nil),          // 18: waybill.v1.Record
+	(*RecordsRequest)(nil),  // 19: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),     // 20: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),     // 21: waybill.v1.RecordBatch
+	(*HistoryRequest)(nil),  // 22: waybill.v1.HistoryRequest
+	(*Event)(nil),           // 23: waybill.v1.Event
+	(*HistoryPage)(nil),     // 24: waybill.v1.HistoryPage
+	(*Route)(nil),           // 25: waybill.v1.Route
+	(*Empty)(nil),           // 26: waybill.v1.Empty
+	(*Time)(nil),            // 27: waybill.v1.Time
+	(*QueuedFollowUp)(nil),  // 28: waybill.v1.QueuedFollowUp
+	(*DeliveryMark)(nil),    // 29: waybill.v1.DeliveryMark
+	(*Delivery)(nil),        // 30: waybill.v1.Delivery
+	(*Delivered)(nil),       // 31: waybill.v1.Delivered
+	(*RefusedRequest)(nil),  // 32: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil), // 33: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),     // 34: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),     // 35: waybill.v1.RefusedPage
+	(*Hint)(nil),            // 36: waybill.v1.Hint
+	(*NodeAddress)(nil),     // 37: waybill.v1.NodeAddress
+	(*MapRequest)(nil),      // 38: waybill.v1.MapRequest
+	(*ShardMap)(nil),        // 39: waybill.v1.ShardMap
+	(*Request)(nil),         // 40: waybill.v1.Request
+	(*Pong)(nil),            // 41: waybill.v1.Pong
+	(*Response)(nil),        // 42: waybill.v1.Response
+	nil,                     // 43: waybill.v1.Record.CountersEntry
+	nil,                     // 44: waybill.v1.Record.StatesEntry
+	nil,                     // 45: waybill.v1.Record.HistoriesEntry
+	nil,                     // 46: waybill.v1.KeyedRecord.CountersEntry
+	nil,                     // 47: waybill.v1.KeyedRecord.StatesEntry
+	nil,                     // 48: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                     // 49: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	4,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	3,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
-	4,  // 2: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
-	5,  // 3: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	6,  // 4: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	7,  // 5: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	8,  // 6: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	9,  // 7: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
-	10, // 8: waybill.v1.Op.set:type_name -> waybill.v1.Set
-	11, // 9: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
-	0,  // 10: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	12, // 11: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 12: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	38, // 13: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	39, // 14: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	40, // 15: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	18, // 16: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	3,  // 17: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	24, // 18: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	24, // 19: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	3,  // 20: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	29, // 21: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	28, // 22: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	32, // 23: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 24: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	14, // 25: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	14, // 26: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	15, // 27: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	17, // 28: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	15, // 29: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	33, // 30: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	21, // 31: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	25, // 32: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	27, // 33: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	31, // 34: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	13, // 35: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	16, // 36: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	19, // 37: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	20, // 38: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	34, // 39: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	21, // 40: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	36, // 41: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	26, // 42: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	30, // 43: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	2,  // 44: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	14, // 45: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	14, // 46: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	15, // 47: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	17, // 48: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	15, // 49: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	21, // 50: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	13, // 51: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	13, // 52: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	13, // 53: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	16, // 54: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	19, // 55: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	20, // 56: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	22, // 57: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	51, // [51:58] is the sub-list for method output_type
-	44, // [44:51] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	6,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	5,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	2,  // 2: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
+	15, // 3: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
+	6,  // 4: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	7,  // 5: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	8,  // 6: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	9,  // 7: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	10, // 8: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	11, // 9: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	12, // 10: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	13, // 11: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	0,  // 12: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	14, // 13: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 14: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	15, // 15: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
+	43, // 16: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	44, // 17: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	45, // 18: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	46, // 19: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	47, // 20: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	48, // 21: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	49, // 22: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	15, // 23: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	20, // 24: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	23, // 25: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	5,  // 26: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	29, // 27: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	29, // 28: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	5,  // 29: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	34, // 30: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	33, // 31: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	37, // 32: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 33: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	16, // 34: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	16, // 35: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	17, // 36: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	22, // 37: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	17, // 38: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	38, // 39: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	26, // 40: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	30, // 41: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	32, // 42: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	36, // 43: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	15, // 44: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	18, // 45: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	24, // 46: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	25, // 47: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	39, // 48: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	26, // 49: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	41, // 50: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	31, // 51: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	35, // 52: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	24, // 53: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	2,  // 54: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	16, // 55: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	16, // 56: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	17, // 57: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	22, // 58: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	17, // 59: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	26, // 60: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	15, // 61: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	15, // 62: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	15, // 63: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	18, // 64: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	24, // 65: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	25, // 66: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	27, // 67: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	61, // [61:68] is the sub-list for method output_type
+	54, // [54:61] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -3454,7 +3930,7 @@ func file_waybill_proto_init() {
 	if File_waybill_proto != nil {
 		return
 	}
-	file_waybill_proto_msgTypes[2].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[4].OneofWrappers = []any{
 		(*Op_Add)(nil),
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
@@ -3463,8 +3939,8 @@ func file_waybill_proto_init() {
 		(*Op_Set)(nil),
 		(*Op_Delete)(nil),
 	}
-	file_waybill_proto_msgTypes[3].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[10].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[5].OneofWrappers = []any{}
+	file_waybill_proto_msgTypes[12].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
@@ -3472,7 +3948,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[33].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[38].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -3484,7 +3960,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[35].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[40].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -3501,7 +3977,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/digest"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
@@ -46,6 +47,8 @@ type Brief struct {
 	Seq, After uint64
 	// Fingerprint covers the key, the operations and the follow-ups. `after` is left out because a retry may change it.
 	Fingerprint uint64
+	// Lineage is zero if the client keeps none in its ids.
+	Lineage cluster.LineageName
 
 	text []byte
 	// space holds the text of an ordinary write.
@@ -78,6 +81,7 @@ func (c *Call) Prepare() {
 	b, request := &c.brief, c.request
 	key := request.Key()
 	b.Kind, b.KeyID, b.text = Other, IDOf(key), b.space[:0]
+	b.Lineage, _ = lineageOf(request) // It has passed Check.
 	switch body := request.Request.(type) {
 	case *api.Request_Write:
 		if size := requestSize(c.Charge()); size > 2*len(b.space) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/digest"
 	"github.com/parcelwise/waybill/internal/model/operation"
@@ -28,7 +29,7 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	}
 	b := &s.brief
 	room, text := s.buffers(len(message))
-	b.Kind, b.ClientID, b.Seq, b.After, b.Fingerprint = Read, digest.Sum{}, 0, 0, 0
+	b.Kind, b.ClientID, b.Seq, b.After, b.Fingerprint, b.Lineage = Read, digest.Sum{}, 0, 0, 0, cluster.LineageName{}
 	b.KeyID, s.charge = IDOf(codec.ViewString(p.Key)), readCharge
 	text = append(text, p.Client...)
 	b.keyAt = uint32(len(text))
@@ -46,7 +47,8 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 			b.Kind = WriteThen
 			text, plain = operation.PackPlain(appendFollowUpKey(text, key), &p)
 		}
-		if !plain {
+		var err error
+		if b.Lineage, err = cluster.ParseLineageName(p.Lineage); !plain || err != nil {
 			return false
 		}
 		b.ClientID, b.Seq, b.After, b.Fingerprint = digest.Bytes(p.Client), p.Seq, p.After, fingerprint(text[b.keyAt:])

@@ -48,6 +48,11 @@ func edges() (messages [][]byte) {
 		messages = append(messages,
 			encode(func(w *api.WriteRequest) { w.Seq, w.After = time, 0 }, add), encode(func(w *api.WriteRequest) { w.After = time }, add))
 	}
+	for _, lineage := range []string{"AAAAAAAAAAE", "AAAAAAAAAAEAAAAAAAAAAI", "AAAAAAAAAAA", "x"} {
+		messages = append(messages, encode(func(w *api.WriteRequest) { w.Lineage = lineage }, add),
+			encode(func(w *api.WriteRequest) { then(2, "k", add)(w); w.Lineage = lineage }, add))
+	}
+	messages = append(messages, encode(func(w *api.WriteRequest) { w.Key = api.ClaimKey("other") }, move), encode(then(1, api.ClaimKey("hub-17"), add), add))
 	return append(messages, read, encode(nil), encode(nil, &api.Op{}), encode(nil, boundedAdd, move, event), encode(nil, bounded(1, 0)),
 		encode(nil, slices.Repeat([]*api.Op{boundedAdd}, api.MaxOps)...), encode(nil, slices.Repeat([]*api.Op{add}, api.MaxOps+1)...),
 		encode(nil, add, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{}}}), append(encode(nil, add), encode(nil, move)...),
@@ -78,7 +83,7 @@ func FuzzTakePlain(f *testing.F) {
 			clear(input)
 			request, err := api.DecodeRequest(message)
 			require.NoError(t, err)
-			require.Nil(t, request.Check())
+			require.Nil(t, Check(request))
 			want := New(request, nil)
 			require.Equal(t, visible(want.Brief()), visible(s.Brief()))
 			require.GreaterOrEqual(t, s.Charge().Bytes, want.Charge().Bytes)
@@ -108,7 +113,8 @@ func visible(b *Brief) Brief {
 
 func TestOrdinaryRequestsAreTakenWithoutAllocating(t *testing.T) {
 	s := new(Space)
-	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add, event), read} {
+	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add, event), read,
+		encode(func(w *api.WriteRequest) { w.Lineage = "AAAAAAAAAAE" }, add)} {
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			if !s.TakePlain(message, nil) {
 				t.Errorf("%x is not plain", message)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 const (
@@ -51,8 +52,10 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request, p *pass, e endpoin
 	if err != nil {
 		return nil, len(input), malformed(err)
 	}
-	return request, len(input), request.Check()
+	return request, len(input), check(request)
 }
+
+func check(request *api.Request) *api.Answer { return call.Check(request) }
 
 // refuseBody answers a failure to read. That is INVALID only if the same request could never succeed.
 func refuseBody(err error) *api.Answer {
@@ -141,8 +144,8 @@ func countParts(body []byte) (parts int) {
 }
 
 func decodeOutcome(raw []byte) (*api.Request, error) {
-	q := parseQuery(raw, "client", "seq", "key")
-	id := &api.WriteID{Client: q.Get("client"), Seq: q.number("seq"), Key: q.Get("key")}
+	q := parseQuery(raw, "client", "seq", "key", "lineage")
+	id := &api.WriteID{Client: q.Get("client"), Seq: q.number("seq"), Key: q.Get("key"), Lineage: q.Get("lineage")}
 	return &api.Request{Request: &api.Request_Outcome{Outcome: id}}, q.err
 }
 

@@ -101,7 +101,7 @@ func addMethod[In, Out any, P message[In]](service *rpcService, name string, k k
 			if wait := request.GetHistory().Wait(); wait > 0 {
 				_ = call.control.SetWriteDeadline(time.Now().Add(rpcLife + min(wait, api.MaxWait))) // If that fails, the client is gone.
 			}
-			return request, len(data), request.Check()
+			return request, len(data), check(request)
 		})
 		if !call.room.take(response.SizeVT()) {
 			call.room.release()

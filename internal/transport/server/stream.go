@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 const tooManyAnswers = "too many answers are waiting to be sent"
@@ -145,7 +146,7 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 		st.refuse(kindOther, request.Tag, malformed(fmt.Errorf("the frame does not hold a Request: %w", err)))
 		return false
 	}
-	if refusal := cmp.Or(st.lapsed.Load(), request.Check(), st.pass.forbids(request)); refusal != nil {
+	if refusal := cmp.Or(st.lapsed.Load(), call.Check(request), st.pass.forbids(request)); refusal != nil {
 		st.refuse(kindOf(request), request.Tag, refusal)
 		return false
 	}

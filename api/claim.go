@@ -1,0 +1,32 @@
+package api
+
+import "strings"
+
+// ClaimPrefix begins the keys of the records in which outboxes claim their ids. It starts with one of
+// the code points that Unicode keeps out of text for programs' own use, and which JSON, protobuf and URLs carry.
+const ClaimPrefix = "\uFDD0outbox/"
+
+// ClaimKey returns the key of the claims of an outbox's identity, NAME/STREAM.
+func ClaimKey(identity string) string { return ClaimPrefix + identity }
+
+// IsClaim reports whether key is that of an outbox's claims, and so of no user's record.
+func IsClaim[Text string | []byte](key Text) bool {
+	return len(key) >= len(ClaimPrefix) && string(key[:len(ClaimPrefix)]) == ClaimPrefix
+}
+
+// claim lets only a name's own clients add to its claims, and nobody take from them. As a token
+// covers the clients of its name and no others, it needs no rule of its own for these keys.
+func (c *checker) claim(w *WriteRequest) {
+	owner, _, _ := strings.Cut(w.Key[len(ClaimPrefix):], "/")
+	if name, _, _ := strings.Cut(w.Client, "/"); name != owner {
+		c.refuse(Cause_FORBIDDEN, "the key is that of the claims of an outbox of %.128q, which no other may change", owner)
+	}
+	for _, op := range w.Ops {
+		if op.GetMove() == nil && op.GetAppend() == nil {
+			c.refuse(Cause_FORBIDDEN, "the key is that of an outbox's claims, which take only move and append")
+		}
+	}
+	if len(w.Then) > 0 {
+		c.refuse(Cause_FORBIDDEN, "the key is that of an outbox's claims, which take no follow-ups")
+	}
+}
