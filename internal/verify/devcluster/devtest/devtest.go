@@ -41,13 +41,13 @@ func Overlap() {
 	}
 }
 
-// Build compiles the waybill program into dir and returns its path.
+// Build compiles the waybill program into dir, with the race detector if the test has it, and returns its path.
 func Build(ctx context.Context, dir string) (string, error) {
 	path, err := filepath.Abs(filepath.Join(dir, "waybill"))
 	if err != nil {
 		return "", err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "github.com/parcelwise/waybill/cmd/waybill")
+	build := exec.CommandContext(ctx, "go", "build", raceFlag, "-buildvcs=false", "-o", path, "github.com/parcelwise/waybill/cmd/waybill")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building waybill: %w\n%s", err, output)
 	}

@@ -1,0 +1,5 @@
+//go:build !race
+
+package devtest
+
+const raceFlag = "-race=false"
