@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-var runScripts = flag.Bool("scripts", false, "run the script of each open bug; they load the machine, so run nothing beside them")
+var runScripts = flag.Bool("scripts", false, "run the script of each open bug")
 
 const (
 	root = "../.."
@@ -32,10 +33,13 @@ const (
 	showed = 1
 )
 
+// lacksMeans matches the verdict of a script that needs root, or a tool. CI has them all.
+var lacksMeans = regexp.MustCompile(`^COULD NOT RUN: (\S+ is missing|no (\w+ namespace|folder in memory|firewall|small disk)|this needs)`)
+
 type bug struct {
 	name string
-	// judgesWait is set if the script's verdict depends on how long something took.
-	judgesWait bool
+	// kind is "wait" if the script's verdict depends on how long something took, and otherwise "answer".
+	kind string
 }
 
 func openBugs(t *testing.T) (bugs []bug) {
@@ -44,7 +48,8 @@ func openBugs(t *testing.T) (bugs []bug) {
 	for line := range strings.Lines(string(list)) {
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
 			require.Len(t, words, 2, line)
-			bugs = append(bugs, bug{words[0], words[1] == "wait"})
+			require.Contains(t, []string{"answer", "wait"}, words[1], line)
+			bugs = append(bugs, bug{words[0], words[1]})
 		}
 	}
 	return bugs
@@ -57,43 +62,43 @@ func TestEachOpenBugIsWrittenDown(t *testing.T) {
 	}
 }
 
-// TestExpectedFailures fails only for a script that has rotted, and so no longer shows anything.
+// TestExpectedFailures fails for a script that shows something other than its bug, or that comes to no verdict.
 func TestExpectedFailures(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	if !*runScripts {
-		t.Skip("these want the machine to themselves: give -scripts")
+		t.Skip("these take many minutes: give -scripts")
 	}
-	program := filepath.Join(t.TempDir(), "waybill")
-	output, err := exec.Command("go", "build", "-o", program, root+"/cmd/waybill").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	// The scripts that give nodes clocks of their own need a program that is linked dynamically.
+	t.Setenv("CGO_ENABLED", "1")
+	programs := []string{"WAYBILL=" + build(t, "cmd/waybill", "build"), "SIMULATOR=" + build(t, "internal/verify/sim", "test", "-c", "-vet=off")}
 
-	// Those that judge a wait run after the others, and only two at a time.
-	for _, waits := range []bool{false, true} {
-		t.Run(map[bool]string{false: "answer", true: "wait"}[waits], func(t *testing.T) {
-			places := make(chan struct{}, 2)
+	for _, kind := range []string{"answer", "wait"} {
+		t.Run(kind, func(t *testing.T) {
 			for _, bug := range openBugs(t) {
-				if bug.judgesWait != waits {
-					continue
+				if bug.kind == kind {
+					t.Run(bug.name, func(t *testing.T) {
+						t.Parallel()
+						expectFailure(t, bug.name, programs)
+					})
 				}
-				t.Run(bug.name, func(t *testing.T) {
-					t.Parallel()
-					if waits {
-						places <- struct{}{}
-						defer func() { <-places }()
-					}
-					expectFailure(t, program, bug.name)
-				})
 			}
 		})
 	}
 }
 
-func expectFailure(t *testing.T, program, name string) {
+func build(t *testing.T, folder string, verb ...string) (program string) {
+	program = filepath.Join(t.TempDir(), filepath.Base(folder))
+	output, err := exec.Command("go", append(verb, "-o", program, root+"/"+folder)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}
+
+func expectFailure(t *testing.T, name string, programs []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	script := exec.CommandContext(ctx, "test/known/"+name)
 	script.Dir = root
-	script.Env = append(os.Environ(), "WAYBILL="+program)
+	script.Env = append(os.Environ(), programs...)
 	// A script that gets SIGTERM stops its cluster.
 	script.Cancel = func() error { return script.Process.Signal(syscall.SIGTERM) }
 	script.WaitDelay = time.Minute
@@ -103,15 +108,14 @@ func expectFailure(t *testing.T, program, name string) {
 	}
 	text := strings.TrimSpace(string(output))
 	verdict := text[strings.LastIndex(text, "\n")+1:]
-	switch {
-	case script.ProcessState.ExitCode() == showed:
+	switch status := script.ProcessState.ExitCode(); {
+	case status == showed:
 		t.Logf("failed, as expected. %s", verdict)
-	case script.ProcessState.ExitCode() == passed:
-		t.Logf("PASSED, though expected to fail: if the bug is fixed, give it an ordinary test. %s", verdict)
-	case strings.Contains(verdict, "does not build"):
-		t.Error(text)
+	case status == passed:
+		t.Logf("NOTE: %s did not show its bug. If that is fixed, give it an ordinary test. %s", name, verdict)
+	case lacksMeans.MatchString(verdict) && os.Getenv("CI") == "":
+		t.Skip(verdict)
 	default:
-		// Some need root, FUSE or a loop device.
-		t.Skip(text)
+		t.Errorf("test/known/%s exited %d:\n%s", name, status, text)
 	}
 }

@@ -1,5 +1,11 @@
 # For bugs that the simulator shows under load, in virtual time and with its limits unchanged. Source it after lib.sh.
-go test -c -o "$T/sim.test" ./internal/verify/sim || cannot "the simulator does not build"
+if [ -n "${SIMULATOR:-}" ]; then
+  ln -s "$(realpath "$SIMULATOR")" "$T/sim.test"
+else
+  go test -c -o "$T/sim.test" ./internal/verify/sim || cannot "the simulator does not build"
+fi
+# Its verdicts don't depend on the time that it gets, and those of real nodes beside it may.
+renice -n 19 $$ >/dev/null
 MISSED=
 # A script may set this to the name of the only limit that it is about.
 LIMIT=
@@ -8,6 +14,7 @@ LIMIT=
 play() {
   local name=$1; shift
   (cd internal/verify/sim && GOMAXPROCS=2 "$T/sim.test" "$@") >"$T/sim.out" 2>&1 && return
+  ! grep -E 'broken: |^panic: ' "$T/sim.out" || worse "$name did more than miss a limit"
   grep MISSED "$T/sim.out" | sed "s/^[[:space:]]*/$name: /" | grep . || cannot "$name failed in another way: $(tail -3 "$T/sim.out")"
   ! grep -q "MISSED $LIMIT" "$T/sim.out" || MISSED+=" $name,"
 }
