@@ -36,7 +36,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("PORT", strconv.Itoa(ports.First))
 			env.Setenv("WAYBILL_ADDR", "http://127.0.0.1:"+strconv.Itoa(ports.First))
 			env.Setenv("NOW", strconv.FormatInt(time.Now().UnixMicro(), 10))
-			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
