@@ -20,14 +20,14 @@ dpkg --install "$2"
 waybill version
 systemd-analyze verify waybill.service
 
-sed -i -E 's/10\.0\.0\./127.0.76./g; s/,n2=.*//; /CERTS/d; $a WAYBILL_REPLICAS=1' /etc/waybill/waybill.env
+sed -i -E 's/10\.0\.0\./'$3'/g; s/,n2=.*//; /CERTS/d; $a WAYBILL_REPLICAS=1' /etc/waybill/waybill.env
 unit() { sed -n "s/^$1=//p" /usr/lib/systemd/system/waybill.service; }
 install -d -o $(unit User) -m $(unit StateDirectoryMode) /var/lib/$(unit StateDirectory)
 install -d -o $(unit User) -m $(unit RuntimeDirectoryMode) /run/$(unit RuntimeDirectory)
 env -i $(unit Environment) $(grep '^[A-Z]' $(unit EnvironmentFile)) \
   $(command -v setpriv) --reuid $(unit User) --regid $(unit User) --clear-groups $(unit ExecStart) &
 trap 'kill $! 2>/dev/null || true' EXIT
-export WAYBILL_ADDR=127.0.76.1:7400
+export WAYBILL_ADDR=${3}1:7400
 curl -s --retry 60 --retry-delay 1 --retry-connrefused $WAYBILL_ADDR/livez
 waybill init
 waybill add parcel/1Z9 cod_cents 4000
@@ -40,7 +40,7 @@ echo "kept: $(ls /var/lib/waybill | xargs)"
 `
 
 func TestPackageInstallsRunsAndLeavesTheData(t *testing.T) {
-	output := run(t, inPrivate(t, installAndRun, t.TempDir(), built.debian(runtime.GOARCH)))
+	output := run(t, inPrivate(t, installAndRun, t.TempDir(), built.debian(runtime.GOARCH), someNetwork()))
 	require.Contains(t, output, "waybill "+built.version+" (")
 	require.Contains(t, output, "APPLIED  total 4000")
 	require.Regexp(t, `kept: .*\bdata\b`, output)

@@ -51,9 +51,10 @@ func TestChartsPodsRunFromTheImage(t *testing.T) {
 	require.NoError(t, err)
 	var pods []pod
 	var hosts string
+	network := someNetwork()
 	for _, set := range statefulSets(t, rendered) {
 		for i := range *set.Spec.Replicas {
-			p := pod{fmt.Sprint(set.Name, "-", i), fmt.Sprint("127.0.75.", len(pods)+1), t.TempDir(), set.Spec.Template.Spec}
+			p := pod{fmt.Sprint(set.Name, "-", i), fmt.Sprint(network, len(pods)+1), t.TempDir(), set.Spec.Template.Spec}
 			pods = append(pods, p)
 			hosts += fmt.Sprintf("%s %s.%s\n", p.ip, p.name, domain)
 		}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -32,6 +34,9 @@ func inPrivate(t *testing.T, script string, args ...string) *exec.Cmd {
 	}
 	return exec.Command("unshare", append([]string{"--mount", "bash", "-euc", script, "bash"}, args...)...)
 }
+
+// someNetwork returns the start of loopback addresses, as in "127.75.9.". The nodes take their usual ports, so two runs need addresses that differ.
+func someNetwork() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256)) }
 
 func run(t *testing.T, command *exec.Cmd) string {
 	output, err := command.CombinedOutput()
