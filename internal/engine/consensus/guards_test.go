@@ -20,6 +20,8 @@ import (
 // Turn it on after a change to the fast path: journal/differential-test.md.
 var guards = flag.Bool("guards", false, "remove each of the fast path's guards in turn, and see the tests fail")
 
+var share = overlay.ShareFlag()
+
 // removal is one guard taken out: the source from start to end is replaced by text.
 type removal struct {
 	start, end token.Pos
@@ -31,15 +33,21 @@ func TestEachGuardIsMissed(t *testing.T) {
 	if !*guards {
 		t.Skip("this builds the package once for each guard: give -guards")
 	}
-	for _, name := range []string{"fast.go", "fast_leader.go", "fallback.go", "env.go"} {
+	for i, name := range []string{"fast.go", "fast_leader.go", "fallback.go", "env.go"} {
 		data, err := os.ReadFile(name)
 		require.NoError(t, err)
 		files, source := token.NewFileSet(), string(data)
-		require.NotContains(t, testWith(t, name, source), "FAIL", "the tests fail with every guard in place")
+		if i == 0 {
+			require.NotContains(t, testWith(t, name, source), "FAIL", "the tests fail with every guard in place")
+		}
 		file, err := parser.ParseFile(files, name, source, 0)
 		require.NoError(t, err)
 		for _, r := range removals(file, source) {
-			t.Run(fmt.Sprint(files.Position(r.start), " ", r.text), func(t *testing.T) {
+			guard := fmt.Sprint(files.Position(r.start), " ", r.text)
+			if !share.Has(guard) {
+				continue
+			}
+			t.Run(guard, func(t *testing.T) {
 				t.Parallel()
 				output := testWith(t, name, source[:r.start-file.FileStart]+r.text+source[r.end-file.FileStart:])
 				require.NotContains(t, output, "[build failed]")
