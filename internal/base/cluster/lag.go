@@ -36,3 +36,6 @@ type Lag struct {
 	Skip   Skip `json:"skip,omitzero"`
 	Behind Jump `json:"behind,omitzero"`
 }
+
+// Most returns the longest that the skip puts off any deadline, in µs.
+func (s Skip) Most() uint64 { return uint64(s.Length + s.Earlier.Length) }
