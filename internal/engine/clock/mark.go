@@ -16,7 +16,8 @@ const (
 type Mark struct {
 	// At is in µs since 1970, or 0 in a cluster that has never told the time.
 	At uint64
-	// ran is the stopwatch at the last Follow, and waited how long the present gap has stood.
+	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood.
+	own         uint64
 	ran, waited time.Duration
 }
 
@@ -26,14 +27,13 @@ func (m *Mark) Raise(at uint64) { m.At = max(m.At, at) }
 // Follow moves the mark on, at a node that tells time. Walls is the vote on wall clocks, and ran the node's stopwatch.
 func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 	passed := ran - m.ran
-	m.ran, m.waited = ran, m.waited+passed
-	if shown := min(now, walls); m.At == 0 || shown <= m.At+uint64(maxLeap.Microseconds()) || m.waited >= markWait {
-		m.At, m.waited = max(shown, m.runOn(now, passed)), 0
-	} else {
-		m.At = m.runOn(now, passed)
+	if m.own != 0 { // It runs on from its own last value, as a peer's has counted that span already.
+		m.Raise(min(m.own+uint64(passed.Microseconds()), now))
 	}
-}
-
-func (m *Mark) runOn(now uint64, passed time.Duration) uint64 {
-	return max(m.At, min(m.At+uint64(passed.Microseconds()), now))
+	m.waited += passed
+	if shown := min(now, walls); m.At == 0 || shown <= m.At+uint64(maxLeap.Microseconds()) || m.waited >= markWait {
+		m.Raise(shown)
+		m.waited = 0
+	}
+	m.own, m.ran = m.At, ran
 }

@@ -39,3 +39,14 @@ func TestTheMarkOfTokens(t *testing.T) {
 		require.Equal(t, at(test.want), mark.At, name)
 	}
 }
+
+func TestMarksThatArePassedOnRunNoFaster(t *testing.T) {
+	const began, ahead = 1 << 50, 1 << 51
+	marks := []Mark{{At: began}, {At: began}}
+	for i := range 100 {
+		mark, peer := &marks[i%2], marks[1-i%2]
+		mark.Raise(peer.At)
+		mark.Follow(ahead, ahead, time.Duration(i)*time.Second)
+	}
+	require.InDelta(t, began+99e6, marks[1].At, 1e6)
+}
