@@ -1,0 +1,39 @@
+package clock
+
+import "time"
+
+const (
+	// maxLeap is the longest gap that a mark crosses at once. Tokens allow as much for their issuer's clock.
+	maxLeap = 5 * time.Minute
+	// markWait is how long the clocks must insist on a longer one.
+	markWait = 10 * time.Minute
+)
+
+// Mark is the time up to which tokens have ended for good. It never goes back: nodes log it, and pass it on.
+//
+// It follows the time that both cluster time and the vote on wall clocks have reached, and runs on if those clocks are set back.
+// A start on fast clocks looks like an outage, and would end every token. So it crosses a long gap only after a wait, in which they can be mended.
+type Mark struct {
+	// At is in µs since 1970, or 0 in a cluster that has never told the time.
+	At uint64
+	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood.
+	own         uint64
+	ran, waited time.Duration
+}
+
+// Raise takes a mark from a peer or from the log.
+func (m *Mark) Raise(at uint64) { m.At = max(m.At, at) }
+
+// Follow moves the mark on, at a node that tells time. Walls is the vote on wall clocks, and ran the node's stopwatch.
+func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
+	passed := ran - m.ran
+	if m.own != 0 { // It runs on from its own last value, as a peer's has counted that span already.
+		m.Raise(min(m.own+uint64(passed.Microseconds()), now))
+	}
+	m.waited += passed
+	if shown := min(now, walls); m.At == 0 || shown <= m.At+uint64(maxLeap.Microseconds()) || m.waited >= markWait {
+		m.Raise(shown)
+		m.waited = 0
+	}
+	m.own, m.ran = m.At, ran
+}
