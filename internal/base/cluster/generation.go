@@ -9,6 +9,12 @@ func (m *Map) Generation(shard uint32) uint64 {
 	return m.Generations[shard]
 }
 
+// IsRecovered reports whether a shard's present generation is a forced recovery's.
+func (m *Map) IsRecovered(shard uint32) bool {
+	generation := m.Generation(shard)
+	return generation > 0 && (m.Restore == nil || generation > m.Restore.Last)
+}
+
 // Restore is the catalog's record of filling the cluster from a backup.
 type Restore struct {
 	// Source is the cluster that was backed up, and Cut the shard time that its data is restored to.

@@ -203,3 +203,8 @@ func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.
 		return api.Refusal(api.Cause_STILL_OPEN, "the write has not applied, but a copy still could: retry it or cancel it")
 	}
 }
+
+// InDoubt is recorded for a write whose effect a recovery has kept, though it may never have committed.
+func InDoubt() *api.Answer {
+	return api.Refusal(api.Cause_LOST, "the shard was recovered with this write in doubt: a survivor's effect was kept, but the lost replicas may have given another answer")
+}

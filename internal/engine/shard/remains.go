@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -56,7 +57,7 @@ func (r *Replica) Remains() Remains {
 		reader := entry.Read(e.Data)
 		remains.Time = reader.Times.Time
 		for w := new(entry.Write); reader.Next(w); {
-			if w.Seq != 0 && w.Completes() && !w.IsNote() {
+			if isOfClient(w) {
 				remains.Unsure = append(remains.Unsure, UnsureWrite{
 					Index: e.Index, Time: remains.Time, Client: string(w.Client), Key: string(w.Key), Seq: w.Seq, Refused: isRefusal(w),
 				})
@@ -72,13 +73,14 @@ func hasWrites(e raftlog.Entry) bool { return !e.ChangesMembers() && len(e.Data)
 const WholeLog = math.MaxUint64
 
 // Tail returns the entries of writes that are not applied, up to an index, as a later generation takes them.
-// Those after the index committed lose their refusals: a later owner may have applied such an id, so it must get LOST.
+// Those after the index committed keep their effects, but their answers become LOST: a later owner may have
+// dropped them, and given those ids any other answer, also for other content.
 func (r *Replica) Tail(generation, committed, through uint64) (tail [][]byte) {
 	unsure := record.Tail{Lineage: r.roster.lineage(generation)}
 	for _, e := range r.Log().Unapplied() {
 		if hasWrites(e) && e.Index <= through {
 			if e.Index > committed {
-				e.Data = withoutRefusals(e.Data)
+				e.Data = withAnswersLost(e.Data)
 			}
 			tail = append(tail, unsure.Rewrite(e.Data))
 		}
@@ -86,20 +88,24 @@ func (r *Replica) Tail(generation, committed, through uint64) (tail [][]byte) {
 	return tail
 }
 
-func withoutRefusals(data []byte) []byte {
+func withAnswersLost(data []byte) []byte {
+	lost := entry.Completion{Fingerprint: call.AnyFingerprint, Answer: api.AppendMessage(nil, once.InDoubt())}
 	reader := entry.Read(data)
-	rest := entry.AppendTimes(nil, reader.Times)
+	rewritten := entry.AppendTimes(nil, reader.Times)
 	for w := new(entry.Write); reader.Next(w); {
-		if !isRefusal(w) {
-			rest = entry.AppendWrite(rest, w)
+		if isOfClient(w) {
+			w.Completion = lost
 		}
+		rewritten = entry.AppendWrite(rewritten, w)
 	}
-	return rest
+	return rewritten
 }
+
+func isOfClient(w *entry.Write) bool { return w.Seq != 0 && w.Completes() && !w.IsNote() }
 
 // isRefusal looks at the answer, as a write may also apply and have no effect of its own.
 func isRefusal(w *entry.Write) bool {
-	return len(w.Key) == 0 && w.Completes() && !w.IsNote() && call.DecodeAnswer(w.Answer).Outcome == api.Outcome_NOT_APPLIED
+	return len(w.Key) == 0 && call.DecodeAnswer(w.Answer).Outcome == api.Outcome_NOT_APPLIED
 }
 
 // Survivor judges one shard by the remains on all of the cluster's nodes. If the shard can never

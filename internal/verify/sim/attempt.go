@@ -40,8 +40,8 @@ type write struct {
 	expired bool
 	// undone is set if it had applied before a disaster, which lost it.
 	undone bool
-	// givenUp is set if a recovery left out its refusal, which was in doubt.
-	givenUp bool
+	// inDoubt is how a survivor had decided it, in an entry that may never have committed.
+	inDoubt *api.Answer
 	// recorded is its completion record in the ledger, or nil.
 	recorded *recorded
 	// followsUp is set if this is no request, but stands for a follow-up among a record's changes.

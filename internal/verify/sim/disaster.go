@@ -24,12 +24,13 @@ const DisasterSeeds = 9 * ExpiringSeeds
 const RestoredFollowUpSeeds = DisasterSeeds + ExpiringSeeds/10
 
 // DisasterMarks are what those seeds must reach.
-var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, Fenced, SaidLost, OldDiskReturned}
+var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, AnswerLost, Fenced, SaidLost, OldDiskReturned}
 
 const (
 	WriteUndone     Mark = "a disaster undid an acknowledged write"
 	RefusalUndone   Mark = "a disaster undid the record of a refusal"
 	TailKept        Mark = "a recovery kept an entry that no replica had applied"
+	AnswerLost      Mark = "a recovery kept a decided write's effect, and gave up its answer"
 	Fenced          Mark = "an id was refused by a restore's fence"
 	SaidLost        Mark = "an id was said to be lost"
 	OldDiskReturned Mark = "a disk turned up after a recovery"
@@ -186,7 +187,7 @@ func (l *ledger) history() []*loggedEntry {
 }
 
 // rewind fills a new generation's ledger with the entries that it starts from. What clients were told of any other
-// is undone, but a refusal must stay true. Only an entry that no replica had applied may overturn one.
+// is undone, but a refusal must stay true. An entry that no replica had applied may overturn one, and must then say LOST.
 func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	before := map[*write]write{}
 	for _, wr := range w.writes {
@@ -204,13 +205,15 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	for wr, old := range before {
 		switch applied := old.recorded != nil && old.recorded.answer.Outcome == api.Outcome_APPLIED; {
 		case wr.recorded != nil && old.recorded == nil:
-			w.reach(TailKept)
-		case wr.recorded != nil && applied && wr.recorded.answer.Outcome != api.Outcome_APPLIED:
-			w.violate(TrueRefusals, "%v had applied, and a recovery records it as %v", wr, wr.recorded.answer)
-		case wr.recorded != nil:
-			if agree(wr.recorded.answer, old.recorded.answer) {
-				wr.final, wr.expired = old.final, old.expired
+			if w.reach(TailKept); old.final != nil && !wr.recorded.lost {
+				w.violate(TrueRefusals, "%v was answered with %v, and a recovery records it as %v", wr, old.final, wr.recorded.answer)
 			}
+		case wr.recorded != nil && wr.recorded.lost:
+			w.reach(AnswerLost)
+		case wr.recorded != nil && !agree(wr.recorded.answer, old.recorded.answer):
+			w.violate(TrueRefusals, "%v was decided as %v, and a recovery records it as %v", wr, old.recorded.answer, wr.recorded.answer)
+		case wr.recorded != nil:
+			wr.final, wr.expired = old.final, old.expired
 		case applied:
 			wr.undone, wr.expired = true, old.expired
 			if old.final != nil {
@@ -261,11 +264,13 @@ func (w *world) checkFenced(a *attempt, answer *api.Answer) bool {
 	wr, l := a.write, w.ledgerOf(a.request.Key())
 	switch {
 	case answer.GetCause() == api.Cause_LOST:
-		if w.reach(SaidLost); wr.recorded != nil || !l.recovered {
+		if w.reach(SaidLost); wr.recorded != nil && !wr.recorded.lost || !l.recovered {
 			w.violate(AnswersAgree, "the %v is said to be lost, and is not", a)
 		}
 		wr.expired = true
 		return true
+	case wr.recorded != nil && wr.recorded.lost && answer.GetOutcome() != api.Outcome_UNKNOWN && answer.GetOutcome() != api.Outcome_EXPIRED:
+		w.violate(TrueRefusals, "the %v gets %v, though a recovery has left its answer in doubt", a, answer)
 	case answer.GetOutcome() == api.Outcome_NOT_APPLIED && wr.undone && l.recovered:
 		w.violate(TrueRefusals, "the %v gets %v, though it had applied and may have had effects elsewhere", a, answer)
 	case answer.GetCause() == api.Cause_NEVER_ARRIVED && a.request.GetOutcome() == nil:

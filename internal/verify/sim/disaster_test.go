@@ -60,6 +60,11 @@ var plantedDisasterBugs = []plantedBug{
 		old:  "if e.Index > committed {", new: "if false {",
 	},
 	{
+		name: "recovery-keeps-results-in-doubt", breaks: TrueRefusals, seeds: RecoveredFollowUpSeeds,
+		file: "engine/shard/remains.go",
+		old:  "if isOfClient(w) {\n\t\t\tw.Completion = lost", new: "if isOfClient(w) && isRefusal(w) {\n\t\t\tw.Completion = lost",
+	},
+	{
 		name: "recovery-doubts-nothing-of-an-owners", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/shard/remains.go",
 		old:  "min(led.Index, r.Last.Index)", new: "r.Last.Index",

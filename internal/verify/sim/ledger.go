@@ -73,6 +73,8 @@ type recorded struct {
 	// position counts the shard's records from 1.
 	position int
 	answer   *api.Answer
+	// lost is set if a recovery has kept its effect, and clients must be told LOST in place of the answer.
+	lost bool
 }
 
 // model is a record, with one event for each write that it has had.
@@ -187,13 +189,17 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if w.log != nil {
 		w.logf("shard %d entry %d records %v: %v", l.shard, e.index, wr, answer)
 	}
+	lost := answer.Cause == api.Cause_LOST && e.index == 0 && wr.inDoubt != nil
+	if lost {
+		answer = wr.inDoubt
+	}
 	w.checkOnce(wr, answer)
 	w.checkOrder(l, e, wr, answer)
 
 	l.written++
 	l.latest[wr.request.Client] = wr.request.Seq
 	l.ids = append(l.ids, idOf(wr.request))
-	wr.recorded = &recorded{entry: e, position: l.written, answer: answer}
+	wr.recorded = &recorded{entry: e, position: l.written, answer: answer, lost: lost}
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return
 	}
@@ -234,12 +240,9 @@ func (w *world) checkOnce(wr *write, answer *api.Answer) {
 // checkOrder allows a write to pass its predecessor only if that has expired. A cancel need not wait.
 func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Answer) {
 	latest, after := l.latest[wr.request.Client], wr.request.After
-	predecessor := w.writes[writeID{wr.request.Client, after}]
 	switch {
 	case latest > wr.request.Seq:
 		w.violate(IssueOrder, "%v is decided after a later write of its client", wr)
-	case e.index == 0 && predecessor != nil && predecessor.givenUp:
-		// The entry is inherited from a log that had its predecessor's refusal.
 	case latest < after && after >= max(e.times.Horizon, e.times.Fence) && answer.Cause != api.Cause_CANCELLED:
 		w.violate(IssueOrder, "%v is decided before the write that it follows", wr)
 	}

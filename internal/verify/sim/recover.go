@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // loseMostDisks destroys a majority of one shard's disks, and plays the operator who forces a recovery. Clients never stop.
@@ -117,12 +118,8 @@ func (w *world) recoverLost() {
 		c := copyOf(m, survivor)
 		_, committed := shard.Surest(all, best)
 		c.entries = survivor.Tail(generation, committed, shard.WholeLog)
-		for _, unsure := range all[best].Unsure {
-			if unsure.Refused && unsure.Index > committed {
-				w.writes[writeID{unsure.Client, unsure.Seq}].givenUp = true
-			}
-		}
-		held := w.heldBySurvivors(was, committed)
+		w.noteInDoubt(survivor, committed)
+		held := w.heldBySurvivors(was)
 		w.refound(m, c, was, generation, true)
 		for _, wr := range held {
 			if wr.recorded == nil {
@@ -148,14 +145,25 @@ func (w *world) checkNotInDoubt(l *ledger, all []shard.Remains, best int) {
 	}
 }
 
-// heldBySurvivors returns the answered writes that are in the log or the store of any replica that is left.
-// It leaves out the refusals that none knows to have committed, as nothing tells those from ones that were overturned.
-func (w *world) heldBySurvivors(l *ledger, committed uint64) (held []*write) {
-	for _, id := range l.ids {
-		wr := w.writes[id]
-		if wr.recorded.answer.Outcome == api.Outcome_NOT_APPLIED && wr.recorded.entry.index > committed {
+// noteInDoubt remembers the answers in a survivor's log that the recovery may replace by LOST.
+func (w *world) noteInDoubt(survivor *shard.Replica, committed uint64) {
+	for _, e := range survivor.Log().Unapplied() {
+		if e.Index <= committed || e.ChangesMembers() || len(e.Data) == 0 {
 			continue
 		}
+		var logged entry.Write
+		for reader := entry.Read(e.Data); reader.Next(&logged); {
+			if wr := w.writes[writeID{string(logged.Client), logged.Seq}]; wr != nil && logged.Completes() {
+				wr.inDoubt = call.DecodeAnswer(logged.Answer)
+			}
+		}
+	}
+}
+
+// heldBySurvivors returns the answered writes that are in the log or the store of any replica that is left.
+func (w *world) heldBySurvivors(l *ledger) (held []*write) {
+	for _, id := range l.ids {
+		wr := w.writes[id]
 		e := raftlog.EntryID{Index: wr.recorded.entry.index, Term: wr.recorded.entry.term}
 		holds := func(m *machine) bool {
 			r := m.process.core.Replica(l.shard)
