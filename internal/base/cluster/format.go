@@ -39,6 +39,7 @@ const (
 const Revision = len(revisions)
 
 var revisions = [...]string{
+	"the map has its lineage, and a completion record may say LOST",
 	"nodes speak only waybill-peer/2",
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // State is all that the catalog holds: the map, and what only the control plane
@@ -83,6 +84,7 @@ func (s *State) NewRecovery(shards []uint32, floor, now uint64) uint64 {
 	next := s.NewGeneration(shards, floor)
 	issuer := s.Issuers[next]
 	issuer.Time = now
+	s.Recoveries = append(slices.Clone(s.Recoveries), cluster.Recovery{ID: identity.Random(), Generation: next})
 	s.Issuers[next] = issuer
 	return next
 }

@@ -31,7 +31,7 @@ func TestRowsOfTheFence(t *testing.T) {
 		"after one that can yet apply": {Attempt{Seq: 400, After: 300}, state.Found{}, Waiting, api.Outcome_UNKNOWN},
 	} {
 		require.Equal(t, c.verdict, policy.Judge(c.attempt, times, c.found), name)
-		require.Equal(t, c.lookUp, LookUp(c.attempt.Seq, c.found, times, times.KeptFrom).Outcome, name)
+		require.Equal(t, c.lookUp, LookUp(c.attempt, c.found, times, times.KeptFrom).Outcome, name)
 	}
 	require.Equal(t, times, entry.Read(entry.AppendTimes(nil, times)).Times)
 }

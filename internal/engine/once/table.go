@@ -80,7 +80,8 @@ func minus(a, b uint64) uint64 {
 type Attempt struct {
 	Seq uint64
 	// After is 0 for a cancel, which waits for no predecessor.
-	After uint64
+	After  uint64
+	Origin Origin
 	// Age counts only below the horizon.
 	Age Age
 }
@@ -109,6 +110,8 @@ const (
 	PerhapsExpired
 	// Recorded: the id has a completion record, which holds its answer.
 	Recorded
+	// Elsewhere: its lineage has a recovery that this node lacks, so only other replicas may know of it.
+	Elsewhere
 	// Lost: it may have applied in entries that a forced recovery gave up. A later write's record proves nothing then.
 	Lost
 	// Superseded: a later write of the client went first, so this one never can.
@@ -135,13 +138,15 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return PerhapsExpired
 	case found.Record != nil:
 		return Recorded
-	case a.Seq < t.Lost:
+	case a.Origin == UnknownRecovery:
+		return Elsewhere
+	case a.Seq < t.Lost, a.Origin == BeforeRecovery:
 		return Lost
 	case found.Latest > a.Seq:
 		return Superseded
 	case a.Seq < t.Horizon:
 		return Late
-	case a.Seq < t.Fence:
+	case a.Seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced
 	case a.Seq > t.Time+p.grace():
 		return ClockAhead
@@ -164,6 +169,8 @@ func (v Verdict) Answer() *api.Answer {
 		return api.Refusal(api.Cause_RESTORING, "the id is older than the window only by time that no majority of running nodes witnessed: retry it, or look its outcome up")
 	case Superseded:
 		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
+	case Elsewhere:
+		return api.Refusal(api.Cause_RESTORING, "the id's lineage has a recovery that this node does not know of: retry it, also at other nodes")
 	case Lost:
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
 	case Late:
@@ -180,13 +187,15 @@ func (v Verdict) Answer() *api.Answer {
 
 // LookUp says what became of an id, from applied state alone. The times must
 // be from before found was read, and keptFrom from after.
-func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.Answer {
-	switch {
+func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.Answer {
+	switch seq := a.Seq; {
 	case seq < keptFrom:
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
 		return call.DecodeAnswer(found.Record.Answer)
-	case seq < t.Lost:
+	case a.Origin == UnknownRecovery:
+		return Elsewhere.Answer()
+	case seq < t.Lost, a.Origin == BeforeRecovery:
 		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.
 		answer := Lost.Answer()
 		if found.Latest > seq {
@@ -195,7 +204,7 @@ func LookUp(seq uint64, found state.Found, t entry.Times, keptFrom uint64) *api.
 		return answer
 	case found.Latest > seq:
 		return Superseded.Answer()
-	case seq < t.Fence:
+	case seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced.Answer()
 	case seq < t.Horizon:
 		return Late.Answer()

@@ -17,6 +17,7 @@ import (
 type Env struct {
 	Now     *clock.Now
 	Policy  once.Policy
+	Origins once.Origins
 	Cache   Cache
 	Records once.Records
 	WarmUp  WarmUp

@@ -136,17 +136,18 @@ func (o *Owner) readRecord(t *task) {
 // lookUp says what became of an id.
 func (o *Owner) lookUp(t *task) {
 	seq, now, applied := t.call.Brief().Seq, o.times(), o.applied.Times
+	attempt := o.attemptOf(t.call.Brief())
 	passed := func(was, is uint64) bool { return was <= seq && seq < is }
 	switch {
 	case seq < applied.KeptFrom:
-		o.answer(t, once.LookUp(seq, state.Found{}, applied, applied.KeptFrom))
+		o.answer(t, once.LookUp(attempt, state.Found{}, applied, applied.KeptFrom))
 	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
 		// Time has changed the answer, but that counts only once it is in the log.
 		open := o.open()
 		open.reads = append(open.reads, t)
 	default:
 		o.query(t.query(applied), func(found state.Found) {
-			answer := func() { o.answer(t, once.LookUp(seq, found, applied, o.applied.Times.KeptFrom)) }
+			answer := func() { o.answer(t, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)) }
 			if found.Record != nil {
 				answer()
 			} else {

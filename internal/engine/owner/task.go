@@ -37,11 +37,11 @@ func (t *task) answered() bool { return t.call == nil }
 // query returns what the store is asked about the task's client.
 func (t *task) query(times entry.Times) state.Query {
 	brief := t.call.Brief()
-	return state.Query{Client: string(brief.Client()), Seq: brief.Seq, Since: attemptOf(brief).Since(times)}
+	return state.Query{Client: string(brief.Client()), Seq: brief.Seq, Since: once.Attempt{Seq: brief.Seq, After: brief.After}.Since(times)}
 }
 
-func attemptOf(brief *call.Brief) once.Attempt {
-	return once.Attempt{Seq: brief.Seq, After: brief.After}
+func (o *Owner) attemptOf(brief *call.Brief) once.Attempt {
+	return once.Attempt{Seq: brief.Seq, After: brief.After, Origin: o.env.Origins.Of(brief.Lineage, o.shard)}
 }
 
 // tasks keeps count of an owner's calls.

@@ -23,7 +23,7 @@ func (o *Owner) decide(t *task) {
 func (o *Owner) judge(t *task) {
 	brief := t.call.Brief()
 	o.closeEntryBefore(brief.Seq)
-	attempt, times := attemptOf(brief), o.times()
+	attempt, times := o.attemptOf(brief), o.times()
 	if attempt.Seq < times.Horizon {
 		surely, perhaps := o.env.Now.Aged(attempt.Seq, times.Time)
 		attempt.Age = o.env.Policy.AgeOf(attempt.Seq, times, surely, perhaps)
@@ -61,7 +61,7 @@ func (o *Owner) judge(t *task) {
 		} else {
 			o.answer(t, once.Reused())
 		}
-	case once.Lost, once.Superseded, once.Fenced, once.ClockAhead, once.PerhapsExpired:
+	case once.Elsewhere, once.Lost, once.Superseded, once.Fenced, once.ClockAhead, once.PerhapsExpired:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
 		if o.awaitsTime(t) {

@@ -49,6 +49,9 @@ type write struct {
 }
 
 func (w *world) newWrite(request *api.WriteRequest) *write {
+	if w.shape.lineages && request.Seq%2 == 0 {
+		request.Lineage = w.layout().LineageName().String()
+	}
 	wr := &write{request: request, stamp: w.stamp(request.Seq)}
 	w.writes[idOf(request)] = wr
 	return wr
@@ -57,7 +60,7 @@ func (w *world) newWrite(request *api.WriteRequest) *write {
 func (wr *write) String() string { return idOf(wr.request).String() }
 
 func (wr *write) id() *api.WriteID {
-	return &api.WriteID{Client: wr.request.Client, Seq: wr.request.Seq, Key: wr.request.Key}
+	return &api.WriteID{Client: wr.request.Client, Seq: wr.request.Seq, Key: wr.request.Key, Lineage: wr.request.Lineage}
 }
 
 func (wr *write) copy() *api.Request {

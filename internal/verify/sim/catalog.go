@@ -18,7 +18,7 @@ const keysPerShard = 2
 func (w *world) found() {
 	s := &w.shape
 	layout := &cluster.Map{
-		ID:       "simulated",
+		ID:       cmp.Or(s.clusterID, "simulated"),
 		Formats:  cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat},
 		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes},
 	}

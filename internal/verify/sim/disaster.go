@@ -45,7 +45,7 @@ func runDisaster(seed uint64, log io.Writer) Result {
 	shape.nodes, shape.shards = max(shape.nodes, 3), min(shape.shards, 3)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults
 	shape.window, shape.keepOutcomes = pick(dice, 8*time.Second, time.Minute), time.Hour
-	shape.expiry = pick(dice, 0, 0, 0.2)
+	shape.expiry, shape.lineages = pick(dice, 0, 0, 0.2), true
 	if seed >= RestoredFollowUpSeeds {
 		shape.followUps, shape.shards = pick(dice, 0.5, 0.9), max(shape.shards, 2)
 	}
@@ -105,6 +105,7 @@ func (w *world) newGeneration(shards []uint32, also func(layout *cluster.Map, ge
 			generations[shard] = generation
 		}
 		layout.Generations = generations
+		layout.Recoveries = append(slices.Clone(layout.Recoveries), cluster.Recovery{ID: w.dice.Uint64() | 1, Generation: generation})
 		also(layout, generation)
 	})
 	w.awaitMap()
@@ -277,4 +278,17 @@ func (w *world) checkFenced(a *attempt, answer *api.Answer) bool {
 		w.reach(Fenced)
 	}
 	return false
+}
+
+// checkLineage demands that no generation decides an id whose lineage shows that others may have, whatever its seq.
+func (w *world) checkLineage(l *ledger, e *loggedEntry, wr *write) {
+	if wr.request.Lineage == "" || e.index == 0 {
+		return
+	}
+	hasOurs := func(m *cluster.Map) bool {
+		return m.LineageName().String() == wr.request.Lineage && (!l.recovered || m.Generation(l.shard) >= l.generation)
+	}
+	if !slices.ContainsFunc(w.layouts, hasOurs) {
+		w.violate(TrueRefusals, "%v is decided, though its lineage is not that of the shard", wr)
+	}
 }

@@ -12,7 +12,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "restore-without-a-fence", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
-		old:  "case a.Seq < t.Fence:", new: "case false:",
+		old:  "case a.Seq < t.Fence, ", new: "case ",
 	},
 	{
 		name: "fence-without-the-grace", breaks: TrueRefusals, seeds: DisasterSeeds,
@@ -37,12 +37,12 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "lost-id-called-not-applied", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
-		old:  "case a.Seq < t.Lost:", new: "case false:",
+		old:  "case a.Seq < t.Lost, ", new: "case ",
 	},
 	{
 		name: "lost-id-called-superseded", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
-		old:  "case seq < t.Lost:", new: "case seq < t.Lost && found.Latest <= seq:",
+		old:  "case seq < t.Lost, ", new: "case seq < t.Lost && found.Latest <= seq, ",
 	},
 	{
 		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, seeds: DisasterSeeds,

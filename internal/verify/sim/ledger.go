@@ -194,6 +194,7 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 		answer = wr.inDoubt
 	}
 	w.checkOnce(wr, answer)
+	w.checkLineage(l, e, wr)
 	w.checkOrder(l, e, wr, answer)
 
 	l.written++

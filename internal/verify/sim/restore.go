@@ -21,7 +21,7 @@ func runRestore(shape shape, dice dice, log io.Writer) Result {
 		return before
 	}
 
-	shape.nodes = pick(dice, 3, 4, 5)
+	shape.nodes, shape.clusterID = pick(dice, 3, 4, 5), "restored"
 	shape.founders, shape.replicas, shape.faultTime = shape.nodes, 3, 0
 	w := newWorld(shape, dice, log)
 	w.now, w.time, w.writes, w.reached = old.now, old.time, old.writes, old.reached
@@ -33,7 +33,7 @@ func runRestore(shape shape, dice dice, log io.Writer) Result {
 		w.newClient() // Their names are taken.
 	}
 	return w.play(func(w *world) {
-		w.restore(copies, cut, old.ledgers)
+		w.restore(copies, cut, old)
 		w.strikeFor(w.shape.window/15 + 6*time.Second)
 		w.settle()
 	})
@@ -67,16 +67,16 @@ func (w *world) runUpToDisaster() (copies []copied, cut uint64) {
 	return copies, cut
 }
 
-func (w *world) restore(copies []copied, cut uint64, old []*ledger) {
+func (w *world) restore(copies []copied, cut uint64, old *world) {
 	var shards []uint32
 	for _, l := range w.ledgers {
 		shards = append(shards, l.shard)
 	}
 	generation := w.newGeneration(shards, func(layout *cluster.Map, generation uint64) {
-		layout.Restore = &cluster.Restore{Source: layout.ID, Cut: cut, First: generation, Last: generation}
+		layout.Restore = &cluster.Restore{Source: old.layout().ID, Cut: cut, First: generation, Last: generation}
 	})
 	for _, shard := range shards {
-		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old[shard], generation, false)
+		w.refound(w.machine(w.layout().Placements[shard].Nodes[0]), copies[shard], old.ledgers[shard], generation, false)
 	}
 	w.checkCut()
 	w.startClients()

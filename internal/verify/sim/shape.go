@@ -61,6 +61,9 @@ type shape struct {
 	followUps float64
 	// feeds is the chance that a call is for one, and deletes that an operation on one is a delete.
 	feeds, deletes float64
+	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
+	clusterID string
+	lineages  bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

@@ -1,0 +1,57 @@
+package once
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Origin is how the lineage in an id stands to a shard. Every copy of the id carries the same lineage,
+// and a shard's only grows. So it fences the id with no clock, where the fence by time trusts them all.
+type Origin int
+
+const (
+	// Here: the id has no lineage, or one that has all of the shard's recoveries.
+	Here Origin = iota
+	// OtherCluster: a cluster that this one replaces may have decided it.
+	OtherCluster
+	// BeforeRecovery: the replicas that the shard's recovery gave up may have decided it.
+	BeforeRecovery
+	// UnknownRecovery: this node's map lacks the id's recovery, which may have given this very replica up.
+	UnknownRecovery
+)
+
+// Origins finds the origins of ids under one map.
+type Origins struct {
+	layout *cluster.Map
+	name   cluster.LineageName
+}
+
+// Use changes the map.
+func (o *Origins) Use(layout *cluster.Map) {
+	if layout != o.layout {
+		o.layout, o.name = layout, layout.LineageName()
+	}
+}
+
+// Of returns the origin of an id with the given lineage.
+func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
+	if lineage.IsZero() || lineage == o.name {
+		return Here
+	}
+	return o.ofOther(lineage, shard)
+}
+
+func (o *Origins) ofOther(lineage cluster.LineageName, shard uint32) Origin {
+	steps := o.layout.Recoveries
+	last := slices.IndexFunc(steps, func(r cluster.Recovery) bool { return r.ID == lineage.Recovery })
+	switch {
+	case lineage.Cluster != o.name.Cluster:
+		return OtherCluster
+	case last < 0 && lineage.Recovery != 0:
+		return UnknownRecovery
+	case o.layout.IsRecovered(shard) && (last < 0 || steps[last].Generation < o.layout.Generation(shard)):
+		return BeforeRecovery
+	}
+	return Here
+}
