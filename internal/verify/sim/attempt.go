@@ -123,7 +123,7 @@ func (w *world) transmit(request *api.Request, wr *write, then func(*api.Respons
 // submit gives a request to a node. It returns nil if the node is down.
 func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*api.Response)) *attempt {
 	p := m.process
-	if p == nil {
+	if p == nil || w.divided {
 		return nil
 	}
 	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}

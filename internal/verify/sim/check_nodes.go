@@ -23,7 +23,7 @@ func (w *world) inspect(p *process, before front) {
 	w.noteTime(p, before)
 	for _, l := range w.ledgers {
 		replica := p.core.Replica(l.shard)
-		if replica == nil || l.disowns(replica.Summary().Replica) {
+		if replica == nil || l.disowns(replica.Summary().Replica) || p.machine.disk.foreign[l.shard] {
 			continue
 		}
 		w.checkPending(p.machine, replica)

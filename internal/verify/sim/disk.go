@@ -47,6 +47,8 @@ type disk struct {
 	// used is set once a node has opened it. setAside are the earlier lives in the same files.
 	used     bool
 	setAside []cluster.DiskID
+	// foreign has the shards in which it holds entries that a copy of the cluster made.
+	foreign map[uint32]bool
 	// garbled is set once a write has broken off inside a sector, which no real disk should do.
 	garbled bool
 	// mayGarble reports whether that may happen now.
@@ -66,7 +68,7 @@ type disk struct {
 }
 
 func (w *world) newDisk() *disk {
-	id := cluster.DiskID(len(w.disks) + 1)
+	id := cluster.DiskID(w.firstDisk + len(w.disks) + 1)
 	d := &disk{
 		image:     image{files: vfs.NewCrashableMem(), store: state.NewMemory()},
 		id:        id,

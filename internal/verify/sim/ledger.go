@@ -24,6 +24,8 @@ type ledger struct {
 	inherited  []*loggedEntry
 	recovered  bool
 	foundedAt  uint64
+	// Entries after beforeFork are not in a copy of the cluster.
+	beforeFork uint64
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
 	// settled is the latest of them that an owner has called settled.
@@ -139,6 +141,10 @@ func (l *ledger) record(key string) *model {
 func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 	l, id := w.ledgers[replica.Shard], replica.Applied
 	if l.disowns(replica.Replica) {
+		return
+	}
+	if m.disk.foreign[l.shard] {
+		w.checkForeign(m, replica, data)
 		return
 	}
 	if id.Index <= l.last.index {

@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, []Mark{FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, ForkMarks, []Mark{FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -136,6 +136,8 @@ func marksFrom(first uint64) []Mark {
 		return []Mark{FollowUpRestored}
 	case first >= DisasterSeeds:
 		return DisasterMarks
+	case first/ExpiringSeeds == ForkSeeds/ExpiringSeeds:
+		return ForkMarks
 	case first < CrowdedSeeds:
 		return slices.Concat(Marks, ClockMarks)
 	}

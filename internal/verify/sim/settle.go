@@ -65,7 +65,7 @@ func (w *world) owner(shard uint32) *machine {
 		if m.process == nil {
 			continue
 		}
-		if replica := m.process.core.Replica(shard); replica != nil && replica.Owns() {
+		if replica := m.process.core.Replica(shard); replica != nil && replica.Owns() && !m.disk.foreign[shard] {
 			if _, term := replica.Leader(); term > latest {
 				owner, latest = m, term
 			}

@@ -60,6 +60,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
 		return runDisaster(seed, log)
 	}
+	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds {
+		return runFork(seed, log)
+	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	if seed%3 == 1 {
@@ -123,6 +126,12 @@ type world struct {
 	zombieUntil time.Duration
 	// recoveryIsDue is set until a forced recovery with follow-ups is over.
 	recoveryIsDue bool
+
+	// A copy of the cluster numbers its new disks from firstDisk, and has each shard's last term before it in forkedAt: see fork.go.
+	firstDisk int
+	forkedAt  []uint64
+	// divided keeps clients away, while enough of a copy's disks are back to serve its history.
+	divided bool
 
 	machines []*machine
 	disks    map[cluster.DiskID]*disk
