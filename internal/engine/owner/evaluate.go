@@ -67,7 +67,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 	}
 	decided.Answer = effect.Answer
 	if len(effect.Patch) > 0 {
-		decided.Key, decided.Head, decided.Events = h.key, o.change(h, effect), effect.Events
+		o.change(h, effect, decided)
 	} else if len(h.latest) > 0 {
 		emptied = effect
 	} else {

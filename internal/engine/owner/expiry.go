@@ -68,8 +68,9 @@ func (o *Owner) eraseIfExpired(h *head) {
 
 // erase takes the effect of a write that has left no field, or that of an expiry.
 func (o *Owner) erase(h *head, effect *record.Effect) {
-	o.change(h, effect)
-	o.add(&entry.Write{Key: h.key})
+	var w entry.Write
+	o.change(h, effect, &w)
+	o.add(&entry.Write{Key: h.key, Moved: w.Moved})
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.

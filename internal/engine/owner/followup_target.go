@@ -128,10 +128,9 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		o.noteFollowUp(source, queued.Client, queued.Seq)
 	}
 	if len(effect.Patch) > 0 {
-		o.add(&entry.Write{
-			Client: queued.Client, Seq: queued.Seq,
-			Key: queued.Key, Head: o.change(head, effect), Events: effect.Events,
-		})
+		w := entry.Write{Client: queued.Client, Seq: queued.Seq}
+		o.change(head, effect, &w)
+		o.add(&w)
 	} else if len(head.latest) > 0 {
 		o.erase(head, effect)
 	} else {

@@ -132,10 +132,10 @@ func (o *Owner) appliedHead(h *head) []byte {
 	return h.latest
 }
 
-// change gives a head an effect, or an erasure's, in the open entry. It returns what to log:
+// change gives a head an effect, or an erasure's, in the open entry. It gives w what to log:
 // the patch only if the head is large, since a store reads a whole head from one place.
-func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
-	open := o.open()
+func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
+	open, was := o.open(), record.ExpiresAt(h.latest)
 	c := change{id: h.id, creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
 	if effect.Ended != nil {
 		o.noteEnds(h, effect)
@@ -155,14 +155,14 @@ func (o *Owner) change(h *head, effect *record.Effect) (logged []byte) {
 	}
 
 	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
-		h.latest, logged = effect.ApplyTo(h.latest), effect.Patch
+		h.latest, w.Head = effect.ApplyTo(h.latest), effect.Patch
 	} else {
 		h.latest = effect.ApplyTo(o.env.copyHead(h.latest))
-		logged = h.latest
+		w.Head = h.latest
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
-	o.applied.Expiring = o.applied.Expiring || record.Marked(logged)
-	return logged
+	o.applied.Expiring = o.applied.Expiring || record.Marked(w.Head)
+	w.Key, w.Events, w.Moved = h.key, effect.Events, record.Moved(was, w.Head)
 }
 
 // applyChanges tells all who watch for an entry's changes.

@@ -117,7 +117,9 @@ func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
 	if latest := record.HistoryOf(h.latest, request.Field, lineage); latest.Length > 0 && latest.Incarnation == 0 {
 		o.notBefore = o.times().Time + 1
 		patch := record.Incarnate(h.latest, request.Field, o.times().Time, lineage)
-		o.add(&entry.Write{Key: h.key, Head: o.change(h, &record.Effect{Patch: patch})})
+		var w entry.Write
+		o.change(h, &record.Effect{Patch: patch}, &w)
+		o.add(&w)
 	}
 	open := o.open()
 	open.reads = append(open.reads, t)

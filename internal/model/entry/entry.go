@@ -52,6 +52,9 @@ type Write struct {
 	// Head is the record's new head, or for a large one a patch to it. Both are encoded by package record.
 	Head   []byte
 	Events []Event
+	// Moved tells the store which deadline the record had, so that it need not read the old head: see record.Moved.
+	// It is 0 if the record neither had nor has one, and in entries below format 5.
+	Moved uint64
 }
 
 // Erases reports whether w has a key and nothing else. Such a write is the
@@ -115,7 +118,11 @@ func AppendWrite(buf []byte, w *Write) []byte {
 	buf = codec.AppendBytes(buf, w.Answer)
 	buf = codec.AppendBytes(buf, w.Key)
 	buf = codec.AppendBytes(buf, w.Head)
-	buf = codec.AppendUint(buf, len(w.Events))
+	if w.Moved == 0 {
+		buf = codec.AppendUint(buf, len(w.Events))
+	} else { // It goes as an event of no field, so other writes pay nothing for it.
+		buf = append(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), 0)
+	}
 	for _, event := range w.Events {
 		buf = codec.AppendBytes(buf, event.Field)
 		buf = codec.AppendUint(buf, event.Position)
@@ -171,9 +178,13 @@ func (r *Reader) Next(w *Write) bool {
 	w.Answer = r.codec.Bytes()
 	w.Key = r.codec.Bytes()
 	w.Head = r.codec.Bytes()
-	w.Events = w.Events[:0]
+	w.Events, w.Moved = w.Events[:0], 0
 	for range r.codec.Count() {
 		field, position, text := r.codec.Bytes(), r.codec.Uint(), r.codec.Bytes()
+		if len(field) == 0 {
+			w.Moved = position
+			continue
+		}
 		w.Events = append(w.Events, Event{Field: field, Position: position, Text: text})
 	}
 	return r.codec.Err() == nil

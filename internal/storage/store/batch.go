@@ -3,14 +3,12 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
-	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
 // A batch turns buffered writes into the tables of one epoch.
@@ -20,7 +18,14 @@ type batch struct {
 	heads   headWriter
 	texts   *segmentWriter
 	records recordWriter
-	expiry  expiry
+	// garbage takes cuts and litter.
+	garbage *tableWriter
+	// deadlines are the present slot's.
+	deadlines edits
+
+	// view is the one that the batch follows, and iter is on it.
+	view *view
+	iter *pebble.Iterator
 
 	// pause, if set, is called every so often with about how many bytes of writes are done.
 	pause            func(done int)
@@ -50,19 +55,17 @@ type batch struct {
 
 // newBatch is called in a new epoch. The batch must be ended.
 func (s *Store) newBatch() (*batch, error) {
-	v, heads, err := s.pinned()
+	v, iter, err := s.pinned()
 	if err != nil {
 		return nil, err
-	}
-	lists, err := heads.Clone(pebble.CloneOptions{})
-	if err != nil {
-		return nil, errors.Join(err, heads.Close())
 	}
 	b := &batch{
 		epoch:      s.epoch,
 		decoded:    s.sizes.decoded,
 		packNumber: v.nextPack,
-		expiry:     expiry{view: v, oldHeads: heads, oldLists: lists, garbage: s.newTableWriter(kindHole)},
+		view:       v,
+		iter:       iter,
+		garbage:    s.newTableWriter(kindHole),
 		lists:      s.newTableWriter(kindList),
 		heads:      headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
 		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
@@ -84,7 +87,8 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		w := b.read(chunks, number)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
-	var marked, erased bool
+	var move firstMove
+	var erased bool
 	b.byKey.each(func(number int, last bool) {
 		w := b.read(chunks, number)
 		if len(b.upcoming) > 0 {
@@ -92,27 +96,22 @@ func (b *batch) add(slot slot, chunks []chunk) {
 			b.upcoming = b.upcoming[1:]
 		}
 		b.latest.add(w.Head)
-		marked = marked || fields.Marked(w.Head)
+		move.note(w)
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], b.drops[:0]
 		}
 		b.gatherEvents(w)
 		if last {
-			var before past
-			if marked || erased {
-				before = b.notePast(w.Key, w.Head, erased)
+			if move.seen {
+				b.relist(w.Key, w.Head, move)
 			}
-			if len(b.drops) > 0 {
-				if drops := b.applyDrops(); !erased {
-					before = b.noteDrops(w.Key, drops)
-				}
-			}
-			b.addHead(w.Key, b.latest.take(), b.packEvents(), before)
-			marked, erased = false, false
+			cuts := (erased || len(b.drops) > 0) && b.addCuts(w.Key, erased)
+			b.addHead(w.Key, b.latest.take(), b.packEvents(), cuts)
+			move, erased = firstMove{}, false
 		}
 	})
 	b.endPack()
-	b.expiry.deadlines.flush(b.lists)
+	b.deadlines.flush(b.lists)
 	b.mayPause()
 }
 
@@ -246,25 +245,22 @@ func (b *batch) setTexts(number uint64, pack []byte) {
 	b.texts.count(sample{b.slot, neverExpires}, len(pack))
 }
 
-func (b *batch) addHead(key, value []byte, stretches []stretch, before past) {
+// addHead writes even an empty head for a record that has cuts, to hide the older ones.
+func (b *batch) addHead(key, value []byte, stretches []stretch, cuts bool) {
 	b.value = b.value[:0]
-	if before.kept != nil {
-		value, b.value = fields.Under(value, before.kept.value), append(b.value, before.kept.stretches...)
-	}
 	for i := range stretches {
 		if s := &stretches[i]; s.first <= earlyEvents {
 			b.value = s.appendTo(b.value)
 		}
 	}
-	h := head{slot: b.slot, key: key, value: value, stretches: b.value, whole: before.erased || before.kept != nil}
-	if h.whole || !h.empty() {
+	if h := (head{slot: b.slot, key: key, value: value, stretches: b.value}); cuts || !h.empty() {
 		b.heads.add(&h)
 	}
-	b.addLate(key, stretches, before.gone)
+	b.addLate(key, stretches)
 }
 
-// addLate lists the stretches of late events, and deletes the keys that are gone. A table takes keys in order, and each only once.
-func (b *batch) addLate(key []byte, stretches []stretch, gone [][]byte) {
+// addLate lists the stretches of late events. A table takes keys in order, and each only once.
+func (b *batch) addLate(key []byte, stretches []stretch) {
 	// Positions go back in a history whose head has lost a write, so stretches may be out of order, or end together.
 	late := slices.DeleteFunc(stretches, func(s stretch) bool { return s.first <= earlyEvents })
 	inOrder := func(a, b stretch) int { return cmp.Or(compareNames(a.field, b.field), cmp.Compare(a.last(), b.last())) }
@@ -275,18 +271,7 @@ func (b *batch) addLate(key []byte, stretches []stretch, gone [][]byte) {
 		for ; len(late) > 0 && inOrder(late[0], s) == 0; late = late[1:] {
 			b.value = late[0].appendTo(b.value)
 		}
-		for ; len(gone) > 0 && bytes.Compare(gone[0], b.key) < 0; gone = gone[1:] {
-			b.lists.delete(gone[0])
-		}
-		if len(gone) > 0 && bytes.Equal(gone[0], b.key) { // The history has begun anew.
-			gone = gone[1:]
-			b.lists.set(b.key, b.value)
-		} else {
-			b.lists.extend(b.key, b.value)
-		}
-	}
-	for _, key := range gone {
-		b.lists.delete(key)
+		b.lists.extend(b.key, b.value)
 	}
 }
 
@@ -299,7 +284,6 @@ func (b *batch) end(next *view) []*tableWriter {
 	b.records.flush()
 	next.records = append(next.records, b.records.end()...)
 	next.texts = append(next.texts, b.texts.end()...)
-	b.expiry.garbage.fail(errors.Join(b.expiry.oldHeads.Close(), b.expiry.oldLists.Close()))
-	b.expiry.litter.flush(b.expiry.garbage)
-	return []*tableWriter{b.expiry.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
+	b.garbage.fail(b.iter.Close())
+	return []*tableWriter{b.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
 }

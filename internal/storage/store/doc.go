@@ -31,6 +31,7 @@
 //	stretch   where some consecutive events are: epoch, pack and offset
 //	lists     the few things that do have a key each, and that Pebble compacts
 //	view      the segments and slots as one commit left them
+//	cut       says that some of a record's events are gone, until it is settled into litter
 //	litter    notes of where an erased record's bytes still lie
 //
 // # The life of a write
@@ -55,8 +56,8 @@
 //     patches, which large records log (head.go).
 //   - Events adds up the stretches in all of the record's heads, and fetches their
 //     packs. A head lists only the first 32 events of a history. The later ones'
-//     stretches are in the lists, so a head stays small (history.go). If two events
-//     have one position, the one that was written later counts.
+//     stretches are in the lists, so a head stays small (history.go). It passes over
+//     what is cut. If two events have one position, the one that was written later counts.
 //   - Find looks through the last few entries, then in the tapes' indexes, and then
 //     seeks once in each segment that is recent enough (find.go).
 //
@@ -97,8 +98,10 @@
 //
 // The node takes no writes while a checkpoint is far behind, and all replicas do the
 // same work. So a checkpoint's cost must grow in line with what it saves and removes,
-// whatever the operations. Lists lose their keys one by one, and whoever reads lists or
-// litter sets bounds, so as to pass no one else's tombstones. work_test.go counts.
+// whatever the operations, and it reads no old record: a write says which deadline it
+// moved (expiry.go), and an erasure or a trim leaves a cut (cut.go). Lists lose their keys
+// one by one, and whoever reads lists or litter sets bounds, so as to pass no one else's
+// tombstones. work_test.go counts.
 //
 // # Tidying
 //
@@ -106,14 +109,14 @@
 // It merges segments only when that makes each eight times larger, so a byte is
 // copied a few times in its life. It rewrites a segment for its garbage, which it
 // estimates from 32 to 64 samples: expired records at a half or more, and shards
-// that have moved away at a tenth. Last comes the purge, which rewrites the tables
-// that still hold an erased record or trimmed events (expiry.go, drop.go, purge.go).
+// that have moved away at a tenth. Then it settles cuts (settle.go). Last comes the purge,
+// which rewrites the tables that still hold an erased record or trimmed events (purge.go).
 // A rewrite that is about to fill the disk is broken off, and tried again later (room.go).
 //
 // # Snapshots
 //
 // A snapshot has a shard's texts as they lie, then its heads and records, merged,
-// then its lists, and last the writes that were still on tape (export.go, frame.go).
+// then its lists and cuts, and last the writes that were still on tape (export.go, frame.go).
 // That is the order of the receiver's keys, so it sorts nothing. It checks each
 // frame (inspect.go), and commits a few megabytes at a time into a fresh slot
 // (stage.go). Packs keep their numbers, and only the epochs in stretches are
@@ -133,8 +136,8 @@
 //
 // In the order in which they are taken: building, for a whole epoch, which may
 // take seconds; writing, for a moment, around each change to the database; and mu,
-// around the view and the tapes. The tidier never takes the first, so it works
-// beside a checkpoint. Readers take only the last.
+// around the view and the tapes. The tidier takes the first only to commit
+// settlements, so it works beside a checkpoint. Readers take only the last.
 //
 // # Tests
 //

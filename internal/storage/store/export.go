@@ -44,7 +44,7 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 		return 0, s.err
 	}
 	out := newFrameWriter(w, s.sizes.frame)
-	for _, write := range []func(*frameWriter) error{s.writeTexts, s.writeHeads, s.writeRecords, s.writeLists, s.writeBuffered} {
+	for _, write := range []func(*frameWriter) error{s.writeTexts, s.writeHeads, s.writeRecords, s.writeLists, s.writeCuts, s.writeBuffered} {
 		if err := write(out); err != nil {
 			return out.written, classify(err)
 		}
@@ -150,18 +150,17 @@ func (s *snapshot) writeLists(out *frameWriter) error {
 	})
 }
 
-// eachListed keeps within bounds, or its last step would pass the next slots' tombstones.
-func (s *snapshot) eachListed(visit func(key, value []byte) error) (err error) {
-	lists, err := s.iter.Clone(pebble.CloneOptions{})
-	if err != nil {
-		return err
-	}
-	defer finish(lists, &err)
-	lists.SetBounds(listPrefix(nil, s.slot), listPrefix(nil, s.slot+1))
-	for lists.First(); lists.Valid() && err == nil; lists.Next() {
-		err = visit(lists.Key(), lists.Value())
-	}
-	return err
+func (s *snapshot) writeCuts(out *frameWriter) error {
+	return eachWithin(s.iter, cutPrefix(s.slot), cutPrefix(s.slot+1), func(key, value []byte) error {
+		cuts, err := parseCuts(value)
+		out.begin(partCuts)
+		out.frame = codec.AppendBytes(codec.AppendBytes(out.frame, cutRecord(key)), cuts.appendTo(nil))
+		return cmp.Or(err, out.err)
+	})
+}
+
+func (s *snapshot) eachListed(visit func(key, value []byte) error) error {
+	return eachWithin(s.iter, listPrefix(nil, s.slot), listPrefix(nil, s.slot+1), visit)
 }
 
 func (s *snapshot) writeBuffered(out *frameWriter) error {

@@ -19,7 +19,7 @@ const (
 	frameMaxSize    = 4 << 20
 )
 
-// A part is what a frame's items are. The parts come in this order, and so do the items of each.
+// A part is what a frame's items are. The parts come in the order of parts, and the items of each in that of their keys.
 type part byte
 
 const (
@@ -32,7 +32,11 @@ const (
 	partLists
 	// partWrites has the writes that were not on the disk yet, as entries have them.
 	partWrites
+	// partCuts has the keys of records, each with its cuts.
+	partCuts
 )
+
+var parts = []part{partTexts, partHeads, partRecords, partLists, partCuts, partWrites}
 
 type frame struct {
 	part  part

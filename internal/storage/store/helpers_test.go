@@ -32,7 +32,7 @@ const (
 var tinySizes = sizes{
 	pack: 100, listTable: 1 << 10, packTable: 2 << 10, decoded: 3, lately: 1 << 10, stagePiece: 1,
 	minSegment: 1 << 20, maxTextSegment: 1 << 30, maxRecordSegment: 1 << 30,
-	frame: 64 << 10, glance: 32 << 10, vainHops: 3, fanIn: fanIn, minGrowth: minGrowth,
+	frame: 64 << 10, glance: 32 << 10, vainHops: 3, settle: 5, fanIn: fanIn, minGrowth: minGrowth,
 }
 
 // Some names are prefixes of others, and some differ only in length.
@@ -147,6 +147,10 @@ func (w *writer) write(s, model state.Store, shard uint32, count int) {
 	data := entry.AppendTimes(nil, entry.Times{})
 	for range count {
 		write := w.next(model, shard)
+		// Some are as in entries below format 5.
+		if old, _ := model.Head(shard, string(write.Key)); len(write.Key) > 0 && w.expiring && w.random.IntN(8) > 0 {
+			write.Moved = fields.Moved(fields.ExpiresAt(old), write.Head)
+		}
 		model.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), write))
 		data = entry.AppendWrite(data, write)
 	}

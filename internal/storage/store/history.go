@@ -172,10 +172,14 @@ func (r *reading) fillFromBuffers(p *page) {
 // stretchesFor returns all the stretches that have one of the events which a page wants, and perhaps some others of its history.
 func (r *reading) stretchesFor(p *page) (list []stretch, _ error) {
 	field := codec.View(p.field)
+	cuts, err := cutsOf(r.iter, r.slot, codec.View(p.key))
+	if err != nil {
+		return nil, err
+	}
 	add := func(stretches []byte) error {
 		in := codec.NewReader(stretches)
 		for in.More() {
-			if s := readStretch(&in); bytes.Equal(s.field, field) {
+			if s := readStretch(&in); bytes.Equal(s.field, field) && !cuts.cover(&s) {
 				s.field = field
 				list = append(list, s)
 			}
@@ -212,9 +216,14 @@ func (r *reading) firstList(p *page) bool {
 
 // gap returns the error for a page whose next event is missing.
 func (r *reading) gap(p *page) error {
-	// The first list from there on has a later event, and so bounds the search.
+	// The first list from there on has a later event, unless it is cut, and so bounds the search.
 	rest := &page{key: p.key, field: p.field, next: p.next, last: math.MaxUint64}
-	if r.firstList(p) {
+	r.iter.SetBounds(nil, nil)
+	cuts, err := cutsOf(r.iter, r.slot, codec.View(p.key))
+	if err != nil {
+		return err
+	}
+	if len(cuts) == 0 && r.firstList(p) {
 		rest.last = stretchEnd(r.iter.Key())
 	}
 	if err := r.iter.Error(); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -23,10 +24,10 @@ type inspector struct {
 }
 
 func (in *inspector) passes(f frame) bool {
-	if f.part < in.part || f.part > partWrites {
+	if slices.Index(parts, f.part) < slices.Index(parts, in.part) {
 		return false
 	}
-	if f.part > in.part {
+	if f.part != in.part {
 		in.part, in.name = f.part, nil
 	}
 	if f.part == partWrites {
@@ -45,6 +46,8 @@ func (in *inspector) passes(f frame) bool {
 		case partRecords:
 			last.readNext(&r)
 			ok = in.passesRecord(&last)
+		case partCuts:
+			ok = in.passesCuts(r.Bytes(), r.Bytes())
 		default:
 			ok = in.passesListed(r.Bytes(), r.Bytes())
 		}
@@ -82,6 +85,14 @@ func (in *inspector) passesListed(key, value []byte) bool {
 	inOrder := bytes.Compare(key, in.name) > 0
 	in.name = key
 	return inOrder && minSize <= len(key) && len(key) <= maxSize && in.passesStretches(value)
+}
+
+func (in *inspector) passesCuts(key, value []byte) bool {
+	inOrder := compareNames(key, in.name) > 0
+	in.name = key
+	cuts, err := parseCuts(value)
+	return inOrder && len(key) <= api.MaxKeySize && err == nil &&
+		!slices.ContainsFunc(cuts, func(c cut) bool { return len(c.field) > api.MaxFieldSize || c.pack > maxPackNumber })
 }
 
 func (in *inspector) passesStretches(data []byte) bool {

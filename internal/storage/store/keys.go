@@ -9,6 +9,7 @@ import (
 // The first byte of a key is its kind. The kinds that Pebble compacts sort
 // before the segments, so that no compaction's range reaches a segment.
 //
+//	d slot key                     the record's cuts that are not yet settled
 //	e epoch                        that epoch erased heads, which a merge has yet to drop
 //	f slot epoch                   likewise for the slot's lists, and a compaction
 //	g epoch slot number offset     a hole: how many erased events start there, in that pack of texts
@@ -23,6 +24,7 @@ import (
 //	t epoch slot number            a pack of event texts
 //	p|r|t epoch noSlot             what is known of the segment that ends here
 const (
+	kindCut         = 'd'
 	kindErasedHeads = 'e'
 	kindErased      = 'f'
 	kindHole        = 'g'
@@ -92,7 +94,14 @@ func deadlineKey[T name](slot slot, at uint64, key T) []byte {
 	return append(binary.BigEndian.AppendUint64(deadlinePrefix(slot), at), key...)
 }
 
-// keySlot returns the slot in a key of kindList or kindErased.
+func cutPrefix(slot slot) []byte { return binary.BigEndian.AppendUint32([]byte{kindCut}, uint32(slot)) }
+
+func cutKey[T name](slot slot, key T) []byte { return appendName(cutPrefix(slot), key) }
+
+// cutRecord returns the record's key in a key of kindCut.
+func cutRecord(key []byte) []byte { return key[1+4+2:] }
+
+// keySlot returns the slot in a key of kindCut, kindList or kindErased.
 func keySlot(key []byte) slot { return slot(binary.BigEndian.Uint32(key[1:])) }
 
 func erasedKey(slot slot, epoch uint64) []byte {

@@ -49,6 +49,8 @@ type sizes struct {
 	maxTextSegment, maxRecordSegment int
 	// vainHops is how often a snapshot may look for texts in an epoch that has none of its shard.
 	vainHops int
+	// settle is how many records' cuts are settled in one epoch.
+	settle int
 	// These are counts: see chores.go.
 	fanIn, minGrowth, manyTexts int
 }
@@ -67,6 +69,7 @@ var defaultSizes = sizes{
 	maxTextSegment:   256 << 20,
 	maxRecordSegment: 8 << 30,
 	vainHops:         4 << 10,
+	settle:           32 << 10,
 	fanIn:            fanIn,
 	minGrowth:        minGrowth,
 	manyTexts:        manyTexts,

@@ -44,6 +44,10 @@ func (b *batch) addPiece(p *piece) {
 				b.key = append(listPrefix(b.key[:0], p.slot), r.Bytes()...)
 				b.lists.set(b.key, b.rehoused(p.homes, r.Bytes()))
 			}
+		case partCuts:
+			for r.More() {
+				b.takeCuts(r.Bytes(), r.Bytes())
+			}
 		default:
 			writes = append(writes, f.items)
 		}
@@ -63,6 +67,15 @@ func (b *batch) addTexts(to *staged, r *codec.Reader) {
 		b.setTexts(number, pack)
 		b.packNumber = max(b.packNumber, number+1)
 	}
+}
+
+// takeCuts keeps later packs above the cuts, which would otherwise cover them.
+func (b *batch) takeCuts(key, value []byte) {
+	cuts, _ := parseCuts(value)
+	for _, c := range cuts {
+		b.packNumber = max(b.packNumber, c.pack)
+	}
+	b.garbage.set(cutKey(b.slot, key), value)
 }
 
 // rehoused returns stretches with the epochs that their packs have here. The result is good until the next call.

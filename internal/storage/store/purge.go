@@ -47,8 +47,8 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 		return false, err
 	}
 	defer finish(iter, &err)
-	// The lists come next, and may be full of tombstones.
-	iter.SetBounds(nil, []byte{kindHole + 1})
+	// The cuts come before and the lists next, and both may be full of tombstones.
+	iter.SetBounds([]byte{kindErasedHeads}, []byte{kindHole + 1})
 	if !iter.SeekGE(p.from) {
 		more, p.from = p.from != nil, nil
 		return more, nil
@@ -63,7 +63,9 @@ func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
 	case kindErased:
 		first := keySlot(start)
 		p.from = erasedKey(first+slotsPerPurge, 0)
-		err = s.db.Compact(ctx, listPrefix(nil, first), listPrefix(nil, first+slotsPerPurge), false)
+		err = cmp.Or(
+			s.db.Compact(ctx, cutPrefix(first), cutPrefix(first+slotsPerPurge), false),
+			s.db.Compact(ctx, listPrefix(nil, first), listPrefix(nil, first+slotsPerPurge), false))
 	default:
 		p.from, err = s.purgeTexts(ctx, v, packEpoch(start))
 	}

@@ -30,6 +30,7 @@ func (sim *Simulation) sizes() *sizes {
 		minSegment:       4 * sim.Pack,
 		maxTextSegment:   64 * sim.Pack,
 		maxRecordSegment: 256 * sim.Pack,
+		settle:           sim.FanIn,
 		vainHops:         sim.FanIn,
 		fanIn:            sim.FanIn,
 		minGrowth:        max(sim.FanIn/2, 2),
@@ -43,12 +44,24 @@ func (s *Store) interleave() error {
 	return s.simulation.Interleave()
 }
 
+// midEpoch reports whether a simulated tidier runs in the midst of an epoch, where a real one would wait for its end.
+func (s *Store) midEpoch() bool {
+	if s.simulation == nil {
+		return false
+	}
+	if !s.building.TryLock() {
+		return true
+	}
+	s.building.Unlock()
+	return false
+}
+
 // compactLists stands in for the compactions that Pebble would have started by itself.
 func (s *Store) compactLists() error {
 	if s.simulation == nil || s.countSublevels() < compactAtSublevels {
 		return nil
 	}
-	return s.db.Compact(context.Background(), []byte{kindErasedHeads}, []byte{kindHeads}, false)
+	return s.db.Compact(context.Background(), []byte{kindCut}, []byte{kindHeads}, false)
 }
 
 // Tidy does one piece of a simulated store's tidying, and reports whether there may be more.

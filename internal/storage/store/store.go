@@ -86,6 +86,8 @@ type Store struct {
 	// plainTexts is how many more tables of new texts go uncompressed.
 	plainTexts atomic.Int32
 	purging    purging
+	// settleFrom is where the tidier goes on among the cuts, or nil for their start.
+	settleFrom []byte
 	tidied     tidied
 	// sublevels is Pebble's count at the last commit.
 	sublevels atomic.Int32

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -131,11 +133,31 @@ func (w *tableWriter) delete(key []byte) {
 	}
 }
 
-// deleteRange is for whole slots, which are few: see past.gone. No later key may be in the range.
+// deleteRange is for whole slots, which are few: Pebble keeps all of a table's deleted ranges
+// in one block, however large, and every read of the table reads it. No later key may be in the range.
 func (w *tableWriter) deleteRange(start, end []byte) {
 	if w.ready(start, end) {
 		w.err = w.table.DeleteRange(start, end)
 	}
+}
+
+// edits are keys that come out of order. One with a nil value is deleted, and one that comes again is left out.
+type edits []edit
+
+type edit struct{ key, value []byte }
+
+func (e *edits) add(key, value []byte) { *e = append(*e, edit{key, value}) }
+
+func (e *edits) flush(w *tableWriter) {
+	slices.SortFunc(*e, func(a, b edit) int { return bytes.Compare(a.key, b.key) })
+	for _, edit := range slices.CompactFunc(*e, func(a, b edit) bool { return bytes.Equal(a.key, b.key) }) {
+		if edit.value == nil {
+			w.delete(edit.key)
+		} else {
+			w.set(edit.key, edit.value)
+		}
+	}
+	*e = nil
 }
 
 // closeTables syncs the writers' tables and returns their paths. After an error it removes them.

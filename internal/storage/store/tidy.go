@@ -49,7 +49,9 @@ func (s *Store) tidy(ctx context.Context) (more bool, err error) {
 		case emptier != nil:
 			err = s.rewrite(ctx, v, emptier)
 		default:
-			more, err = s.purge(ctx, v)
+			if more, err = s.settle(ctx, v); !more && err == nil {
+				more, err = s.purge(ctx, v)
+			}
 		}
 		return err
 	})

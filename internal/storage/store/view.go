@@ -169,6 +169,19 @@ func span(cursor *pebble.Iterator, start, end []byte) iter.Seq[[]byte] {
 	}
 }
 
+// eachWithin visits a range with a clone of iter. It sets bounds, or its last step would pass the tombstones that follow.
+func eachWithin(iter *pebble.Iterator, start, end []byte, visit func(key, value []byte) error) (err error) {
+	if iter, err = iter.Clone(pebble.CloneOptions{}); err != nil {
+		return err
+	}
+	defer finish(iter, &err)
+	iter.SetBounds(start, end)
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		err = visit(iter.Key(), iter.Value())
+	}
+	return err
+}
+
 // finish closes an iterator, and adds its error to the one that its user returns.
 func finish(iter *pebble.Iterator, err *error) {
 	*err = classify(errors.Join(*err, iter.Close()))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/model/entry"
+	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -47,7 +48,7 @@ func openMetered(t *testing.T, cache int64) *meteredStore {
 	config := quietConfig(meteredDisk{vfs.NewMem(), &s.read})
 	config.CacheSize = cache
 	s.Store, _ = mustOpen(t, config)
-	s.sizes.pack = defaultSizes.pack
+	s.sizes.pack, s.sizes.settle = defaultSizes.pack, defaultSizes.settle
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return s
 }
@@ -69,6 +70,15 @@ func (s *meteredStore) write(shard uint32, key string, events ...entry.Event) {
 
 func (s *meteredStore) save() { require.NoError(s.t, s.BeginCheckpoint(state.Checkpoint{})()) }
 
+func (s *meteredStore) settleAll() {
+	for more := true; more; {
+		require.NoError(s.t, s.withSurvey(func(v *survey) (err error) {
+			more, err = s.settle(s.t.Context(), v)
+			return err
+		}))
+	}
+}
+
 func scans(first, last uint64) (events []entry.Event) {
 	for n := first; n <= last; n++ {
 		events = append(events, entry.Event{Field: []byte("history"), Position: n, Text: []byte("scan")})
@@ -84,6 +94,36 @@ func longKey(n int) string {
 		fmt.Fprintf(&key, "%016x", random.Uint64())
 	}
 	return key.String()
+}
+
+func TestACheckpointReadsNoOldRecord(t *testing.T) {
+	const records, was = 2000, 1000
+	moved := fields.AppendExpiry(nil, was, 2*was)
+	for name, w := range map[string]entry.Write{
+		"time to live": {Head: moved},
+		"erasure":      {},
+		"deletion":     {Head: moved, Events: []entry.Event{entry.Drop([]byte("history"), entry.All)}},
+		"trim":         {Head: moved, Events: []entry.Event{entry.Drop([]byte("history"), earlyEvents+2)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := openMetered(t, 1)
+			saveAll := func(w entry.Write, was uint64, step int) {
+				for n := 0; n < records; n += step {
+					w.Key, w.Moved = []byte(longKey(n)), fields.Moved(was, w.Head)
+					s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
+				}
+				s.save()
+			}
+			saveAll(entry.Write{Head: fields.AppendExpiry(nil, 0, was), Events: scans(1, earlyEvents+1)}, 0, 1)
+			// Pebble reads the ends of the tables that it is given.
+			const step, endsOfTables = 20, 100 << 10
+			require.Less(t, s.readBy(func() { saveAll(w, was, step) }), int64(endsOfTables))
+			due, err := s.Due(0, state.Deadline{}, was, records)
+			require.NoError(t, err)
+			require.Len(t, due, records-records/step)
+		})
+	}
 }
 
 func TestRemovingLongHistoriesReadsEachBlockAFewTimes(t *testing.T) {
@@ -105,6 +145,7 @@ func TestRemovingLongHistoriesReadsEachBlockAFewTimes(t *testing.T) {
 					s.write(0, longKey(n), removal...)
 				}
 				s.save()
+				s.settleAll()
 			}
 			first := s.readBy(func() { removeHalf(0) })
 			require.Less(t, s.readBy(func() { removeHalf(1) }), 3*first)
@@ -125,6 +166,7 @@ func TestReadsPassNoOtherRecordsTombstones(t *testing.T) {
 		s.write(1, longKey(n))
 	}
 	s.save()
+	s.settleAll()
 	s.write(0, "a", scans(earlyEvents+2, earlyEvents+2)...)
 
 	const aFewBlocks = 200 << 10
@@ -158,6 +200,7 @@ func TestSnapshotPassesNoPurgedHolesForEachEpoch(t *testing.T) {
 		}
 		s.save()
 	}
+	s.settleAll()
 	before := exported()
 	require.NoError(t, s.withSurvey(func(v *survey) error { return s.deleteLitter(v.iter, []byte{kindHole}, []byte{kindHole + 1}) }))
 	require.Less(t, exported(), 2*before)

@@ -50,7 +50,17 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-keeps-an-old-deadline", breaks: TrueStore,
 		file: "storage/store/expiry.go",
-		old:  "x.deadlines.add(deadlineKey(b.slot, was, key), nil)", new: "",
+		old:  "b.deadlines.add(deadlineKey(b.slot, was, key), nil)", new: "",
+	},
+	{
+		name: "store-cuts-a-later-history", breaks: TrueStore,
+		file: "storage/store/cut.go",
+		old:  "s.pack < c.pack && ", new: "",
+	},
+	{
+		name: "store-settles-over-a-later-write", breaks: TrueStore,
+		file: "storage/store/settle.go",
+		old:  "heads.last > v.epoch", new: "false",
 	},
 	{
 		name: "store-snapshot-lacks-the-buffer", breaks: TrueStore,
