@@ -40,8 +40,8 @@ type write struct {
 	expired bool
 	// undone is set if it had applied before a disaster, which lost it.
 	undone bool
-	// givenUp is set if a recovery left out its refusal, which was in doubt.
-	givenUp bool
+	// inDoubt is how a survivor had decided it, in an entry that may never have committed.
+	inDoubt *api.Answer
 	// recorded is its completion record in the ledger, or nil.
 	recorded *recorded
 	// followsUp is set if this is no request, but stands for a follow-up among a record's changes.
@@ -49,6 +49,9 @@ type write struct {
 }
 
 func (w *world) newWrite(request *api.WriteRequest) *write {
+	if w.shape.lineages && request.Seq%2 == 0 {
+		request.Lineage = w.layout().LineageName().String()
+	}
 	wr := &write{request: request, stamp: w.stamp(request.Seq)}
 	w.writes[idOf(request)] = wr
 	return wr
@@ -57,7 +60,7 @@ func (w *world) newWrite(request *api.WriteRequest) *write {
 func (wr *write) String() string { return idOf(wr.request).String() }
 
 func (wr *write) id() *api.WriteID {
-	return &api.WriteID{Client: wr.request.Client, Seq: wr.request.Seq, Key: wr.request.Key}
+	return &api.WriteID{Client: wr.request.Client, Seq: wr.request.Seq, Key: wr.request.Key, Lineage: wr.request.Lineage}
 }
 
 func (wr *write) copy() *api.Request {
@@ -120,7 +123,7 @@ func (w *world) transmit(request *api.Request, wr *write, then func(*api.Respons
 // submit gives a request to a node. It returns nil if the node is down.
 func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*api.Response)) *attempt {
 	p := m.process
-	if p == nil {
+	if p == nil || w.divided {
 		return nil
 	}
 	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}
