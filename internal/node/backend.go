@@ -9,7 +9,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -38,15 +37,18 @@ func (n *Node) Now() uint64 { return n.timeBy(func(s *status) uint64 { return s.
 // Walls returns what most of the nodes' wall clocks show, or 0 while that is unknown.
 func (n *Node) Walls() uint64 { return n.timeBy(func(s *status) uint64 { return s.wallsOffset }) }
 
-// Witnessed returns a time that has surely passed, or 0. It does not wait for cluster time.
+// Witnessed returns the time up to which tokens have ended for good, or 0. It does not wait for cluster time.
 func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
+
+// maxUnchecked is the most that the clocks may have moved since the last round. More may be a leap, or a suspension.
+const maxUnchecked = 2 * time.Second
 
 // timeBy gives no time to whoever runs between a jump of the clocks and the round that notices it.
 func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 	roundMono, roundWall := time.Duration(n.roundMono.Load()), time.UnixMicro(n.roundWall.Load())
 	offset, now := offsetOf(n.status.Load()), time.Now()
-	mono := now.Sub(n.started) + n.slept()
-	if offset == 0 || clock.Upset(mono-roundMono, now.Sub(roundWall)) {
+	mono := n.clocks.monoAt(now)
+	if offset == 0 || max(mono-roundMono, now.Sub(roundWall)) > maxUnchecked {
 		return 0
 	}
 	return offset + uint64(mono.Microseconds())

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -33,20 +32,18 @@ func (t *transfer) sendRecords() error {
 	if passed, err := t.passBarriers([]uint32{id}, timeout.Call); !passed[id] {
 		return errors.Join(fmt.Errorf("this node does not serve shard %d", id), err)
 	}
-	now, err := ask(t.ctx(), t.node, (*core.Core).Now)
-	if err != nil {
-		return err
-	}
 	prefix := []byte(t.query("prefix"))
 	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
-			due := now.Due(record.DeadlineSetAt(head), summary.Times.Time)
-			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, due) {
+			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, summary.Times.Odometer()) {
 				// An empty message for each keeps a search for a rare prefix paced, and its reader patient.
 				return out.Message(nil)
 			}
 			r := record.Read(head)
+			if r.ExpiresAt != 0 {
+				r.ExpiresAt += summary.Times.Skipped
+			}
 			line, err := json.Marshal(exported{string(key), inQuotes(r.Counters), r.States, inQuotes(r.Histories), r.ExpiresAt})
 			return errors.Join(err, out.Message(line))
 		})

@@ -17,9 +17,6 @@ var (
 	errStopped   = errors.New("the node has stopped")
 )
 
-// longDoubt is the least unwitnessed time that operators are warned of.
-const longDoubt = 80 * time.Second
-
 // status is what other goroutines may know of the core.
 type status struct {
 	// These turn the monotonic clock into cluster time, and into that of most wall clocks. They are 0 while unknown.
@@ -27,21 +24,6 @@ type status struct {
 	ready               error
 	overloaded, slow    bool
 	room                int
-	// inDoubt is set while records wait long for the clocks to bear out an outage.
-	inDoubt bool
-}
-
-func (n *Node) mono() time.Duration { return time.Since(n.started) + n.slept() }
-
-func (n *Node) slept() time.Duration { return time.Duration(n.sleeps.total.Load()) }
-
-// readClocks is for the rounds alone.
-func (n *Node) readClocks() (mono time.Duration, wall uint64) {
-	now := time.Now()
-	if n.sleeps.gained(now) {
-		n.sleeps.count(n.mono)
-	}
-	return now.Sub(n.started) + n.slept(), uint64(now.UnixMicro())
 }
 
 // runRounds is the one goroutine that drives the core.
@@ -63,7 +45,7 @@ func (n *Node) runRounds() {
 			n.front.Receive()
 		}
 		n.inbox.swap(&in)
-		in.Mono, in.Wall = n.readClocks()
+		in.Mono, in.Wall = n.clocks.read()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		in.ReadWait = n.disk.reads.wait(in.Mono)
 		if err := n.core.Round(&in); err != nil {
@@ -104,9 +86,6 @@ func (n *Node) publishStatus() {
 	if now := n.core.Now(); now.Sure() {
 		mono := uint64(now.Mono.Microseconds())
 		is.offset, is.wallsOffset = now.Cluster-mono, n.core.Walls()-mono
-		is.inDoubt = now.Unproven-now.Refuted > uint64(longDoubt.Microseconds())
-	} else {
-		is.inDoubt = was.inDoubt
 	}
 	if is != was {
 		n.status.Store(&is)
@@ -120,10 +99,6 @@ func (n *Node) logChanges(was, is status) {
 		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "pace", n.core.Stats().Pace)
 	} else if was.slow && !is.slow {
 		n.config.Logger.Info("this node takes its shards back")
-	}
-	if is.inDoubt && !was.inDoubt {
-		n.config.Logger.Warn("time has passed that no majority of running nodes witnessed, and records that expired in it will soon be erased: if the clocks are fast, mend them now",
-			"unwitnessed", time.Duration(n.core.Now().Unproven)*time.Microsecond)
 	}
 	switch {
 	case is.ready == was.ready:

@@ -42,6 +42,7 @@ var revisions = [...]string{
 	"the map has its lineage, and a completion record may say LOST",
 	"a write says which deadline it moved, and stores and snapshots have cuts",
 	"nodes speak only waybill-peer/2",
+	"heartbeats carry rows of clocks, and entries an odometer",
 }
 
 // Formats is where a cluster, or one node, stands in an upgrade.

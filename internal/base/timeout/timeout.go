@@ -134,8 +134,6 @@ const (
 
 // A backup.
 const (
-	// Early is more than nodes' times differ, unless a clock has leapt. A shard whose time is further ahead takes no new write.
-	Early = 500 * time.Millisecond
 	// Barrier is how long a node waits for its shards to log the time. One that is later holds up only the cut, and not the others' log.
 	Barrier = time.Second
 	// Extract is how long a node may be silent about its log, at first. With a failover it fits into the 10 s that a backup may be behind.

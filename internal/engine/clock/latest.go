@@ -8,7 +8,7 @@ import (
 // Cluster time stays ahead of mended wall clocks for a hundred times their error. A start of all then resumes from
 // a log, and does not count the time that this log's node was away. Nodes that are lost went on, and a fence must cover them.
 //
-// So a node that was away takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
+// So a node that has restarted takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
 // That holds unless those clocks were stepped meanwhile. Where that shows, only an operator can say by how much.
 
 const (
@@ -25,48 +25,56 @@ var (
 	ErrStepped = errors.New("the nodes' clocks are wrong, or were once, so the survivor can't tell how far the time of the lost nodes had got")
 )
 
+type fence struct {
+	// ahead is Saved's.
+	ahead int64
+	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
+	missed  int64
+	wasAway bool
+}
+
+// tied reports whether the time may be behind, as the wall clocks disagree.
+func (c *Clock) tied() bool {
+	return c.wallsHigh-c.lag-max(c.wallsLow, c.offset) > slack
+}
+
 // Latest returns a time that has surely not passed, as a fence needs.
 // WasAhead, if not nil, is an operator's word for how far any node's time has been ahead of the wall clocks as they are now.
 func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
-	if !c.sure || c.gap.Tied || c.wasAway {
+	if !c.now.Sure() || c.tied() {
 		return 0, ErrTied
 	}
-	own, missed := max(c.offset, c.walls), c.missed
+	own, missed := max(c.offset, c.wallsHigh), c.fence.missed
 	if wasAhead != nil {
-		missed = c.walls + wasAhead.Microseconds()
+		missed = c.wallsHigh + wasAhead.Microseconds()
 	} else if missed-own > maxMissed.Microseconds() {
 		return 0, ErrStepped
 	}
-	return uint64(c.mono.Microseconds() + max(own, missed)), nil
+	return uint64(c.own.mono + max(own, missed)), nil
 }
 
 // Rejoined says that the node has heard from the owners of all its shards, so none of them has a time that it has missed.
-func (c *Clock) Rejoined() { c.missed = 0 }
+func (c *Clock) Rejoined() { c.fence.missed = 0 }
 
 // Ahead returns how far cluster time is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
-func (c *Clock) Ahead() uint64 { return c.ownAhead }
+func (c *Clock) Ahead() uint64 { return uint64(unusual(c.offset - c.wallsHigh)) }
 
-func unusual(ahead int64) uint64 {
+func unusual(ahead int64) int64 {
 	if ahead <= tolerance {
 		return 0
 	}
-	return uint64(ahead)
+	return ahead
 }
 
-func (c *Clock) weighAhead(heard *hearing) {
-	median := c.panel(heard.walls)
-	if !median.exist() {
+func (c *Clock) weighAhead() {
+	f := &c.fence
+	if c.tied() {
 		return
 	}
-	walls := median.nearest(c.offset)
-	if c.ownAhead = unusual(c.offset - walls); c.gap.Tied {
-		return
-	}
-	if c.wasAway {
-		c.missed = walls + int64(c.ahead)
-		if c.mono.Microseconds()+c.missed+maxStray < int64(c.logged) {
-			c.missed = anyTime
+	if f.wasAway {
+		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
+			f.missed = anyTime
 		}
 	}
-	c.wasAway, c.ahead = false, unusual(max(c.offset, c.missed)-walls)
+	f.wasAway, f.ahead = false, unusual(max(c.offset, f.missed)-c.wallsHigh)
 }

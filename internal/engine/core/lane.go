@@ -105,6 +105,7 @@ func (l *lane) takeConditions() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Origins.Use(c.layout)
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
+	l.shards.Owners.Legacy = c.legacy()
 	l.shards.Caution = c.standing.caution
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 	l.shards.Owners.CheckpointDue = c.standing.checkpointDue

@@ -36,7 +36,7 @@ func (c *Core) Report() cluster.Report {
 	if c.now.Sure() {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
-	report.Slow, report.Waits, report.Lag = c.Slow(), c.waits(), c.clock.Lag()
+	report.Slow, report.Waits = c.Slow(), c.waits()
 	if a := c.standing.accusation; a.err != nil {
 		report.Accuser = a.by
 	}

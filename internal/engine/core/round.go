@@ -57,7 +57,7 @@ func (c *Core) Round(in *Input) error {
 	// A process that is kept from running between its rounds has short ones, but misses its beats.
 	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
 	c.clock.Tick(in.Mono, in.Wall)
-	c.now = c.clock.Now()
+	c.now.Mono = in.Mono
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)
@@ -117,6 +117,7 @@ func (c *Core) takeMap(next *cluster.Map) {
 		c.peers.ForgetAbsent()
 	}
 	c.layout, c.standing.rewatch = next, true
+	c.clock.TakeMap(next)
 	c.retireSuperseded()
 }
 
@@ -170,7 +171,7 @@ func (c *Core) runLanes() error {
 
 // sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
 func (c *Core) sendPackets() {
-	to := c.peers.Due(c.round.to[:0])
+	to := c.clock.Due(c.peers.Due(c.round.to[:0]))
 	for i := range c.outboxes {
 		to = append(to, c.outboxes[i].To...)
 		for _, node := range c.outboxes[i].Dropped {
@@ -181,7 +182,7 @@ func (c *Core) sendPackets() {
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
-		heartbeat.Clock, heartbeat.Roll = c.clock.Read(), c.clock.RollFor(node)
+		heartbeat.Clock = c.clock.NoteFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// saveTimeInterval is how often a node logs the time. A start of all counts from there.
+	// saveTimeInterval is how often a node logs the time. A start of all on slow clocks goes on from there.
 	saveTimeInterval = time.Second
 	// timeNote starts such a note. One with marks starts with a node's id, which is never 0.
 	timeNote = 0
@@ -17,22 +17,22 @@ const (
 	findTime = timeout.Contact / 2
 )
 
-func (c *Core) adjustClock() {
-	nodes := c.layout.Present(c.config.Self)
-	if c.takesPart() == nil && !c.standing.health.leftOver {
+// settleTime follows the round's packets. What runs before it has the last round's cluster time.
+func (c *Core) settleTime() {
+	if c.round.beat && c.takesPart() == nil && !c.standing.health.leftOver {
 		c.clock.Rejoined()
 	}
-	c.clock.CallRoll(c.config.Self, nodes)
-	if c.layout.Restore != nil {
-		c.clock.Inherit(c.layout.Restore.Skip, c.layout.Restore.Fence)
-	}
-	tied := c.clock.MostTied()
-	c.clock.Adjust(nodes)
-	if !tied && c.clock.MostTied() {
-		c.saveTimeAt = 0 // The disk must know of the tie no later than of a deadline that is set in it.
-	}
+	c.clock.Settle(c.round.beat, c.peers.Patience())
 	c.now = c.clock.Now()
-	c.clock.ToAsk(c.config.Self, nodes, c.peers.Suspect)
+}
+
+// legacy returns what shards whose times are from below format 5 start their odometers from.
+func (c *Core) legacy() clock.Legacy {
+	legacy := c.clock.Legacy()
+	if restore := c.layout.Restore; restore != nil {
+		legacy.Owed += restore.Skip.Most()
+	}
+	return legacy
 }
 
 // submitInTime is submit for calls that have just arrived. While the node has lost the time they wait, though not for long.
@@ -56,7 +56,7 @@ func (l *lane) submitInTime(arrivals []arrival) {
 	}
 }
 
-// timeIsDue holds as soon as the node has found the time. A crash before that is on the disk would leave a start of all nothing to count from.
+// timeIsDue holds as soon as the node has found the time.
 func (c *Core) timeIsDue() bool {
 	return c.now.Sure() && c.now.Mono >= c.saveTimeAt
 }
@@ -85,7 +85,7 @@ func (c *Core) Now() clock.Now { return c.now }
 // Walls returns what most of the nodes' wall clocks showed at the last round, or 0.
 func (c *Core) Walls() uint64 { return c.clock.Walls() }
 
-// Witnessed returns a time that has surely passed, or 0.
+// Witnessed returns the time up to which tokens have ended for good, or 0.
 func (c *Core) Witnessed() uint64 { return c.clock.Witnessed() }
 
 // CheckFence returns nil if the node knows a time that has surely not passed. WasAhead is as for Recover.

@@ -23,6 +23,9 @@ func (t *Table) lookUp(id cluster.NodeID) *peer {
 // InContact reports whether packets flow both ways between us and a node.
 func (t *Table) InContact(id cluster.NodeID) bool { return t.lookUp(id).inContact }
 
+// Patience returns how long a node may acknowledge nothing and stay in contact. It grows with the load.
+func (t *Table) Patience() time.Duration { return t.contact }
+
 // Live reports whether a node is in contact and fit to own shards.
 func (t *Table) Live(id cluster.NodeID) bool { return t.lookUp(id).live }
 

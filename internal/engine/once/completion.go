@@ -20,3 +20,12 @@ func IsRetry(record *entry.Completion, fingerprint uint64) bool {
 func Reused() *api.Answer {
 	return api.Refusal(api.Cause_ID_REUSED, "this id was already used for another key or other operations")
 }
+
+// ExpiredWith is Expired's answer to a young id, with what was found of it.
+func ExpiredWith(record *entry.Completion, fingerprint uint64) *api.Answer {
+	answer := Expired.Answer()
+	if record != nil && IsRetry(record, fingerprint) {
+		answer.Original = call.DecodeAnswer(record.Answer)
+	}
+	return answer
+}

@@ -15,55 +15,6 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Policy says how long ids and their outcomes last.
-type Policy struct {
-	Window       time.Duration
-	KeepOutcomes time.Duration
-}
-
-// grace is how far a client's idea of cluster time may be off, either way.
-func (p Policy) grace() uint64 {
-	return uint64(p.Window.Microseconds()) / 15
-}
-
-// Advance returns a shard's times as of cluster time now. None goes back, whatever the
-// clock or the policy was before. Outcomes are dropped only by a time that has surely passed.
-func (p Policy) Advance(t entry.Times, now, passed uint64) entry.Times {
-	t.Time = max(t.Time, now)
-	t.Horizon = max(t.Horizon, minus(t.Time, uint64(p.Window.Microseconds())+p.grace()))
-	// Cluster time may run fast by a hundredth, and by its crystals' error. Over the window, the grace covers that.
-	beyond := max(p.KeepOutcomes-p.Window, 0)
-	keptFrom := minus(passed, uint64((p.Window+beyond+beyond/50).Microseconds())+p.grace())
-	t.KeptFrom = max(t.KeptFrom, min(keptFrom, t.Horizon))
-	if t.Fence <= t.KeptFrom {
-		t.Fence, t.Lost = 0, 0
-	}
-	return t
-}
-
-// Age is what is known of an id that the horizon has shut out. The horizon goes by one owner's clock, and by time that nobody witnessed.
-type Age int
-
-const (
-	// Old: its window has passed.
-	Old Age = iota
-	// Young: it may be in its window, and is not so far past it that EXPIRED is owed.
-	Young
-	// Unknown: either its result is owed or EXPIRED is, and only the clocks can tell which.
-	Unknown
-)
-
-// AgeOf judges an id by a time that has surely passed, and the latest that may have.
-func (p Policy) AgeOf(seq uint64, t entry.Times, surely, perhaps uint64) Age {
-	switch end := seq + uint64(p.Window.Microseconds()) + p.grace(); {
-	case seq < t.KeptFrom || end < surely:
-		return Old
-	case perhaps < end+p.grace():
-		return Young
-	}
-	return Unknown
-}
-
 // clockError is more than the clocks of two clusters, or of two parts of one, are taken to differ.
 const clockError = time.Second
 
@@ -82,8 +33,6 @@ type Attempt struct {
 	// After is 0 for a cancel, which waits for no predecessor.
 	After  uint64
 	Origin Origin
-	// Age counts only below the horizon.
-	Age Age
 }
 
 // Since returns the seq from which the client's records must be known to judge a.
@@ -104,10 +53,8 @@ type Verdict int
 
 // The first row that fits decides.
 const (
-	// Expired: the seq is below the horizon, and its window has surely passed.
+	// Expired: the seq is below the horizon. It is so for good.
 	Expired Verdict = iota + 1
-	// PerhapsExpired: only time that is in doubt says so.
-	PerhapsExpired
 	// Recorded: the id has a completion record, which holds its answer.
 	Recorded
 	// Elsewhere: its lineage has a recovery that this node lacks, so only other replicas may know of it.
@@ -116,8 +63,6 @@ const (
 	Lost
 	// Superseded: a later write of the client went first, so this one never can.
 	Superseded
-	// Late: it is below the horizon with no record, so it never can apply.
-	Late
 	// Fenced: it is from before a restore, which may have dropped its refusal. So it must never apply.
 	Fenced
 	// ClockAhead: the seq lies in the future.
@@ -132,10 +77,8 @@ const (
 // that is final must wait until what it rests on has committed.
 func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 	switch {
-	case a.Seq < t.Horizon && a.Age == Old:
+	case a.Seq < t.Horizon:
 		return Expired
-	case a.Seq < t.Horizon && a.Age == Unknown:
-		return PerhapsExpired
 	case found.Record != nil:
 		return Recorded
 	case a.Origin == UnknownRecovery:
@@ -144,8 +87,6 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Lost
 	case found.Latest > a.Seq:
 		return Superseded
-	case a.Seq < t.Horizon:
-		return Late
 	case a.Seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced
 	case a.Seq > t.Time+p.grace():
@@ -165,16 +106,12 @@ func (v Verdict) Answer() *api.Answer {
 			Outcome: api.Outcome_EXPIRED,
 			Reason:  "the id is older than the window; the original may have applied, so look its outcome up",
 		}
-	case PerhapsExpired:
-		return api.Refusal(api.Cause_RESTORING, "the id is older than the window only by time that no majority of running nodes witnessed: retry it, or look its outcome up")
 	case Superseded:
 		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
 	case Elsewhere:
 		return api.Refusal(api.Cause_RESTORING, "the id's lineage has a recovery that this node does not know of: retry it, also at other nodes")
 	case Lost:
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
-	case Late:
-		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
 	case Fenced:
 		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the cluster was restored, and the restored data does not have it")
 	case ClockAhead:
@@ -207,7 +144,7 @@ func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.A
 	case seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced.Answer()
 	case seq < t.Horizon:
-		return Late.Answer()
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "no copy of this write arrived within the window")
 	default:
 		return api.Refusal(api.Cause_STILL_OPEN, "the write has not applied, but a copy still could: retry it or cancel it")
 	}

@@ -14,14 +14,18 @@ import (
 //
 //  1. An answer's `now` is no earlier than the time that its write was logged with.
 //  2. The client's next seq is no earlier than that.
-//  3. No write is logged with a time before its seq, unless no log had a later time when it came.
+//  3. No write is logged with a time before its seq.
 //
-// For the third, a write waits for this node's time. Were it logged ahead, any client could move cluster time.
-// A seq that is far ahead is as a rule from the client's own clock, and then waits only for a word from the other nodes.
-// A write also waits while a clock that leapt has left the shard's time far ahead, or the first would hand that to every client.
+// For the third, a write waits for the shard's time. Were it logged ahead, any client could move cluster time.
+// An id without a lineage may be stamped by its client's own clock, which can be far ahead. So it waits only until no log
+// had a later time when it came. If a node is away and can't say, maxEarly is taken to be enough.
 
-// recheck is how often, in µs, a write asks whether the other nodes have been heard. All ask together, which keeps their order.
-const recheck = 50_000
+const (
+	// maxEarly is more than nodes' times differ, unless a clock leaps in an overload.
+	maxEarly = 2 * time.Second
+	// recheck is how often, in µs, a write asks whether it has waited enough. All ask together, which keeps their order.
+	recheck = 50_000
+)
 
 // An earlyWrite is held until cluster time reaches seq, which as a rule is its own. It may have been answered or released meanwhile.
 type earlyWrite struct {
@@ -30,44 +34,18 @@ type earlyWrite struct {
 	task  *task
 }
 
-// answerTime is the `now` of an answer. The log's time may be a little ahead, from another node. Only an outcome passes on a leap.
-func (o *Owner) answerTime(isOutcome bool) uint64 {
-	logged, now := o.applied.Times.Time, o.env.Now.Cluster
-	if logged > now && (logged-now <= near || isOutcome && logged-now <= near+o.maxLeap()) {
-		return logged
-	}
-	return now
-}
+// answerTime is the `now` of an answer. The log's time may be a little ahead, from another node.
+func (o *Owner) answerTime() uint64 { return max(o.applied.Times.Time, o.env.Now.Cluster) }
 
-// isEarly reports whether a write's seq may be from an answer whose time this node has not reached.
+// isEarly reports whether a write's seq may be from an answer whose time this shard has not reached.
 func (o *Owner) isEarly(t *task) bool {
-	now := o.env.Now
-	return t.call.Brief().Seq > now.Cluster && (now.Logged > now.Cluster || now.Unheard > o.waited(t))
-}
-
-func (o *Owner) waited(t *task) time.Duration {
-	return o.env.Now.Mono - (t.call.Deadline - timeout.Call)
-}
-
-// near is timeout.Early in µs.
-const near = uint64(timeout.Early / time.Microsecond)
-
-// maxStray is the most that one wrong clock puts a shard's time ahead. A few that were paused together may add half the window's grace.
-const maxStray = 3 * time.Second
-
-func (o *Owner) maxLeap() uint64 { return uint64((maxStray + o.env.Policy.Window/30).Microseconds()) }
-
-// caughtUpAt returns when cluster time will be near the shard's, or 0 if it is. It is also 0 if the shard's is further ahead than a leap can put it, as that wait could be minutes.
-func (o *Owner) caughtUpAt() uint64 {
-	logged, now := o.times().Time, o.env.Now.Cluster
-	if logged <= now+near || logged > now+near+o.maxLeap() {
-		return 0
+	brief, now := t.call.Brief(), o.env.Now
+	if brief.Seq <= now.Cluster || brief.Seq <= o.times().Time {
+		return false
 	}
-	return logged - near
+	came := t.call.Deadline - timeout.Call
+	return !brief.Lineage.IsZero() || came > max(now.Covered, now.Mono-maxEarly)
 }
-
-// awaitsTime reports whether a write must be held for either reason.
-func (o *Owner) awaitsTime(t *task) bool { return o.isEarly(t) || o.caughtUpAt() != 0 }
 
 // closeEntryBefore keeps a write from joining an entry that has been open since before its seq.
 func (o *Owner) closeEntryBefore(seq uint64) {
@@ -77,15 +55,15 @@ func (o *Owner) closeEntryBefore(seq uint64) {
 }
 
 func (o *Owner) holdEarly(t *task) {
-	seq := o.caughtUpAt()
-	if own, now := t.call.Brief().Seq, o.env.Now.Cluster; o.isEarly(t) {
-		if own > now+near && o.waited(t) > maxStray+timeout.Early {
-			o.answer(t, once.ClockAhead.Answer())
-			return
-		}
-		seq = max(seq, min(own, now-now%recheck+recheck))
+	brief, now := t.call.Brief(), o.env.Now
+	seq := brief.Seq
+	if brief.Lineage.IsZero() {
+		seq = min(seq, now.Cluster-now.Cluster%recheck+recheck)
+	} else if time.Duration(seq-now.Cluster)*time.Microsecond > timeout.Call-timeout.ToFinish {
+		o.answer(t, once.ClockAhead.Answer())
+		return
 	}
-	if !o.hold(t, once.ClockAhead) {
+	if !o.hold(t, once.ClockAhead, t.call.Deadline) {
 		return
 	}
 	i, _ := slices.BinarySearchFunc(o.env.early, seq+1, func(e earlyWrite, seq uint64) int { return cmp.Compare(e.seq, seq) })

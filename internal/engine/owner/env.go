@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -16,6 +17,7 @@ import (
 // Env is what the owners on one goroutine share.
 type Env struct {
 	Now     *clock.Now
+	Legacy  clock.Legacy
 	Policy  once.Policy
 	Origins once.Origins
 	Cache   Cache
@@ -62,6 +64,7 @@ type Env struct {
 	// These are scratch space, so each is good only until the next owner on this goroutine uses it.
 	// Loaded is set while the tasks that have waited for it are resumed.
 	head, loaded  head
+	times         entry.Times
 	headSpace     [384]byte
 	packedOps     []byte
 	encodedRecord []byte

@@ -27,9 +27,7 @@ func (o *Owner) evaluate(t *task) {
 	if brief.Kind == call.Cancel {
 		decided.Answer = api.AppendMessage(nil, once.Cancelled())
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
-		if !o.readyHead(t, head) {
-			return
-		}
+		o.eraseIfExpired(head)
 		written = head
 		applies, emptied = o.takeEffect(brief.Ops(), head, &decided)
 	} else {
@@ -60,7 +58,7 @@ func (o *Owner) evaluate(t *task) {
 // takeEffect evaluates a write on a head, and gives decided its answer, and its effect unless a condition
 // fails. A write that leaves no field has no effect of its own. It returns what emptied the head, if that must be erased.
 func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *record.Effect) {
-	effect, err := o.env.evaluator.Evaluate(h.latest, ops, o.open().times.Time, o.applied.Lineage)
+	effect, err := o.env.evaluator.Evaluate(h.latest, ops, &o.open().times, o.applied.Lineage)
 	if err != nil {
 		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
 		return false, nil

@@ -114,10 +114,8 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		tg.loadHeads(head, t, encoded[1:])
 		return false
 	}
-	if !o.readyHead(t, head) {
-		return false
-	}
-	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times().Time, o.applied.Lineage)
+	o.eraseIfExpired(head)
+	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times(), o.applied.Lineage)
 	if err != nil {
 		if done = tg.refuse(t, encoded[0], err); done {
 			o.noteFollowUp(source, queued.Client, queued.Seq)

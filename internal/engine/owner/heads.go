@@ -161,7 +161,9 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 		w.Head = h.latest
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
-	o.applied.Expiring = o.applied.Expiring || record.Marked(w.Head)
+	if record.Marked(w.Head) {
+		o.applied.Expiring, o.deadlineSet = true, o.env.Now.Mono
+	}
 	w.Key, w.Events, w.Moved = h.key, effect.Events, record.Moved(was, w.Head)
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
@@ -15,8 +14,8 @@ const (
 	holdTime = time.Second
 )
 
-// hold keeps a write until its client's latest record changes, or for holdTime. If too many are held, it answers with why.
-func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
+// hold keeps a write until its client's latest record changes, or until a time. If too many are held, it answers with why.
+func (o *Owner) hold(t *task, why once.Verdict, until time.Duration) (isHeld bool) {
 	client := t.call.Brief().ClientID
 	held := o.held[client]
 	// Held writes leave half of the owner's places free, or they could keep out the very writes that they wait for.
@@ -29,7 +28,7 @@ func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
 		o.prefetchHead(string(b.Key()))
 	}
 	o.holding++
-	t.heldUntil, t.heldEarly = o.env.Now.Mono+holdTime, why == once.ClockAhead
+	t.heldUntil = until
 	// It must not keep its own predecessor from being admitted.
 	o.tasks.charge = o.tasks.charge.Minus(t.call.Charge())
 	i, _ := slices.BinarySearchFunc(held, t.call.Brief().Seq, func(other *task, seq uint64) int {
@@ -37,14 +36,6 @@ func (o *Owner) hold(t *task, why once.Verdict) (isHeld bool) {
 	})
 	o.held[client] = slices.Insert(held, i, t)
 	return true
-}
-
-// heldInVain is the answer after holdTime. An early write is looked at far more often than that, so the delay is this node's.
-func heldInVain(t *task) *api.Answer {
-	if t.heldEarly {
-		return timedOut()
-	}
-	return once.Waiting.Answer()
 }
 
 // unhold takes t out of the held writes, if it is among them.
@@ -72,7 +63,7 @@ func (o *Owner) releaseHeld(client once.ClientKey) {
 		held := o.held[client]
 		latest, _ := o.recent.Latest(client)
 		i := slices.IndexFunc(held, func(t *task) bool {
-			return t.call.Brief().After <= latest.Seq && !o.awaitsTime(t)
+			return t.call.Brief().After <= latest.Seq && !o.isEarly(t)
 		})
 		if i < 0 {
 			return

@@ -13,9 +13,11 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -30,6 +32,8 @@ const (
 // Applied is the applied state that an owner starts from.
 type Applied struct {
 	Times entry.Times
+	// Got is the node's stopwatch at some moment after those times were made.
+	Got uint64
 	// Highest is the highest seq that the shard has ever recorded.
 	Highest uint64
 	// Expiring is set once any record has had a time to live, if only in a pending entry.
@@ -51,6 +55,8 @@ type Owner struct {
 	ownership uint64
 
 	applied Applied
+	// counted is what the node's clock showed at the last entry.
+	counted clock.Counts
 	recent  once.Recent
 	reach   reach
 	pending pending
@@ -76,7 +82,9 @@ type Owner struct {
 	// Until so many checkpoints have begun, the store may have records from earlier owners that none has saved.
 	inheritedUntil uint64
 
-	patrol patrol
+	// deadlineSet is when a record last got a deadline, or else when the ownership began.
+	deadlineSet time.Duration
+	patrol      patrol
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
 }
@@ -89,6 +97,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		env:       env,
 		shard:     shard,
 		applied:   applied,
+		counted:   clock.Counts{Stopwatch: applied.Got, Jumped: env.Now.Jumped},
 		recent:    once.NewRecent(applied.Highest),
 		pending:   pending{highest: applied.Highest},
 		ownership: env.ownerships,
@@ -96,6 +105,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		held:      make(map[once.ClientKey][]*task),
 		reach:     reach{swept: env.Now.Mono},
 
+		deadlineSet:    env.Now.Mono,
 		inheritedUntil: env.created.covered(),
 	}
 	if applied.Private {
@@ -154,12 +164,12 @@ func (o *Owner) Tick() {
 	now := *o.env.Now
 	for _, t := range o.tasks.unanswered() {
 		switch {
-		case t.heldUntil != 0 && now.Mono >= t.heldUntil && o.caughtUpAt() == 0:
-			o.unhold(t)
-			o.answer(t, heldInVain(t))
 		case now.Mono >= t.call.Deadline:
 			o.unhold(t)
 			o.answer(t, timedOut())
+		case t.heldUntil != 0 && now.Mono >= t.heldUntil:
+			o.unhold(t)
+			o.answer(t, once.Waiting.Answer())
 		}
 	}
 	for _, c := range o.takeBatched(func(c *call.Call) bool { return now.Mono >= c.Deadline }) {
@@ -170,7 +180,7 @@ func (o *Owner) Tick() {
 	if span, due := o.reach.sweep(now.Mono); due {
 		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
 	}
-	if o.holdsStaleRecords() {
+	if o.owesTime() {
 		o.LogTime()
 	}
 	if o.applied.Expiring {
@@ -183,19 +193,6 @@ func (o *Owner) Tick() {
 
 func timedOut() *api.Answer {
 	return api.Refusal(api.Cause_TIMED_OUT, "the owner could not settle the request in time")
-}
-
-// holdsStaleRecords reports whether an idle shard should log the time, which
-// alone lets its completion records leave the disk.
-func (o *Owner) holdsStaleRecords() bool {
-	if o.applied.Highest < o.applied.Times.KeptFrom || !o.pending.empty() {
-		return false
-	}
-	policy := o.env.Policy
-	span := uint64(max(policy.Window, policy.KeepOutcomes).Microseconds())
-	// While time is in doubt, the records have further to go.
-	span = max(span, o.applied.Highest-o.applied.Times.KeptFrom)
-	return o.times().KeptFrom-o.applied.Times.KeptFrom >= span/4
 }
 
 // Progress returns the charge of the calls in progress, and the work that has been served since it was last asked.

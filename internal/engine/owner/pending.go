@@ -1,18 +1,12 @@
 package owner
 
 import (
-	"time"
-
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-const (
-	// narrowEntrySize closes an entry while entries wait for a link, so that no one of them fills it.
-	narrowEntrySize = 16 << 10
-	// maxOpenTime bounds how old the times may be that a write is decided by, in an entry that waits for a link.
-	maxOpenTime = 500 * time.Millisecond
-)
+// narrowEntrySize closes an entry while entries wait for a link, so that no one of them fills it.
+const narrowEntrySize = 16 << 10
 
 // pending lists the owner's entries in log order. The unsent ones are those that Raft has yet to accept.
 type pending struct {
@@ -71,23 +65,6 @@ func (o *Owner) inOneEntry(log func()) {
 	}
 }
 
-// times returns the times that a write decided now is logged with.
-func (o *Owner) times() entry.Times {
-	if open := o.pending.open(); open != nil {
-		// One that was opened just now has an old time all the same, if the node had lost the time then.
-		stale := open.times.Time+uint64(2*maxOpenTime.Microseconds()) < o.env.Now.Cluster
-		open.closed = stale || o.env.Now.Mono-open.opened > maxOpenTime || open.times.Time < o.notBefore
-		if !open.closed {
-			return open.times
-		}
-	}
-	latest := o.applied.Times
-	if last := o.pending.last; last != nil {
-		latest = last.times
-	}
-	return o.env.Policy.Advance(latest, max(o.env.Now.Cluster, o.notBefore), o.env.Now.Passed())
-}
-
 // open returns the entry that takes new writes, and starts one if need be.
 func (o *Owner) open() *batch {
 	p := &o.pending
@@ -95,7 +72,8 @@ func (o *Owner) open() *batch {
 		return open
 	}
 	open := o.env.newBatch()
-	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, o.times()
+	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, *o.times()
+	o.counted = o.env.Now.Counts
 	open.data = entry.AppendTimes(open.data, open.times)
 	open.number = p.applied + 1
 	if !p.empty() {
@@ -105,9 +83,6 @@ func (o *Owner) open() *batch {
 	o.charge(open, len(open.data))
 	return open
 }
-
-// LogTime makes sure that an entry is proposed, if only to carry the time.
-func (o *Owner) LogTime() { o.open() }
 
 // Propose offers the new entries to Raft, which must copy them, for as long as there
 // is room. After an error the pending state no longer matches the log, and the owner must resign.

@@ -23,7 +23,7 @@ func (o *Owner) readOnArrival(t *task) {
 	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		applied = o.appliedHead(head)
 	}
-	if len(applied) == 0 || o.mayHaveExpired(applied) {
+	if len(applied) == 0 || o.hasExpired(applied) {
 		o.awaitConfirmation(t)
 	} else {
 		o.addAnswer(o.confirmer(), t, o.encodeRecord(applied))
@@ -31,7 +31,7 @@ func (o *Owner) readOnArrival(t *task) {
 }
 
 func (o *Owner) encodeRecord(head []byte) []byte {
-	o.env.encodedRecord = record.AppendMessage(o.env.encodedRecord[:0], head)
+	o.env.encodedRecord = record.AppendMessage(o.env.encodedRecord[:0], head, o.applied.Times.Skipped)
 	return o.env.encodedRecord
 }
 
@@ -122,8 +122,6 @@ func (o *Owner) readRecord(t *task) {
 		o.eraseIfExpired(head)
 		open := o.open()
 		open.reads = append(open.reads, t)
-	case o.mayHaveExpired(applied):
-		o.answer(t, deadlineInDoubt())
 	case len(applied) == 0 && !t.call.Waits() && history.GetCursor() == "":
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
 	case history != nil:

@@ -16,19 +16,17 @@ func (o *Owner) reply(t *task, response *api.Response) {
 }
 
 func (o *Owner) respond(c *call.Call, response *api.Response) {
-	outcome := response.GetAnswer().GetOutcome()
-	if outcome != api.Outcome_UNKNOWN {
+	if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 		o.tasks.served += c.Charge().Work
 	}
-	response.Now = o.answerTime(outcome == api.Outcome_APPLIED)
+	response.Now = o.answerTime()
 	c.Reply(response)
 }
 
 // respondEncoded is respond for a record, or for a final answer as a completion record holds it.
 func (o *Owner) respondEncoded(c *call.Call, body []byte) {
 	o.tasks.served += c.Charge().Work
-	isRecord := c.Brief().Kind == call.Read
-	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: isRecord, Now: o.answerTime(!isRecord)})
+	c.ReplyEncoded(api.Encoded{Body: body, IsRecord: c.Brief().Kind == call.Read, Now: o.answerTime()})
 }
 
 // answerOnCommit gives an encoded answer when the open entry has been applied.

@@ -22,8 +22,6 @@ type task struct {
 
 	// heldUntil is set while a write waits for its predecessor, or for the time to reach its seq.
 	heldUntil time.Duration
-	// heldEarly says that it is the latter.
-	heldEarly bool
 
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
 	notFollowedUp bool

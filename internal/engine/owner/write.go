@@ -23,15 +23,11 @@ func (o *Owner) decide(t *task) {
 func (o *Owner) judge(t *task) {
 	brief := t.call.Brief()
 	o.closeEntryBefore(brief.Seq)
-	attempt, times := o.attemptOf(brief), o.times()
-	if attempt.Seq < times.Horizon {
-		surely, perhaps := o.env.Now.Aged(attempt.Seq, times.Time)
-		attempt.Age = o.env.Policy.AgeOf(attempt.Seq, times, surely, perhaps)
-	}
+	attempt, times := o.attemptOf(brief), *o.times()
 	since := attempt.Since(times)
 
 	var found state.Found
-	if attempt.Seq >= times.Horizon || attempt.Age == once.Young {
+	if o.env.Policy.IsYoung(attempt.Seq, &times) {
 		var known bool
 		found, known = o.recall(t, since)
 		if !known {
@@ -47,12 +43,12 @@ func (o *Owner) judge(t *task) {
 	}
 
 	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
-	case once.Expired, once.Late:
-		if attempt.Seq < o.applied.Times.Horizon {
-			o.answer(t, verdict.Answer())
+	case once.Expired:
+		if answer := once.ExpiredWith(found.Record, brief.Fingerprint); attempt.Seq < o.applied.Times.Horizon {
+			o.answer(t, answer)
 		} else {
 			// Only this owner's clock says so. The next owner's might not.
-			o.answerOnCommit(t, api.AppendMessage(nil, verdict.Answer()))
+			o.answerOnCommit(t, api.AppendMessage(nil, answer))
 		}
 	case once.Recorded:
 		o.env.Stats.Duplicates++
@@ -61,18 +57,18 @@ func (o *Owner) judge(t *task) {
 		} else {
 			o.answer(t, once.Reused())
 		}
-	case once.Elsewhere, once.Lost, once.Superseded, once.Fenced, once.ClockAhead, once.PerhapsExpired:
+	case once.Elsewhere, once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
-		if o.awaitsTime(t) {
+		if o.isEarly(t) {
 			o.holdEarly(t) // Its predecessor's record would not release it.
 		} else {
-			o.hold(t, verdict)
+			o.hold(t, verdict, o.env.Now.Mono+holdTime)
 		}
 	case once.Fresh:
 		o.reach.note(since, o.env.Now.Cluster)
 		switch {
-		case o.awaitsTime(t):
+		case o.isEarly(t):
 			o.holdEarly(t)
 		case o.HasRoom():
 			o.evaluate(t)

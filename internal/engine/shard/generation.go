@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -19,7 +20,7 @@ func (s Summary) Refounded(generation uint64, node cluster.NodeID, disk cluster.
 	s.Replica = s.Group.Members[0].ID
 	s.Applied.Term = max(s.Applied.Term+1, membership.FirstTerm(generation))
 	// No cut by time may take the new generation for an earlier moment of the old.
-	s.Times.Time = max(s.Times.Time, now)
+	once.Resume(&s.Times, now)
 	return s
 }
 

@@ -23,6 +23,9 @@ type ownership struct {
 	// returned has the calls that an owner gave back when it resigned.
 	returned []*call.Call
 
+	// got is the replica's.
+	got *uint64
+
 	// The rest lasts for one term.
 
 	// requests counts calls since the last tick, and load is their smoothed rate.
@@ -44,7 +47,7 @@ func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
 	generation := o.state.Replica.Generation()
 	start.Lineage, start.Term, start.FirstTerm = o.lineage(generation), o.raft.Term(), membership.FirstTerm(generation)
-	start.Parent = o.state.Parent
+	start.Parent, start.Got = o.state.Parent, *o.got
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
 	o.env.Stats.Ownerships++
@@ -53,6 +56,7 @@ func (o *ownership) begin() {
 func (o *ownership) resign() {
 	if o.owner != nil {
 		o.returned = append(o.returned, o.owner.Resign()...)
+		*o.got = max(*o.got, o.owner.Counted())
 		o.owner, o.suspended = nil, false
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-const summaryVersion = 1
+// Formats 2 to 4 have summaries of oldVersion.
+const oldVersion, summaryVersion = 1, 2
 
 // Summary is a replica's applied state, less its data. It is stored with the
 // data and travels with it in a snapshot.
@@ -60,39 +61,42 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 
 // Encode returns the summary as the store keeps it.
 func (s *Summary) Encode() state.Summary {
-	buf := append(make([]byte, 0, 112), summaryVersion)
-	for _, n := range [...]uint64{
-		uint64(s.Shard), uint64(s.Replica), s.Applied.Index, s.Applied.Term,
-		s.Times.Time, s.Times.Horizon, s.Times.KeptFrom, s.Highest,
-	} {
-		buf = codec.AppendUint(buf, n)
-	}
-	buf = s.Group.Append(buf)
-	buf = codec.AppendBool(buf, s.Expiring)
-	buf = codec.AppendUint(codec.AppendUint(buf, s.Times.Fence), s.Times.Lost)
-	// These are left out if they can be, so that a version without them finds what it would have written.
-	if s.Private || s.Parent != 0 {
-		buf = codec.AppendBool(buf, s.Private)
-	}
-	if s.Parent != 0 {
-		buf = codec.AppendUint(buf, s.Parent)
-	}
+	buf := append(make([]byte, 0, 144), summaryVersion)
+	buf = codec.AppendUints(buf, uint64(s.Shard), uint64(s.Replica), s.Applied.Index, s.Applied.Term, s.Highest, s.Parent)
+	buf = codec.AppendBool(codec.AppendBool(buf, s.Expiring), s.Private)
+	buf = s.Group.Append(entry.AppendTimes(buf, s.Times))
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
 // DecodeSummary reads the Data of what Encode returned.
 func DecodeSummary(data []byte) (Summary, error) {
 	r := codec.NewReader(data)
-	if version := r.Uint(); version != summaryVersion {
-		return Summary{}, fmt.Errorf("a shard's summary has version %d, and this node reads %d", version, summaryVersion)
+	switch version := r.Uint(); version {
+	case summaryVersion:
+	case oldVersion:
+		return decodeOldSummary(&r)
+	default:
+		return Summary{}, fmt.Errorf("a shard's summary has version %d, and this node reads only up to %d", version, summaryVersion)
 	}
 	s := Summary{
 		Shard:   uint32(r.Uint()),
 		Replica: membership.ReplicaID(r.Uint()),
 		Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()},
-		Times:   entry.Times{Time: r.Uint(), Horizon: r.Uint(), KeptFrom: r.Uint()},
+		Highest: r.Uint(), Parent: r.Uint(), Expiring: r.Bool(), Private: r.Bool(),
+	}
+	s.Times.Read(&r)
+	s.Group = membership.ReadGroup(&r)
+	return s, r.Err()
+}
+
+func decodeOldSummary(r *codec.Reader) (Summary, error) {
+	s := Summary{
+		Shard:   uint32(r.Uint()),
+		Replica: membership.ReplicaID(r.Uint()),
+		Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()},
+		Times:   entry.Times{Time: r.Uint(), Horizon: r.Uint(), KeptFrom: r.Uint(), Unmetered: true},
 		Highest: r.Uint(),
-		Group:   membership.ReadGroup(&r),
+		Group:   membership.ReadGroup(r),
 	}
 	s.Expiring, s.Times.Fence, s.Times.Lost = r.Bool(), r.Uint(), r.Uint()
 	s.Private = r.More() && r.Bool()

@@ -11,7 +11,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/base/recycle"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 )
 
@@ -21,9 +20,9 @@ import (
 const (
 	takenNote = Sections + iota
 	suspectNote
-	clockNote
+	tableNote
 	retiredNote
-	rollNote
+	drawnNote
 	linkNote
 	strayedNote
 	sinceNote
@@ -110,7 +109,7 @@ func (o *Outbox) Size(to cluster.NodeID) int {
 // Pack returns a packet for a node, in memory from package recycle, and takes its messages out of the outboxes.
 // No two of those may have messages of one section.
 func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) []byte {
-	size := headerRoom + Sections*(1+binary.MaxVarintLen32)
+	size := headerRoom + len(heartbeat.Clock.Table) + Sections*(1+binary.MaxVarintLen32)
 	for i := range outboxes {
 		size += outboxes[i].Size(to)
 	}
@@ -143,11 +142,11 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Retired {
 		buf = append(buf, retiredNote)
 	}
-	if caveats := &h.Clock.Caveats; *caveats != (clock.Caveats{}) {
-		buf = caveats.Append(append(buf, clockNote))
+	if len(h.Clock.Table) > 0 {
+		buf = codec.AppendBytes(append(buf, tableNote), h.Clock.Table)
 	}
-	if h.Roll.Called != 0 {
-		buf = h.Roll.Append(append(buf, rollNote))
+	if h.Clock.Drawn {
+		buf = append(buf, drawnNote)
 	}
 	return buf
 }
@@ -199,10 +198,10 @@ func Unpack(data []byte) (Packet, error) {
 			h.Since = r.Uint()
 		case part == retiredNote:
 			h.Retired = true
-		case part == clockNote:
-			h.Clock.Caveats = clock.ReadCaveats(&r)
-		case part == rollNote:
-			h.Roll = clock.ReadRoll(&r)
+		case part == tableNote:
+			h.Clock.Table = r.Bytes()
+		case part == drawnNote:
+			h.Clock.Drawn = true
 		default:
 			r.Fail()
 		}

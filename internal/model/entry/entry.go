@@ -12,27 +12,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-// An entry is fenced, and a few bytes longer, for as long as its shard has a fence.
-const plain, fenced = 1, 2
-
-// Closed is the fence of a shard whose restore has not finished.
-const Closed = math.MaxUint64
-
-// Times are a shard's replicated clocks, in microseconds. None of the first three
-// ever goes back, and KeptFrom <= Horizon <= Time.
-type Times struct {
-	// Time is the latest cluster time at which an owner decided anything.
-	Time uint64
-	// Horizon is the lowest seq that may still be applied.
-	Horizon uint64
-	// KeptFrom is the lowest seq whose completion record is sure to be kept.
-	KeptFrom uint64
-	// Fence is above every id that an earlier generation of the shard may have
-	// decided. Lost is at most Fence, and above those whose decision may have had
-	// effects elsewhere. Both are 0 once KeptFrom has passed the fence.
-	Fence, Lost uint64
-}
-
 // Completion is a completion record, less its id.
 type Completion struct {
 	// Fingerprint tells a retry from another write under the same id.
@@ -98,18 +77,6 @@ func (e Event) DropsBefore() uint64 {
 	return r.Uint()
 }
 
-// AppendTimes starts an entry.
-func AppendTimes(buf []byte, t Times) []byte {
-	if t.Fence == 0 {
-		buf = append(buf, plain)
-	} else {
-		buf = codec.AppendUint(codec.AppendFixed(append(buf, fenced), t.Fence), t.Lost)
-	}
-	buf = codec.AppendFixed(buf, t.Time)
-	buf = codec.AppendUint(buf, t.Time-t.Horizon)
-	return codec.AppendUint(buf, t.Horizon-t.KeptFrom)
-}
-
 // AppendWrite adds w to an entry.
 func AppendWrite(buf []byte, w *Write) []byte {
 	buf = codec.AppendBytes(buf, w.Client)
@@ -146,16 +113,7 @@ func Read(data []byte) (r Reader) {
 // Start is Read for a Reader that is still zero, and spares a copy of it.
 func (r *Reader) Start(data []byte) {
 	r.codec.Reset(data)
-	switch r.codec.Uint() {
-	case plain:
-	case fenced:
-		r.Times.Fence, r.Times.Lost = r.codec.Fixed(), r.codec.Uint()
-	default:
-		r.codec.Fail()
-	}
-	r.Times.Time = r.codec.Fixed()
-	r.Times.Horizon = r.Times.Time - r.codec.Uint()
-	r.Times.KeptFrom = r.Times.Horizon - r.codec.Uint()
+	r.Times.Read(&r.codec)
 }
 
 // ReadWrites starts reading writes that were taken out of their entries.

@@ -52,8 +52,8 @@ func (a *answer) addState(state []byte) {
 	*a = protowire.AppendBytes(append(buf, tag(resultState, protowire.BytesType)), state)
 }
 
-// AppendMessage appends the api.Record that head describes.
-func AppendMessage(buf, head []byte) []byte {
+// AppendMessage appends the api.Record that head describes, in a shard that has skipped so much time.
+func AppendMessage(buf, head []byte, skipped uint64) []byte {
 	for r := codec.NewReader(fieldsOf(head)); r.More(); {
 		switch f := readField(&r); f.kind {
 		case counter:
@@ -66,7 +66,7 @@ func AppendMessage(buf, head []byte) []byte {
 		}
 	}
 	if at := ExpiresAt(head); at != 0 {
-		buf = protowire.AppendVarint(append(buf, tag(recordExpiresAt, protowire.VarintType)), at)
+		buf = protowire.AppendVarint(append(buf, tag(recordExpiresAt, protowire.VarintType)), at+skipped)
 	}
 	return buf
 }
@@ -83,10 +83,10 @@ func beginEntry(buf []byte, in protowire.Number, key []byte, valueSize int) []by
 	return protowire.AppendBytes(append(buf, tag(mapKey, protowire.BytesType)), key)
 }
 
-// Read returns the record that head describes.
+// Read returns the record that head describes. Its deadline is a reading of the odometer.
 func Read(head []byte) *api.Record {
 	record := new(api.Record)
-	if err := record.UnmarshalVT(AppendMessage(nil, head)); err != nil {
+	if err := record.UnmarshalVT(AppendMessage(nil, head, 0)); err != nil {
 		panic(err)
 	}
 	return record

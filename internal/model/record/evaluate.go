@@ -54,9 +54,9 @@ type Evaluator struct {
 }
 
 // Evaluate returns the effect of packed operations on a record, or the
-// condition that one of them failed. It does not change head. Now is the
-// shard's time, at which the record must not have expired.
-func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, error) {
+// condition that one of them failed. It does not change head. Now has the
+// shard's times, at which the record must not have expired.
+func (e *Evaluator) Evaluate(head, ops []byte, now *entry.Times, lineage uint64) (*Effect, error) {
 	if e.fields == nil {
 		e.fields, e.events, e.patch, e.answer = e.room.fields[:], e.room.events[:], e.room.patch[:], e.room.answer[:]
 	}
@@ -82,7 +82,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 			deletes = true
 		case operation.Expire:
 			ttl, expires = op.TTLSeconds, true
-			e.answer.addNumber(resultExpiresAt, deadline(ttl, now))
+			e.answer.addNumber(resultExpiresAt, deadline(ttl, now.Time))
 		}
 		if err != nil {
 			return nil, err
@@ -95,13 +95,10 @@ func (e *Evaluator) Evaluate(head, ops []byte, now, lineage uint64) (*Effect, er
 		e.effect = Effect{Answer: e.answer, Ended: e.effect.Ended}
 		return &e.effect, nil
 	}
-	switch {
-	case !expires:
+	if expires {
+		e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), deadline(ttl, now.Odometer()))
+	} else {
 		e.patch = keepExpiry(e.patch[:0], head)
-	case ttl != 0:
-		e.patch = appendDated(e.patch[:0], deadline(ttl, now), ttl)
-	default:
-		e.patch = AppendExpiry(e.patch[:0], ExpiresAt(head), deadline(ttl, now))
 	}
 	e.patch = appendFields(append(e.patch, patchMark), e.fields)
 	if deletes {

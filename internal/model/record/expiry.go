@@ -10,7 +10,7 @@ import (
 // deadline. The write that clears a deadline leaves the mark with a deadline of
 // 0, which tells the store to forget the old one. Other heads pay nothing.
 //
-// After datedMark, the deadline is followed by the seconds that were given to live, and so tells when it was set.
+// Format 4 wrote datedMark instead, and four more bytes after the deadline, which nothing needs now.
 const (
 	expiryMark, datedMark = byte(history) + 1, byte(notedHistory) + 1
 	expirySize, datedSize = 1 + 8, 1 + 8 + 4
@@ -32,7 +32,7 @@ func expirySpan(head []byte) int {
 	return 0
 }
 
-// ExpiresAt returns the shard time at which a record expires, or 0 for never.
+// ExpiresAt returns the reading of its shard's odometer at which a record expires, or 0 for never.
 func ExpiresAt(head []byte) uint64 {
 	if !Marked(head) {
 		return 0
@@ -51,18 +51,10 @@ func Moved(was uint64, head []byte) uint64 {
 // MovedFrom returns the deadline that a record had before a write whose Moved is not 0.
 func MovedFrom(moved uint64, head []byte) uint64 { return (moved - 1) ^ ExpiresAt(head) }
 
-// Expired reports whether a record's time is up when its shard's time is now.
+// Expired reports whether a record's time is up when its shard's odometer shows now.
 func Expired(head []byte, now uint64) bool {
 	at := ExpiresAt(head)
 	return at != 0 && at <= now
-}
-
-// DeadlineSetAt returns the shard time at which a record's deadline was set, or 0 if its head does not tell.
-func DeadlineSetAt(head []byte) uint64 {
-	if expirySpan(head) != datedSize {
-		return 0
-	}
-	return ExpiresAt(head) - deadline(uint64(binary.LittleEndian.Uint32(head[expirySize:])), 0)
 }
 
 // AppendExpiry starts a head that replaces one with the deadline was.
@@ -71,10 +63,6 @@ func AppendExpiry(buf []byte, was, is uint64) []byte {
 		return buf
 	}
 	return binary.LittleEndian.AppendUint64(append(buf, expiryMark), is)
-}
-
-func appendDated(buf []byte, is, ttlSeconds uint64) []byte {
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(append(buf, datedMark), is), uint32(ttlSeconds))
 }
 
 // keepExpiry starts a head that has the deadline of the one that it replaces.

@@ -1,0 +1,69 @@
+package owner
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// maxOpenTime bounds how old the times may be that a write is decided by, in an entry that waits for a link.
+const maxOpenTime = 500 * time.Millisecond
+
+// times returns the times that a write decided now is logged with. They are good until the next call, at any owner.
+func (o *Owner) times() *entry.Times {
+	now := o.env.Now
+	if open := o.pending.open(); open != nil {
+		// One that was opened just now has an old time all the same, if the node had lost the time then.
+		stale := open.times.Time+uint64(2*maxOpenTime.Microseconds()) < now.Cluster
+		open.closed = stale || now.Mono-open.opened > maxOpenTime || open.times.Time < o.notBefore
+		if !open.closed {
+			return &open.times
+		}
+	}
+	next := &o.env.times
+	if last := o.pending.last; last != nil {
+		*next = last.times
+	} else {
+		*next = o.applied.Times
+	}
+	o.env.Policy.Advance(next, &once.Step{
+		Now: max(now.Cluster, o.notBefore), Ran: now.Stopwatch - o.counted.Stopwatch, Jumped: now.Jumped - o.counted.Jumped,
+		Reached: o.env.Legacy.Reached, Owed: o.env.Legacy.Owed,
+	})
+	return next
+}
+
+// Counted returns the node's stopwatch as of the last entry.
+func (o *Owner) Counted() uint64 { return o.counted.Stopwatch }
+
+// LogTime makes sure that an entry is proposed, if only to carry the time.
+func (o *Owner) LogTime() { o.open() }
+
+// The time since a shard's last entry is known only to the processes that got it, so a restart may cost the odometer all of that.
+// An idle shard therefore logs the time, but only if it has something to end, and the more rarely the longer that has waited.
+const (
+	leastIdle, mostIdle = 5 * time.Second, 5 * time.Minute
+	// Between those, a restart puts a deadline off by one part in so many of the time since it was set.
+	idleParts = 16
+	// Outcomes can wait for longer, as none are added meanwhile.
+	outcomeParts, mostOutcomeIdle = 8, time.Hour
+)
+
+func (o *Owner) owesTime() bool {
+	now, last, policy := o.env.Now, &o.applied.Times, o.env.Policy
+	if !o.pending.empty() || !now.Sure() {
+		return false
+	}
+	// The next owner could not tell a jump from an outage, nor has every node a word on the time before the upgrade.
+	if now.Jumped != o.counted.Jumped || last.Unmetered || last.Time == 0 {
+		return true
+	}
+	idle := time.Duration(now.Stopwatch-o.counted.Stopwatch) * time.Microsecond
+	if o.applied.Highest >= last.KeptFrom && idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) {
+		return true
+	}
+	// Reads show deadlines by what the log has skipped.
+	return o.applied.Expiring && (idle >= min(max((now.Mono-o.deadlineSet)/idleParts, leastIdle), mostIdle) ||
+		o.times().Skipped >= last.Skipped+uint64(time.Second.Microseconds()))
+}
