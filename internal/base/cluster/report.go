@@ -51,8 +51,6 @@ type Report struct {
 	// Ahead is how far that is ahead of most wall clocks, in µs.
 	Ahead    uint64 `json:"ahead,omitempty"`
 	Revision uint64 `json:"revision"`
-	// Lag is how far its time has been behind.
-	Lag Lag `json:"lag,omitzero"`
 	// Idle is true if no owner here has anything in progress.
 	Idle bool `json:"idle"`
 	// Replicas counts the replicas on the node's disk, and Used those that a restore must not overwrite.

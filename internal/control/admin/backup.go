@@ -19,8 +19,6 @@ type Whereabouts struct {
 	Now uint64 `json:"now"`
 	// Ahead is how far that is ahead of most nodes' wall clocks, in µs.
 	Ahead uint64 `json:"ahead,omitempty"`
-	// Lag is how far it has been behind.
-	Lag cluster.Lag `json:"lag,omitzero"`
 	// Names has all nodes, and Addrs those that answered.
 	Names  map[cluster.NodeID]string `json:"names"`
 	Addrs  map[cluster.NodeID]string `json:"addrs"`
@@ -48,7 +46,7 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
 		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse, Seats: state.Seats,
-		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Lag: seen.Lag(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
+		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
-	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 // A restore's fence needs a time that the old cluster never reached. The new one's
@@ -55,15 +52,6 @@ func (r *restorer) settleAhead(now, cut time.Time, window time.Duration) error {
 			r.wasAhead.Round(time.Second), wait.Round(time.Second), feed.AskWasAhead)
 	}
 	return nil
-}
-
-// skip returns what the ids and deadlines of a cut have not aged by.
-func (r *restorer) skip(m *archive.Manifest) cluster.Skip {
-	view := r.cluster.view()
-	if view.Format < cluster.AuditedFormat {
-		return cluster.Skip{}
-	}
-	return clock.SkipOf(m.Settings, m.Lag, max(latestClock(view, r.now()).UnixMicro(), int64(m.Cut)))
 }
 
 // behind returns how long it is until the cluster's time reaches a moment.

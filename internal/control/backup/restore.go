@@ -153,7 +153,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 // check has the cluster agree to the plan, reads all of it, and sorts its log.
 func (r *restorer) check(ctx context.Context) (err error) {
 	m := r.plan.Manifest
-	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings, Skip: r.skip(m)}
+	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings, Skip: m.Lag.Skip}
 	for _, c := range m.Cursors {
 		r.origin.Generation = max(r.origin.Generation, c.Generation)
 	}

@@ -253,7 +253,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, fmt.Errorf("asking how the clocks stand: %w", err)
 	}
 	view := t.cluster.view()
-	m.Addrs, m.Ahead, m.Lag = nodeAddrs(view), view.Ahead, view.Lag
+	m.Addrs, m.Ahead = nodeAddrs(view), view.Ahead
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}

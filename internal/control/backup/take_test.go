@@ -40,7 +40,7 @@ func nodeThatAnswers(t *testing.T, answer func(verb string) any) *remote {
 func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
 	view := admin.Whereabouts{Cluster: "c", Now: 1e15, Settings: cluster.Settings{Shards: 1}}
 	later := view
-	later.Ahead, later.Lag.Behind.Length, later.Lag.Skip.Length = 3, 40, 50
+	later.Ahead = 3
 	source := nodeThatAnswers(t, func(string) any {
 		defer func() { view = later }()
 		return view
@@ -56,5 +56,4 @@ func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
 	m, err := taker.series.Latest(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, later.Ahead, m.Ahead)
-	require.Equal(t, later.Lag, m.Lag)
 }

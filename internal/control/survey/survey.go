@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 // timeout is how long a node has to answer.
@@ -111,14 +110,6 @@ func (s *Survey) Now() uint64 { return s.median(func(r cluster.Report) uint64 { 
 
 // Ahead returns the median of how far they found that time ahead of their wall clocks.
 func (s *Survey) Ahead() uint64 { return s.median(func(r cluster.Report) uint64 { return r.Ahead }) }
-
-// Lag returns one that covers all their accounts.
-func (s *Survey) Lag() (lag cluster.Lag) {
-	for _, node := range s.Map.Nodes {
-		lag = clock.MergeLags(s.Map.Settings, lag, s.Reports[node.ID].Lag)
-	}
-	return lag
-}
 
 func (s *Survey) median(of func(cluster.Report) uint64) uint64 {
 	var times []uint64

@@ -49,7 +49,7 @@ type Counts struct {
 }
 
 // Sure reports whether the node knows what time it is.
-func (n *Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
+func (n Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
 
 // Clock is all that one node knows of time.
 type Clock struct {
