@@ -11,10 +11,11 @@ func TestNoTimeIsToldAfterAJumpOfTheClocks(t *testing.T) {
 	// The round is put in the future, so that a slow test is no pause.
 	const soon, longAgo = time.Hour, -time.Minute
 	tells := func(mono, wall time.Duration) bool {
-		n := &Node{started: time.Now()}
+		n := new(Node)
+		n.clocks.start(rawClock)
 		n.status.Store(&status{offset: 1})
 		n.roundMono.Store(int64(mono))
-		n.roundWall.Store(n.started.Add(wall).UnixMicro())
+		n.roundWall.Store(n.clocks.started.Add(wall).UnixMicro())
 		return n.Now() != 0
 	}
 	require.True(t, tells(soon, soon))

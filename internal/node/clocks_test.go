@@ -7,20 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestASuspensionCountsOnceAsTime(t *testing.T) {
-	n := &Node{started: time.Now()}
-	n.sleeps.atStart = time.Hour
-	// wake reads the clocks as a round does, after the wall clock has gained on the monotonic one.
-	wake := func(sinceBoot time.Duration) time.Duration {
-		n.sleeps.sinceBoot = func() time.Duration { return sinceBoot }
-		n.sleeps.lastWall, n.sleeps.lastMono = time.Now().Add(-8*time.Hour).Round(0), time.Now()
-		mono, _ := n.readClocks()
+func TestTheMonotonicClockFollowsTheRawOne(t *testing.T) {
+	began, gained := time.Now(), time.Duration(0)
+	var c clocks
+	c.start(func() time.Duration { return time.Since(began) + gained })
+	// wake reads the clocks as a round does, once a correction is due.
+	wake := func() time.Duration {
+		c.corrected = time.Now().Add(-correctEvery).Round(0)
+		mono, _ := c.read()
 		return mono
 	}
-	wake(time.Hour)
-	require.Zero(t, n.sleeps.total.Load(), "a step of the wall clock is no suspension")
+	gained = 8 * time.Hour // The machine was suspended.
 	for range 2 {
-		off := wake(9*time.Hour) - 8*time.Hour
-		require.LessOrEqual(t, off.Abs(), time.Since(n.started), "no more than the test itself has taken")
+		require.LessOrEqual(t, (wake() - gained).Abs(), time.Since(began), "no more than the test itself has taken")
 	}
+	before := wake()
+	gained -= time.Minute // A daemon has slewed Go's clock ahead.
+	require.Equal(t, before+time.Microsecond, wake(), "it waits for the raw one")
 }

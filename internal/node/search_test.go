@@ -24,7 +24,8 @@ func TestOneZoneThatSearchesIsNotExcused(t *testing.T) {
 func TestNodeThatSearchesIsNeverReady(t *testing.T) {
 	c, err := catalog.New(catalog.Config{Dir: t.TempDir(), Name: "n1", Listen: "127.0.0.1:7400", Join: "127.0.0.1:7410"})
 	require.NoError(t, err)
-	n := &Node{started: time.Now(), catalog: c}
+	n := &Node{catalog: c}
+	n.clocks.start(rawClock)
 	n.roundMono.Store(int64(time.Hour))
 	n.status.Store(&status{ready: errChecking})
 	require.Equal(t, errChecking, n.Ready())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
@@ -35,7 +36,7 @@ func TestEveryOperationOfTheSchemaIsEvaluatedAndFingerprinted(t *testing.T) {
 		}
 
 		first := &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "first"}}}
-		if effect, err := new(record.Evaluator).Evaluate(nil, operation.Pack(nil, first, op), 1, 1); err == nil {
+		if effect, err := new(record.Evaluator).Evaluate(nil, operation.Pack(nil, first, op), &entry.Times{Time: 1}, 1); err == nil {
 			require.Len(t, call.DecodeAnswer(effect.Answer).Results, 2, "%s is not evaluated", kinds.Get(i).FullName())
 		}
 	}

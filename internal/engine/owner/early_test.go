@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -15,7 +16,7 @@ import (
 func newEarlyRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.settled(r.write(start, 0)).total()
-	r.now.Unheard = time.Hour
+	r.now.Covered = 0
 	return r
 }
 
@@ -68,8 +69,6 @@ func TestNoAnswerIsBehindTheTimeThatALeapLeftInTheLog(t *testing.T) {
 	r.now.Cluster -= leap
 
 	next := r.write(start+2, 0)
-	require.Empty(t, r.loggedAt())
-	r.wait(700 * time.Millisecond)
 	logged := r.loggedAt()[start+2]
 	r.settle()
 	require.EqualValues(t, 3, next.total())
@@ -90,21 +89,35 @@ func TestAWriteJoinsNoEntryFromBeforeItsSeq(t *testing.T) {
 
 func TestASeqFarAheadWaitsOnlyForWhatMayBeInALog(t *testing.T) {
 	r := newEarlyRig(t)
-	refused := r.write(start+30e6, 0)
-	r.logsNothingFor(timeout.Call - 100*time.Millisecond) // Some nodes are not heard.
-	require.Equal(t, api.Cause_CLOCK_AHEAD, refused.answer().Cause)
-
-	leapt := r.now.Cluster + 2e6
-	r.now.Unheard, r.now.Logged = 100*time.Millisecond, leapt
 	r.write(start+30e6, 0)
-	r.logsNothingFor(1900 * time.Millisecond)
+	r.logsNothingFor(1900 * time.Millisecond) // Some nodes are not heard.
 	r.wait(100 * time.Millisecond)
-	require.Equal(t, map[uint64]uint64{start + 30e6: leapt}, r.loggedAt())
+	require.Equal(t, map[uint64]uint64{start + 30e6: start + 2e6}, r.loggedAt())
 
 	r.write(start+31e6, 0)
-	require.Len(t, r.loggedAt(), 1, "the others have not been heard since it came")
+	r.now.Covered = r.now.Mono - time.Millisecond
 	r.wait(100 * time.Millisecond)
-	require.Equal(t, leapt+100_000, r.loggedAt()[start+31e6])
+	require.Len(t, r.loggedAt(), 1, "the others have not been heard since it came")
+	r.now.Covered = r.now.Mono
+	r.wait(100 * time.Millisecond)
+	require.EqualValues(t, start+2_200_000, r.loggedAt()[start+31e6])
+}
+
+func TestASeqWithALineageWaitsForTheTime(t *testing.T) {
+	r := newEarlyRig(t)
+	r.now.Covered = time.Hour
+	layout := &cluster.Map{ID: "one"}
+	r.env.Origins.Use(layout)
+	send := func(seq uint64) *attempt {
+		w := addOne("scanner", seq, 0)
+		w.Lineage = layout.LineageName().String()
+		return r.send(w)
+	}
+	require.Equal(t, api.Cause_CLOCK_AHEAD, send(start+30e6).answer().Cause)
+	send(start + 2_500_000)
+	r.logsNothingFor(2400 * time.Millisecond)
+	r.wait(100 * time.Millisecond)
+	require.Equal(t, map[uint64]uint64{start + 2_500_000: start + 2_500_000}, r.loggedAt())
 }
 
 func TestAnOutcomeHasTheTimeOfALeapThatIsOver(t *testing.T) {
@@ -128,6 +141,6 @@ func TestAnEarlyWriteThatMeetsAPauseBlamesNoPredecessor(t *testing.T) {
 	r := newEarlyRig(t)
 	early := r.write(start+1000, 0)
 	require.Empty(t, r.loggedAt())
-	r.wait(2 * time.Second)
+	r.wait(timeout.Call)
 	require.Equal(t, api.Cause_TIMED_OUT, early.answer().Cause)
 }

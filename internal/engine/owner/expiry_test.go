@@ -41,7 +41,7 @@ func TestAWriteJoinsNoEntryFromBeforeTheTimeWasFound(t *testing.T) {
 	r := newRig(t)
 	r.do(client.Add("bags", 1), client.ExpireAfter(time.Minute))
 	r.send(r.change("hub", client.Add("bags", 1)))
-	r.now.Cluster += uint64(time.Minute.Microseconds())
+	r.pass(time.Minute)
 	lagging := r.change("hub", client.Add("bags", 1))
 	lagging.Client, lagging.Seq = "other", lagging.Seq-uint64(time.Minute.Microseconds())-1
 	require.EqualValues(t, 1, r.settled(r.send(lagging)).total())

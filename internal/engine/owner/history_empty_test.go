@@ -77,7 +77,7 @@ func TestAFirstCursorOutlastsOtherHistories(t *testing.T) {
 func TestAFirstCursorLastsAsLongAsOutcomes(t *testing.T) {
 	r := newRig(t)
 	r.settled(r.write(start, 0))
-	r.now.Cluster += uint64(keep.Microseconds()) // The shard is idle, and its time falls behind.
+	r.pass(keep) // The shard is idle, and its time falls behind.
 	cursor := r.firstCursor()
 	busyFor := func(d time.Duration) {
 		r.wait(d)

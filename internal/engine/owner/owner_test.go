@@ -303,7 +303,7 @@ func TestLookUpUsesOnlyAppliedState(t *testing.T) {
 	require.Equal(t, api.Cause_STILL_OPEN, open.answer().Cause)
 
 	// The horizon passes the id while its write is still pending.
-	r.now.Cluster += uint64(expiry.Microseconds())
+	r.pass(expiry)
 	late := r.lookUp(start)
 	r.confirmReads()
 	r.propose()
@@ -331,7 +331,7 @@ func TestDroppedRecordIsNeverTakenForNotApplied(t *testing.T) {
 	r.confirmReads()
 	held := r.loads
 	r.loads = nil
-	r.now.Cluster += uint64(keep.Microseconds())
+	r.pass(keep)
 	r.owner.LogTime()
 	r.settle()
 	r.loads = held

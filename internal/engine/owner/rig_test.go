@@ -51,7 +51,7 @@ type load struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start}, store: state.NewMemory()}
+	r := &rig{t: t, room: anyNumber, now: clock.Now{Mono: time.Second, Cluster: start, Covered: math.MaxInt64}, store: state.NewMemory()}
 	heads, err := cache.New(1, 4<<20)
 	require.NoError(t, err)
 	r.env = &owner.Env{
@@ -173,7 +173,7 @@ func (r *rig) applyNext() {
 	for w := (entry.Write{}); reader.Next(&w); {
 		r.applied.Highest = max(r.applied.Highest, w.Seq)
 	}
-	r.applied.Times = reader.Times
+	r.applied.Times, r.applied.Got = reader.Times, r.now.Stopwatch
 	r.store.Apply(0, data)
 	summary := state.Summary{KeptFrom: reader.Times.KeptFrom}
 	require.NoError(r.t, r.store.BeginCheckpoint(state.Checkpoint{Summaries: []state.Summary{summary}})())
@@ -209,8 +209,14 @@ func (r *rig) failOver(kept int) {
 
 func (r *rig) wait(d time.Duration) {
 	r.now.Mono += d
-	r.now.Cluster += uint64(d.Microseconds())
+	r.pass(d)
 	r.owner.Tick()
+}
+
+// pass moves the time on as most nodes bear it out, and runs no timer.
+func (r *rig) pass(d time.Duration) {
+	r.now.Cluster += uint64(d.Microseconds())
+	r.now.Stopwatch += uint64(d.Microseconds())
 }
 
 func (r *rig) bags() int64 {

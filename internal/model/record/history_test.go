@@ -8,12 +8,13 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 func after(t *testing.T, head []byte, lineage uint64, ops ...client.Op) []byte {
-	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), 0, lineage)
+	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), &entry.Times{}, lineage)
 	require.NoError(t, err)
 	return record.Under(effect.Patch, head)
 }
@@ -25,7 +26,7 @@ func TestADeleteMakesRoomInAFullRecord(t *testing.T) {
 	}
 	head = after(t, head, 0, client.Delete("none"), client.Trim("none", 5), client.Delete("7"), client.Set("new", "x"))
 	require.Len(t, record.Read(head).Counters, api.MaxFields-1)
-	_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, client.Delete("none"), client.Add("7", 1)), 0, 0)
+	_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, client.Delete("none"), client.Add("7", 1)), &entry.Times{}, 0)
 	require.ErrorContains(t, err, "limit")
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
@@ -24,7 +25,7 @@ type outcome struct {
 }
 
 func evaluate(t testing.TB, head []byte, ops ...*api.Op) outcome {
-	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), 0, 0)
+	effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), &entry.Times{}, 0)
 	require.NoError(t, err)
 	after := record.Under(effect.Patch, head)
 	require.Equal(t, after, effect.ApplyTo(slices.Clone(head)))
@@ -60,7 +61,7 @@ func TestFailedConditions(t *testing.T) {
 		"a counter, not a state": client.Move("up", "", "x"),
 		"a state, not a history": client.Append("state", "x"),
 	} {
-		_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, op), 0, 0)
+		_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, op), &entry.Times{}, 0)
 		require.ErrorContains(t, err, reason)
 	}
 }
@@ -71,7 +72,7 @@ func TestRecordHasBoundedFields(t *testing.T) {
 		head = evaluate(t, head, client.Add(fmt.Sprint(i), 1)).Head
 	}
 	evaluate(t, head, client.Add("0", 1))
-	_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, client.Add("one more", 1)), 0, 0)
+	_, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, client.Add("one more", 1)), &entry.Times{}, 0)
 	require.ErrorContains(t, err, "limit")
 }
 
@@ -110,19 +111,22 @@ func TestPatchesAddUpInAnyGrouping(t *testing.T) {
 	require.Equal(t, head, record.Under(patches[0], base))
 }
 
-func TestAHeadKeepsWhenItsDeadlineWasSet(t *testing.T) {
-	const set, expires = 7_000_000, 67_000_000
+func TestADeadlineIsAReadingOfTheOdometer(t *testing.T) {
+	const expires = 65_000_000
 	var head []byte
-	write := func(now uint64, ops ...*api.Op) []uint64 {
-		effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), now, 0)
+	write := func(ops ...*api.Op) uint64 {
+		effect, err := new(record.Evaluator).Evaluate(head, operation.Pack(nil, ops...), &entry.Times{Time: 7_000_000, Skipped: 2_000_000}, 0)
 		require.NoError(t, err)
 		head = effect.ApplyTo(head)
 		require.EqualValues(t, 1, record.Read(head).Counters["bags"])
-		return []uint64{record.DeadlineSetAt(head), record.ExpiresAt(head)}
+		return record.ExpiresAt(head)
 	}
-	require.Equal(t, []uint64{set, expires}, write(set, client.Add("bags", 1), client.ExpireAfter(time.Minute)))
-	require.Equal(t, []uint64{set, expires}, write(2*set, client.Append("h", "loaded")))
+	require.EqualValues(t, expires, write(client.Add("bags", 1), client.ExpireAfter(time.Minute)))
+
+	// Format 4 had another mark, and the seconds to live after the deadline.
+	head = slices.Concat([]byte{8}, head[1:9], []byte{60, 0, 0, 0}, head[9:])
+	require.EqualValues(t, expires, write(client.Append("h", "loaded")))
 	head = record.Apply(head, record.Incarnate(head, "h", 1, 0))
-	require.Equal(t, []uint64{set, expires}, write(2*set, client.Delete("h")))
-	require.Equal(t, []uint64{0, 0}, write(2*set, client.KeepForever()))
+	require.EqualValues(t, expires, write(client.Delete("h")))
+	require.Zero(t, write(client.KeepForever()))
 }

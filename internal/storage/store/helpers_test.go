@@ -217,7 +217,7 @@ func (w *writer) nextHead(model state.Reader, shard uint32, key, lengths string)
 	if w.expiring && w.random.IntN(5) >= 2 {
 		ops = append(ops, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: uint32(min(deadline, 1))}}})
 	}
-	effect, _ := new(fields.Evaluator).Evaluate(head, operation.Pack(nil, ops...), deadline-1e6, 0)
+	effect, _ := new(fields.Evaluator).Evaluate(head, operation.Pack(nil, ops...), &entry.Times{Time: deadline - 1e6}, 0)
 	if len(head) > 0 && w.random.IntN(8) > 0 {
 		return effect.Patch
 	}

@@ -26,7 +26,7 @@ func TestTheIndexAddsUpPatchesOfAnySizes(t *testing.T) {
 			for _, field := range []string{"a", "b", "c"} {
 				ops = append(ops, &api.Op{Op: &api.Op_Set{Set: &api.Set{Field: field, To: strings.Repeat("x", 10*random.IntN(3))}}})
 			}
-			effect, err := evaluator.Evaluate(head, operation.Pack(nil, ops...), 0, 0)
+			effect, err := evaluator.Evaluate(head, operation.Pack(nil, ops...), &entry.Times{}, 0)
 			require.NoError(t, err)
 			ix.addByKey(&entry.Write{Key: []byte("parcel"), Head: bytes.Clone(effect.Patch)}, 0)
 			head = effect.ApplyTo(head)

@@ -1,0 +1,213 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+func forSizes(t *testing.T, test func(*testing.T, *fleet), sizes ...int) {
+	for _, size := range sizes {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			test(t, newFleet(t, size))
+		})
+	}
+}
+
+func TestTwoRegionsKeepTheTimeThroughAnOverload(t *testing.T) {
+	forSizes(t, func(t *testing.T, f *fleet) {
+		for i := 2; i < len(f.nodes); i += 3 {
+			f.stop(i)
+		}
+		f.way = regions(round)
+		f.run(5*time.Second, nil)
+		require.InDelta(t, time.Minute, f.counted(func() { f.run(time.Minute, f.tells(0, 0)) }), float64(time.Second/10))
+
+		// Round trips come to the longest in which nodes stay in contact.
+		f.contact = timeout.Longest
+		f.way = func(int, int) time.Duration { return time.Second + time.Duration(f.random.IntN(11))*round }
+		f.run(time.Minute, f.tells(0, 0))
+
+		f.way = regions(-1)
+		f.run(Lead(len(f.nodes))+10*time.Second, nil)
+		f.run(time.Second, func(m *machine) { require.True(t, m.Now().Stale, "a region alone is a minority") })
+	}, 3, 9, 12, 60)
+}
+
+func TestWrongWallClocksOfAMinorityMoveNoTime(t *testing.T) {
+	forSizes(t, func(t *testing.T, f *fleet) {
+		f.way = regions(round)
+		for _, off := range []time.Duration{time.Hour, -time.Hour} {
+			for i := 0; i < len(f.nodes); i += 3 {
+				f.start(i, off)
+			}
+			f.run(5*time.Second, func(m *machine) { require.LessOrEqual(t, f.ahead(m), time.Second/10) })
+			f.run(time.Minute, f.tells(0, 2*round))
+		}
+	}, 3, 9, 30)
+}
+
+func TestOneFastClockOfTwoMovesNoTime(t *testing.T) {
+	f := newFleet(t, 2)
+	f.start(0, time.Hour)
+	f.stop(1)
+	f.run(10*time.Second, func(m *machine) { require.Zero(t, m.Now().Cluster) })
+	f.start(1, 0)
+	f.run(time.Second, nil)
+	f.run(time.Second, f.tells(0, round))
+}
+
+func TestExactlyHalfDecideOnlyIfNoMoreAreHeard(t *testing.T) {
+	f := newFleet(t, 4)
+	f.start(0, time.Hour)
+	f.start(3, time.Hour)
+	f.way = regions(3 * round)
+	f.run(2*time.Second, nil)
+	f.run(time.Second, f.tells(0, round))
+
+	f = newFleet(t, 4)
+	f.run(time.Second, nil)
+	f.stop(2)
+	f.stop(3)
+	f.run(time.Minute, f.tells(0, round))
+}
+
+func TestLeapsOfOneClockDoNotAddUp(t *testing.T) {
+	for _, leap := range []time.Duration{700 * time.Millisecond, 1900 * time.Millisecond, time.Hour} {
+		f := newFleet(t, 3)
+		f.run(time.Second, nil)
+		ran := f.counted(func() {
+			for range 100 {
+				f.nodes[0].mono += leap
+				f.nodes[0].wallOff += leap
+				f.run(time.Second, func(m *machine) { require.LessOrEqual(t, f.ahead(m), timeout.Contact) })
+			}
+		})
+		f.run(time.Second, f.tells(0, round))
+		require.Less(t, ran, 102*time.Second)
+	}
+}
+
+func TestAFastMonotonicClockGainsNothing(t *testing.T) {
+	f := newFleet(t, 3)
+	f.stop(2)
+	f.nodes[0].gain = round / 10
+	f.run(time.Second, nil)
+	require.InDelta(t, time.Hour, f.counted(func() { f.run(time.Hour, f.tells(0, 2*round)) }), float64(time.Hour/drift+time.Second))
+}
+
+func TestTheTimeFollowsAStepOfAllWallClocksByAHundredth(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		f := newFleet(t, 3)
+		f.run(time.Second, nil)
+		f.each(func(_ int, m *machine) { m.wallOff = step })
+		f.run(100*time.Second, nil)
+		f.run(round, f.tells(step/3600, round))
+		first := f.nodes[0]
+		require.InDelta(t, (epoch + f.now + step).Microseconds(), first.Walls(), float64(round.Microseconds()))
+		require.InDelta(t, max(-step, 0).Microseconds(), first.Ahead(), 2e6)
+		require.Zero(t, first.Now().Jumped)
+	}
+}
+
+func TestTheEndOfATieIsAJumpThatTheStopwatchLeavesOut(t *testing.T) {
+	f := newFleet(t, 3)
+	f.start(1, -time.Hour)
+	f.stop(2)
+	f.run(time.Second, nil)
+	f.run(10*time.Second, f.tells(-time.Hour, 2*round))
+	_, err := f.nodes[0].Latest(nil)
+	require.ErrorIs(t, err, ErrTied)
+
+	f.start(2, 0)
+	require.InDelta(t, time.Second, f.counted(func() { f.run(time.Second, nil) }), float64(round))
+	f.run(time.Second, f.tells(0, round))
+	require.InDelta(t, time.Hour.Microseconds(), f.nodes[0].Now().Jumped, 1e6)
+}
+
+func TestAStartOnSlowClocksGoesOnFromTheSavedTime(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(10*time.Second, nil)
+	for i := range f.nodes {
+		f.start(i, -time.Hour)
+	}
+	f.run(time.Second, nil)
+	f.run(time.Second, f.tells(0, 3*round))
+	_, err := f.nodes[0].Latest(nil)
+	require.ErrorIs(t, err, ErrStepped)
+	latest, err := f.nodes[0].Latest(new(2 * time.Hour))
+	require.NoError(t, err)
+	require.InDelta(t, (epoch + f.now + time.Hour).Microseconds(), latest, 1e6)
+}
+
+func TestRowsThatAreOlderThanTheLeaseDoNotCount(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(time.Second, nil)
+	first, lease := f.nodes[0], Lease(f.layout.Window)
+	require.InDelta(t, first.mono+lease, first.Now().LeaseEnds, float64(round))
+	f.way = regions(lease/2 + round)
+	f.run(2*time.Second, nil)
+	f.run(2*lease, func(m *machine) { require.Zero(t, m.Now().LeaseEnds) })
+}
+
+func TestOnlyAllNodesCoverTheLogs(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(time.Second, nil)
+	first := f.nodes[0]
+	require.GreaterOrEqual(t, first.Now().Covered, first.mono-2*round)
+
+	f.nodes[1].Logged(first.Now().Cluster + 2e6)
+	logged := first.mono
+	f.run(time.Second, nil)
+	require.LessOrEqual(t, first.Now().Covered, logged)
+	f.run(2*time.Second, nil)
+	require.Greater(t, first.Now().Covered, logged)
+
+	f.stop(2)
+	stopped := first.mono
+	f.run(time.Second, nil)
+	require.LessOrEqual(t, first.Now().Covered, stopped)
+}
+
+func TestTheLastNodeTellsTheTimeOnceTheOthersAreGone(t *testing.T) {
+	f := newFleet(t, 3)
+	f.stop(1)
+	f.stop(2)
+	f.run(10*time.Second, func(m *machine) { require.False(t, m.Now().Sure()) })
+	f.layout.Nodes[1].Gone, f.layout.Nodes[2].Gone = true, true
+	f.nodes[0].TakeMap(f.layout)
+	f.run(time.Second, f.tells(0, 0))
+}
+
+func TestALargeClusterSendsTwoTablesAHeartbeat(t *testing.T) {
+	f := newFleet(t, 120)
+	f.run(5*time.Second, nil)
+	f.run(time.Second, func(m *machine) {
+		tables := 0
+		for _, node := range f.layout.Nodes {
+			if table := m.NoteFor(node.ID).Table; table != nil {
+				tables++
+				require.Less(t, len(table), 6<<10)
+			}
+		}
+		require.Equal(t, fanOut, tables)
+	})
+}
+
+func TestNotesOfBothFormatsAreRead(t *testing.T) {
+	var saved Saved
+	// These are the time reached, its unwitnessed part, ahead, believed, behind, and the length of the skip.
+	require.NoError(t, saved.Replay(codec.AppendUints(nil, 1000, 100, 7, 30, 500, 20)))
+	require.Equal(t, Saved{Floor: 1000, Ahead: 7, Mark: 930, Legacy: Legacy{Reached: 1000, Owed: 120}}, saved)
+
+	var again Saved
+	require.NoError(t, again.Replay(New(1, 1, new(cluster.Map), saved).Save().Append(nil)))
+	require.Equal(t, saved, again)
+}
