@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // The fields of every record.
@@ -101,8 +102,9 @@ type attempt struct {
 	arrived time.Duration
 	// floor is how many of the shard's writes had been shown to clients by then.
 	floor int
-	// shardTime is how far the shard's time had come by then.
-	shardTime uint64
+	// times were the shard's by then, and spellFrom is when its spell had begun, or 0.
+	times     entry.Times
+	spellFrom time.Duration
 	// tooOld is set if the id was plainly past its window by then.
 	tooOld bool
 
@@ -127,7 +129,7 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 		return nil
 	}
 	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}
-	a.shardTime = w.ledgerOf(request.Key()).last.times.Time
+	a.times, a.spellFrom = w.ledgerOf(request.Key()).last.times, w.ledgerOf(request.Key()).spell.from
 	if wr != nil {
 		wr.cancelled = wr.cancelled || request.GetCancel() != nil
 		a.tooOld = w.tooOld(wr)
@@ -165,6 +167,7 @@ func (a *attempt) Reply(response *api.Response) {
 	switch {
 	case a.write != nil:
 		w.checkAnswer(a, response.GetAnswer())
+		w.checkToldAfter(a, response)
 	default:
 		w.checkRead(a, response)
 	}

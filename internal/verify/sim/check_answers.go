@@ -57,7 +57,7 @@ func (w *world) checkAnswer(a *attempt, answer *api.Answer) {
 	switch answer.GetOutcome() {
 	case api.Outcome_UNKNOWN:
 	case api.Outcome_EXPIRED:
-		w.checkExpired(a)
+		w.checkExpired(a, answer)
 		wr.expired = true
 	case api.Outcome_INVALID:
 		if !a.reuses() || wr.recorded == nil {

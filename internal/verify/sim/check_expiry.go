@@ -6,20 +6,28 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 )
 
 func expireOp(seconds uint32) *api.Op {
 	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}
 }
 
-// A deadline was set at a shard's time, by a write that was first sent at a true time, or at 0 if that is not known.
+// A deadline is a reading of the shard's odometer, or 0. It gave a life, which began between two true times.
 type deadline struct {
-	expiresAt, expirySet uint64
-	expirySent           time.Duration
+	due           uint64
+	life          time.Duration
+	sent, applied time.Duration
 }
 
-func (m *model) expiresAt() uint64 { return m.deadline().expiresAt }
+// setDeadline returns what an operation of a write leaves, and its result.
+func setDeadline(op *api.Expire, wr *write, e *loggedEntry) (deadline, *api.Result) {
+	if op.TtlSeconds == 0 {
+		return deadline{}, &api.Result{Result: &api.Result_ExpiresAt{}}
+	}
+	life := uint64(op.TtlSeconds) * 1e6
+	return deadline{due: e.times.Odometer() + life, life: micros(life), sent: wr.stamp.sent, applied: e.applied},
+		&api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: e.times.Time + life}}
+}
 
 func (m *model) deadline() deadline { return m.deadlineAfter(len(m.events)) }
 
@@ -29,18 +37,6 @@ func (m *model) deadlineAfter(count int) deadline {
 		return deadline{}
 	}
 	return m.events[count-1].deadline
-}
-
-// deadlineAt returns the latest of the key's that ends at a time, if any.
-func (m *model) deadlineAt(at uint64) deadline {
-	for ; m != nil; m = m.earlier {
-		for _, event := range slices.Backward(m.events) {
-			if event.expiresAt == at {
-				return event.deadline
-			}
-		}
-	}
-	return deadline{expiresAt: at}
 }
 
 // lives returns the records that the key has had, oldest first, less those erased by a position.
@@ -61,57 +57,54 @@ func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	l.records[key] = &model{began: l.written, earlier: old}
 }
 
-// deadline returns a record's, or 0, and the shard's time when it was set.
-func (w *world) deadline(key string) (at, set uint64) {
+func (w *world) deadline(key string) deadline {
 	if isFeed(key) {
-		v := w.feed(key).latest()
-		return v.expiresAt, v.expirySet
+		return w.feed(key).latest().deadline
 	}
-	if m := w.ledgerOf(key).record(key); len(m.events) > 0 {
-		return m.expiresAt(), m.events[len(m.events)-1].expirySet
-	}
-	return 0, 0
+	return w.ledgerOf(key).record(key).deadline()
 }
 
 // unerased demands that the records with a deadline go, though nobody asks for them.
 func (w *world) unerased() error {
 	for _, key := range slices.Concat(w.keys, feedKeys) {
-		if at, _ := w.deadline(key); at != 0 && !w.mayLinger(key) && !w.mayLiveOn(key) {
+		if w.deadline(key).due != 0 {
 			return fmt.Errorf("%s has not been erased", key)
 		}
 	}
 	return nil
 }
 
-// ownersTime returns what the owner of a key makes of the time, or nothing.
-func (w *world) ownersTime(key string) clock.Now {
-	if m := w.owner(w.ledgerOf(key).shard); m != nil {
-		return m.process.core.Now()
+func (w *world) checkErasedOnTime(key string, d deadline, e *loggedEntry) {
+	if d.due == 0 || d.due > e.times.Odometer() {
+		w.violate(OnTime, "%s is erased at %d, and its deadline is %d", key, e.times.Odometer(), d.due)
 	}
-	return clock.Now{}
+	if lived := w.now - d.sent; w.mostCounted(lived) < d.life {
+		w.violate(OnTime, "%s is erased after %v of its %v", key, lived, d.life)
+	}
 }
 
-// endedByJump reports whether the life of a record or an id began before a jump that most wall clocks caused, and has ended only by that.
-// It then waits, perhaps for longer than a run lasts. The owner's word must bear that out, but is never enough.
-func (w *world) endedByJump(key string, began, end uint64) bool {
-	now, t := w.ownersTime(key), &w.time
-	_, fastest := w.clusterTimes()
-	return t.doubted > mendTime && w.now < t.trialEnd() && began < t.resumed && end <= fastest && fastest < end+uint64(t.gap().Microseconds()) &&
-		now.Unproven-now.Refuted > uint64(mendTime.Microseconds())
+func (w *world) checkNotEnded(wr *write, d deadline, e *loggedEntry) {
+	if d.due != 0 && d.due <= e.times.Odometer() {
+		w.violate(OnTime, "%v is decided on a record that has expired", wr)
+	}
 }
 
-// mayLinger reports whether a record that nobody asks for may wait for that. No call may.
-func (w *world) mayLinger(key string) bool {
-	at, set := w.deadline(key)
-	return w.endedByJump(key, set, at)
+// endedBefore reports whether a record had to be gone when a read arrived: by the log, or by the true length of the shard's spell.
+func (w *world) endedBefore(a *attempt, d deadline) bool {
+	return d.due != 0 && (d.due <= a.times.Odometer() || a.spellFrom != 0 && w.leastCounted(a.arrived-max(d.applied, a.spellFrom)) > d.life)
 }
 
-// mayLiveOn reports whether most wall clocks have taken back such a jump, and are far from a record's deadline, which only the jump has passed.
-func (w *world) mayLiveOn(key string) bool {
-	at, _ := w.deadline(key)
-	now := w.ownersTime(key)
-	far := func(m *machine) bool { return at > m.wall()+uint64(mendTime.Microseconds()) }
-	return w.most(w.layout().Nodes, far) && at > now.Unrefuted(0, now.Cluster) && now.Refuted <= uint64(w.time.gap().Microseconds())
+// asStored returns the response to a read with the deadline that a record has, if it shows that as it should: put off by all that the shard has skipped.
+func (w *world) asStored(a *attempt, response *api.Response, d deadline) *api.Response {
+	shown, skipped := response.GetRecord().GetExpiresAt(), w.ledgerOf(a.request.Key()).last.times.Skipped
+	if shown == 0 {
+		return response
+	}
+	stored := response.CloneVT()
+	if stored.GetRecord().ExpiresAt = d.due; d.due == 0 || shown < d.due+a.times.Skipped || shown > d.due+skipped {
+		stored.GetRecord().ExpiresAt = 1 // It fits no record.
+	}
+	return stored
 }
 
 func (w *world) checkErased(m *machine, l *ledger, key string) {

@@ -67,38 +67,34 @@ func (w *world) nextVersion(key string) version {
 }
 
 // evaluateOnFeed applies a write or a follow-up, unless a condition fails. It reports whether a field is left.
-func (w *world) evaluateOnFeed(request *api.WriteRequest, now uint64) (_ *api.Answer, hasEffect bool) {
+func (w *world) evaluateOnFeed(wr *write, e *loggedEntry) (_ *api.Answer, hasEffect bool) {
+	request := wr.request
 	f, next := w.feed(request.Key), w.nextVersion(request.Key)
-	if w.hasEnded(next.deadline, now) {
-		w.violate(OnTime, "%v is decided on a record that has expired", idOf(request))
-	}
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
 	for _, op := range request.Ops {
-		answer.Results = append(answer.Results, w.applyToVersion(&next, op, request, now))
+		answer.Results = append(answer.Results, w.applyToVersion(&next, op, wr, e))
 	}
 	expires := slices.ContainsFunc(request.Ops, func(op *api.Op) bool { return op.GetExpire() != nil })
 	if slices.Contains(answer.Results, nil) || expires && len(next.fields) == 0 {
 		return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED}, false
 	}
 	if len(next.fields) == 0 {
-		next.expiresAt, f.emptied = 0, len(f.latest().fields) > 0
+		next.deadline, f.emptied = deadline{}, len(f.latest().fields) > 0
 	}
 	f.versions = append(f.versions, next)
 	return answer, len(next.fields) > 0
 }
 
 // applyToVersion returns nil if the operation is for a field of another kind.
-func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest, now uint64) *api.Result {
+func (w *world) applyToVersion(v *version, op *api.Op, wr *write, e *loggedEntry) *api.Result {
 	name := cmp.Or(op.GetAppend().GetField(), op.GetTrim().GetField(), op.GetSet().GetField(), op.GetDelete().GetField())
 	field, existed := v.fields[name]
 	isState, isHistory := existed && field.events == nil, field.events != nil
 	result := &api.Result{}
 	switch {
 	case op.GetExpire() != nil:
-		if v.expiresAt, v.expirySet = 0, now; op.GetExpire().TtlSeconds > 0 {
-			v.expiresAt = now + uint64(op.GetExpire().TtlSeconds)*1e6
-		}
-		return &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: v.expiresAt}}
+		v.deadline, result = setDeadline(op.GetExpire(), wr, e)
+		return result
 	case op.GetDelete() != nil:
 		delete(v.fields, name)
 		v.deleted = append(v.deleted, field)
@@ -119,7 +115,7 @@ func (w *world) applyToVersion(v *version, op *api.Op, request *api.WriteRequest
 		field.state = op.GetSet().To
 		result.Result = &api.Result_State{State: field.state}
 	case op.GetAppend() != nil && !isState:
-		event := &api.Event{Position: uint64(len(field.events) + 1), Event: op.GetAppend().Event, Client: request.Client, Seq: request.Seq}
+		event := &api.Event{Position: uint64(len(field.events) + 1), Event: op.GetAppend().Event, Client: wr.request.Client, Seq: wr.request.Seq}
 		field.events = append(slices.Clip(field.events), event)
 		result.Result = &api.Result_Position{Position: event.Position}
 	default:
@@ -148,7 +144,7 @@ func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 				next.ends[name]++
 			}
 		}
-		next.fields, next.expiresAt = nil, 0
+		next.fields, next.deadline = nil, deadline{}
 	}
 	for _, name := range feedFields {
 		field, given := next.fields[name], record.HistoryOf(logged.Head, name, 0).Incarnation
@@ -183,7 +179,7 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 	var fitting []version
 	for i, v := range versions {
 		superseded := i+1 < len(versions) && versions[i+1].position <= a.floor
-		if !superseded && !w.hasEnded(v.deadline, a.shardTime) && v.shows(a, past, response) {
+		if !superseded && !w.endedBefore(a, v.deadline) && v.shows(a, past, w.asStored(a, response, v.deadline)) {
 			fitting = append(fitting, v)
 		}
 	}
@@ -267,7 +263,7 @@ func (v version) shows(a *attempt, past cursorsPast, response *api.Response) boo
 }
 
 func (v version) record() *api.Record {
-	r := &api.Record{ExpiresAt: v.expiresAt, States: map[string]string{}, Histories: map[string]uint64{}}
+	r := &api.Record{ExpiresAt: v.due, States: map[string]string{}, Histories: map[string]uint64{}}
 	for name, field := range v.fields {
 		if field.events != nil {
 			r.Histories[name] = uint64(len(field.events))

@@ -163,7 +163,7 @@ func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {
 		request:   &api.WriteRequest{Client: f.of.request.Client, Seq: f.of.request.Seq, Key: f.then.Key, Ops: f.then.Ops},
 		recorded:  &recorded{entry: e, position: l.written},
 		followsUp: true,
-	}, e.times.Time)
+	}, e)
 }
 
 func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {

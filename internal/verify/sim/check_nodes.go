@@ -19,8 +19,8 @@ type sighting struct {
 }
 
 // inspect looks at a node after each of its rounds.
-func (w *world) inspect(p *process, before front) {
-	w.noteTime(p, before)
+func (w *world) inspect(p *process) {
+	w.checkTime(p)
 	for _, l := range w.ledgers {
 		replica := p.core.Replica(l.shard)
 		if replica == nil || l.disowns(replica.Summary().Replica) || p.machine.disk.foreign[l.shard] {

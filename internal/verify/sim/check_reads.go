@@ -26,16 +26,18 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 		}
 		return
 	}
-	if at := response.GetRecord().GetExpiresAt(); at != 0 && at <= a.shardTime && w.hasEnded(l.record(a.request.Key()).deadlineAt(at), a.shardTime) {
-		w.violate(OnTime, "the %v gets a record that had expired before it", a)
-	}
+	broken := StrongReads
 	for _, model := range l.record(a.request.Key()).lives(a.floor) {
 		least := len(model.events)
 		for least > 0 && model.events[least-1].write.recorded.position > a.floor {
 			least--
 		}
 		for count := least; count <= len(model.events); count++ {
-			if w.hasEnded(model.deadlineAfter(count), a.shardTime) || !model.shows(count, a.request, response) {
+			d := model.deadlineAfter(count)
+			if !model.shows(count, a.request, w.asStored(a, response, d)) {
+				continue
+			} else if w.endedBefore(a, d) {
+				broken = OnTime
 				continue
 			}
 			w.reach(ReadServed)
@@ -46,7 +48,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 			return
 		}
 	}
-	w.violate(StrongReads, "the %v gets %v, which the record has not been since the %d changes that clients knew of", a, response.Response, a.floor)
+	w.violate(broken, "the %v gets %v, which the record has not been since the %d changes that clients knew of", a, response.Response, a.floor)
 }
 
 // shows reports whether the response fits the record as it was after count writes.

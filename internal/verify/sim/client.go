@@ -133,7 +133,7 @@ func (c *client) draft(key string) *write {
 		request.Ops = append(request.Ops, &api.Op{Op: &api.Op_Move{Move: move}})
 	}
 	if w.dice.chance(w.shape.expiry) {
-		request.Ops = append(request.Ops, expireOp(pick[uint32](w.dice, 0, 1, 1, 1, 2, 5)))
+		request.Ops = append(request.Ops, expireOp(w.anyLife()))
 	}
 	return w.newWrite(request)
 }
@@ -171,8 +171,6 @@ func (c *client) hear(wr *write, request *api.Request, response *api.Response) {
 	case !slices.Contains(c.open, wr):
 	case answer.Outcome == api.Outcome_EXPIRED && request.GetOutcome() == nil:
 		wr.toldExpired = true
-	case answer.Cause == api.Cause_RESTORING && c.world.endedByJump(wr.request.Key, wr.request.Seq, wr.request.Seq+uint64(c.world.shape.window.Microseconds())):
-		wr.toldExpired = true // It will be, after longer than a run lasts. A look-up answers now.
 	case answer.Cause == api.Cause_CLOCK_AHEAD && wr.request.Seq > response.Now+uint64(farAhead.Microseconds()):
 		// Neither a retry nor a cancel can settle it for a long while.
 		c.close(wr)

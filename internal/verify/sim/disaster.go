@@ -199,7 +199,7 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	}
 	w.unsettle(l)
 	for _, data := range kept {
-		e := &loggedEntry{data: data, times: entry.Read(data).Times, onMajority: true}
+		e := &loggedEntry{data: data, times: entry.Read(data).Times, applied: w.now, onMajority: true}
 		l.inherited = append(l.inherited, e)
 		w.recordEntry(l, e)
 	}
@@ -229,7 +229,7 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	}
 	for _, a := range w.attempts[w.overdueFrom:] {
 		if w.ledgerOf(a.request.Key()) == l {
-			a.floor, a.shardTime = 0, 0
+			a.floor, a.times, a.spellFrom, a.tooOld = 0, entry.Times{}, 0, false
 		}
 	}
 }

@@ -52,6 +52,9 @@ func init() {
 
 		// Every third seed below CrowdedSeeds has this one.
 		{"wrong-clock", 0, (*world).spoilClock},
+		// Only ClockSeeds have these.
+		{"any-clocks", 0, (*world).spoilSomeClocks},
+		{"outage", 0, (*world).restartOnAnyClocks},
 		// Only CrowdedSeeds have this one.
 		{"crowd", 0, (*world).crowd},
 		// Only RealStoreSeeds have these.
@@ -218,21 +221,6 @@ func (w *world) lightFuse(m *machine) {
 	m.disk.fuse = w.dice.IntN(12)
 	if m.process == nil {
 		m.disk.fuse += w.dice.IntN(24) // A start has its directory to open first.
-	}
-}
-
-func (w *world) anyStep() time.Duration { return pick(w.dice, -time.Hour, 0, time.Hour) }
-
-func (m *machine) setClock(step time.Duration) {
-	m.world.logf("%v has its wall clock off by %v", m, step)
-	m.step, m.wasAhead, m.wasOff = step, m.wasAhead || step > 0, m.wasOff || step != 0
-	m.world.time.stepped, m.steppedAt = true, m.world.now
-}
-
-func (w *world) stepAllClocks(*machine) {
-	step := w.anyStep()
-	for _, m := range w.machines {
-		m.setClock(step)
 	}
 }
 

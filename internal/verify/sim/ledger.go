@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -43,6 +44,11 @@ type ledger struct {
 	// ids are those of all recorded writes.
 	ids []writeID
 
+	// spell is the present one. Least is the odometer's lowest reading for its moment, and ownerChanged when a term last had its first entry applied.
+	spell        steadySpell
+	least        reading
+	ownerChanged time.Duration
+
 	books books
 	feeds map[string]*feed
 }
@@ -63,6 +69,8 @@ type loggedEntry struct {
 	index, term uint64
 	data        []byte
 	times       entry.Times
+	// applied is the true time at which it first was.
+	applied time.Duration
 	// deciders are the groups under which the entry may have committed.
 	deciders []membership.Group
 	// onMajority is set once it has been found on the disks of a majority of one of them.
@@ -154,14 +162,12 @@ func (w *world) applied(m *machine, replica *shard.Summary, data []byte) {
 		return
 	}
 	w.noteGroup(m, replica)
-	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: entry.Read(data).Times}
+	e := &loggedEntry{index: id.Index, term: id.Term, data: slices.Clone(data), times: entry.Read(data).Times, applied: w.now}
 	// Raft counts votes by the last change that it has applied, which may be one behind the entry's place.
 	for _, era := range l.groups[max(0, len(l.groups)-2):] {
 		e.deciders = append(e.deciders, era.group)
 	}
-	if was, is := l.last.times, e.times; is.Time < was.Time || is.Horizon < was.Horizon || is.KeptFrom < was.KeptFrom {
-		w.violate(TrueRefusals, "the times of shard %d go back from %+v to %+v", l.shard, was, is)
-	}
+	w.checkTimes(l, e, w.madeAfter(data))
 	l.entries[e.index], l.last = e, e
 	w.recordEntry(l, e)
 }
@@ -210,24 +216,23 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return
 	}
-	expected, hasEffect := w.evaluate(l, wr, e.times.Time)
+	expected, hasEffect := w.evaluate(l, wr, e)
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != hasEffect {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
 	}
 	if answer.Outcome == api.Outcome_APPLIED {
+		w.checkLoggedInTurn(wr, e)
 		w.oweFollowUps(l, wr)
 	}
 }
 
 // evaluate applies a write or a follow-up to the ledger, and returns what it should have been answered.
-func (w *world) evaluate(l *ledger, wr *write, now uint64) (_ *api.Answer, hasEffect bool) {
+func (w *world) evaluate(l *ledger, wr *write, e *loggedEntry) (_ *api.Answer, hasEffect bool) {
+	w.checkNotEnded(wr, w.deadline(wr.request.Key), e)
 	if isFeed(wr.request.Key) {
-		return w.evaluateOnFeed(wr.request, now)
+		return w.evaluateOnFeed(wr, e)
 	}
-	if w.hasEnded(l.record(wr.request.Key).deadline(), now) {
-		w.violate(OnTime, "%v is decided on a record that has expired", wr)
-	}
-	answer := l.record(wr.request.Key).evaluate(wr, now)
+	answer := l.record(wr.request.Key).evaluate(wr, e)
 	return answer, answer.Outcome == api.Outcome_APPLIED
 }
 
@@ -256,7 +261,7 @@ func (w *world) checkOrder(l *ledger, e *loggedEntry, wr *write, answer *api.Ans
 }
 
 // evaluate applies a write that draft made, unless its condition fails.
-func (m *model) evaluate(wr *write, now uint64) *api.Answer {
+func (m *model) evaluate(wr *write, e *loggedEntry) *api.Answer {
 	next := change{write: wr}
 	if n := len(m.events); n > 0 {
 		next = m.events[n-1]
@@ -277,11 +282,9 @@ func (m *model) evaluate(wr *write, now uint64) *api.Answer {
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
 		if expire := op.GetExpire(); expire != nil {
-			next.deadline = deadline{expirySet: now, expirySent: wr.stamp.sent}
-			if expire.TtlSeconds > 0 {
-				next.expiresAt = now + uint64(expire.TtlSeconds)*1e6
-			}
-			results = append(results, &api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: next.expiresAt}})
+			var result *api.Result
+			next.deadline, result = setDeadline(expire, wr, e)
+			results = append(results, result)
 		}
 	}
 	m.events = append(m.events, next)
@@ -293,7 +296,7 @@ func (m *model) after(count int) *api.Record {
 	record := &api.Record{
 		Counters:  map[string]int64{counterField: int64(count)},
 		Histories: map[string]uint64{historyField: uint64(count)},
-		ExpiresAt: m.events[count-1].expiresAt,
+		ExpiresAt: m.events[count-1].due,
 	}
 	if last := m.events[count-1]; last.moved {
 		record.States = map[string]string{stateField: last.state}

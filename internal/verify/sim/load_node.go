@@ -98,7 +98,7 @@ func (n *chargedNode) round() {
 	if !n.run.scenario.throttled {
 		in.Taken = uint64(100 * (1 - n.health.speed))
 	}
-	before := w.front()
+	w.beginRound(n.process)
 	in.Mono, in.Wall = n.mono(), n.machine.wall()
 	n.packets = 0
 	for _, packet := range in.Packets {
@@ -108,7 +108,7 @@ func (n *chargedNode) round() {
 		n.machine.fail(err)
 		return
 	}
-	w.inspect(n.process, before)
+	w.inspect(n.process)
 	n.cpu.run(roundThread, n.bill(), func() {
 		n.took, n.port.overloaded = w.now-began, n.core.Pressure().Overloaded
 		n.port.room = n.core.Pressure().Room

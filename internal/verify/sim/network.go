@@ -81,11 +81,17 @@ func (w *world) send(from, to *machine, packet []byte) {
 	if w.network.isCut(from, to) {
 		return
 	}
+	var told news
+	if from.process != nil {
+		told = from.process.heard
+	}
+	told[from.id] = w.now
 	arrive := func() {
 		p := to.process
 		if p == nil {
 			return
 		}
+		p.heard.add(&told)
 		p.input.Packets = append(p.input.Packets, core.Packet{From: from.id, Data: slices.Clone(packet)})
 		p.wake()
 	}

@@ -19,8 +19,6 @@ type process struct {
 	// origin is what the machine's crystal showed then.
 	origin time.Duration
 	ended  bool
-	// savedTime is set if its disk had a time on it.
-	savedTime bool
 
 	input core.Input
 	// roundAt is when the next round runs. It is never before earliest.
@@ -33,11 +31,11 @@ type process struct {
 	// atEnd has what must happen if the process ends.
 	atEnd []func()
 
-	// These are what the checkers saw after the last round.
-	knowsTime bool
-	// ahead is how far its time was ahead of true time at sureAt, when it was last sure.
-	ahead, sureAt time.Duration
-	seen          []sighting
+	contacts
+	// These are what the checkers saw of the last round, which was at roundWas.
+	roundWas time.Duration
+	toldTime bool
+	seen     []sighting
 }
 
 func newProcess(m *machine) *process {
@@ -74,7 +72,7 @@ func (p *process) clusterTime() uint64 {
 	if now.Cluster == 0 {
 		return 0
 	}
-	return now.Cluster + uint64((p.mono() - now.Mono).Microseconds())
+	return now.Cluster + uint64((p.world.now - p.roundWas).Microseconds())
 }
 
 // wake asks for a round, as there is new input.
@@ -108,8 +106,7 @@ func (p *process) round() {
 		// A process that wakes may read its clients' sockets before its peers'.
 		p.input.Packets, in.Packets = in.Packets, nil
 	}
-	// The round may log this time, and then give it up for its peers'.
-	before := w.front()
+	w.beginRound(p)
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
@@ -124,5 +121,5 @@ func (p *process) round() {
 	if len(p.input.Packets) > 0 {
 		p.wake()
 	}
-	w.inspect(p, before)
+	w.inspect(p)
 }

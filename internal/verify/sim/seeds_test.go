@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, ForkMarks, []Mark{FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, ForkMarks, []Mark{FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -145,6 +145,10 @@ func marksFrom(first uint64) []Mark {
 }
 
 func TestCrowdedSeeds(t *testing.T) { checkSeeds(t, CrowdedSeeds, defaultSeeds/10) }
+
+func TestClockSeeds(t *testing.T) {
+	checkSeeds(t, ClockSeeds, defaultSeeds/3).checkReached(t, seedsToReachAll/3, slices.Concat(ClockMarks, AnyClockMarks)...)
+}
 
 func TestTightSeeds(t *testing.T) {
 	checkSeeds(t, TightSeeds, defaultSeeds).checkReached(t, seedsToReachAll, TightMarks...)

@@ -34,6 +34,8 @@ type shape struct {
 	drift float64
 	// wrongClocks is how many machines' clocks may also slew, leap or stand still.
 	wrongClocks int
+	// anyClocks lets wall clocks be off by any amount, and gives records longer lives.
+	anyClocks bool
 
 	clients int
 	// think is the longest that a client waits between actions.

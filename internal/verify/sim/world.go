@@ -49,6 +49,9 @@ const TightSeeds = 4 * ExpiringSeeds
 // FollowUpSeeds is the first of the seeds whose writes have follow-ups. Some also shrink the limits, or run package store.
 const FollowUpSeeds = 5 * ExpiringSeeds
 
+// ClockSeeds is the first of the seeds in which any number of clocks go wrong, in longer runs with expiry.
+const ClockSeeds = 7 * ExpiringSeeds
+
 // FeedSeeds is the first of the seeds that trim, delete and follow histories. Some also shrink the limits, or run package store.
 const FeedSeeds = 8 * ExpiringSeeds
 
@@ -90,6 +93,8 @@ func Run(seed uint64, log io.Writer) Result {
 		}
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
+	} else if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds {
+		shape.spoilAnyClocks(dice)
 	} else if seed >= CrowdedSeeds {
 		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
 		shape.think /= 4
@@ -195,6 +200,9 @@ func (w *world) play(story func(*world)) (result Result) {
 	w.logf("%+v", w.shape)
 	w.found()
 	w.every(time.Second/2, w.checkOverdue)
+	if w.load == nil {
+		w.every(watchPeriod, w.watchContacts)
+	}
 	story(w)
 	return result
 }
