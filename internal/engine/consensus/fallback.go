@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -57,6 +59,9 @@ func (r *Raft) resumeAsLeader() {
 	r.library.Ready() // It holds only the requests for votes, and the term and vote that are logged already.
 	for _, m := range r.group.Members {
 		r.stepFrom(m.ID, pb.MsgVoteResp, 0)
+	}
+	if status := r.library.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != hard.Term {
+		panic(fmt.Sprintf("the leader of term %d lost its own election, and is a %v in term %d", hard.Term, status.RaftState, status.GetTerm()))
 	}
 }
 
