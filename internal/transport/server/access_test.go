@@ -21,6 +21,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 // issuer makes a rig's tokens, and can revoke them all.
@@ -137,7 +138,7 @@ func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, len(held), maxPerClient)
-		r.eachStream(func(st *stream) { require.Equal(t, turnFrames/connectionsPerClient, st.turnSize()) })
+		r.eachStream(func(st *stream) { require.Equal(t, turn.Frames/connectionsPerClient, st.turnSize()) })
 
 		// Hanging up frees its connections, and not its open work.
 		for _, p := range flood {

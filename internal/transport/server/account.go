@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 // connectionsPerClient is few enough that one client's requests and answers
@@ -109,9 +110,9 @@ func (st *stream) payForChores() (rest time.Duration) {
 func (st *stream) turnSize() int {
 	if a := st.pass.account; a != nil {
 		// A stream that has closed may still come to its turn, and be the last of its name.
-		return min(max(turnFrames*st.pass.grant.Clients/max(int(a.connections.Load()), 1), 1), turnFrames)
+		return min(max(turn.Frames*st.pass.grant.Clients/max(int(a.connections.Load()), 1), 1), turn.Frames)
 	}
-	return turnFrames
+	return turn.Frames
 }
 
 // mine returns the open work that counts against the stream.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const allOriginals = 1 << 20
@@ -202,10 +203,10 @@ func TestAnOverloadedNodeHangsUpOnlyOnABacklogOfCopies(t *testing.T) {
 		}
 	}
 	st := overloadedStream(t)
-	read(st, 1000, fairCopies)
+	read(st, 1000, turn.FairCopies)
 	require.False(t, st.failed.Load(), "a fair number of copies")
 	for range 10 {
-		read(st, 1, maxExcess/2)
+		read(st, 1, turn.MaxExcess/2)
 	}
 	require.False(t, st.failed.Load(), "it is read to its end each time")
 	read(st, 100, 100)

@@ -35,7 +35,7 @@ func (g gather) total() time.Duration {
 // patience is how long a reply may wait for company, if others may wait for usual.
 // A client that sends no copies needs its answers to send the rest of its backlog.
 func (st *stream) patience(usual time.Duration) time.Duration {
-	if st.crude {
+	if st.share.Crude {
 		return crudePatience
 	}
 	return usual

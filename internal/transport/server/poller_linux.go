@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const (
 	// pollInterval is added, half of it on average, to the way in and to the way out.
 	pollInterval = time.Millisecond
-	// passTime bounds the reading in one pass, so that replies are sent however much there is to read.
-	passTime = 5 * time.Millisecond
 	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
 	// it, so this is how late it may notice a hang-up or the end of the server.
 	idleWait = 100 * time.Millisecond
@@ -91,10 +91,8 @@ type poller struct {
 	input  [freeInboxSize]byte // lent to each link for its turn
 
 	links      []*link // by file descriptor
-	queue      []*link // with input, in the order of their turns
-	left       int     // how many at its front the last pass did not get to
-	owed       []*link // with input that need not wait for the queue's next lap
-	lead       int     // by how many requests the queue is ahead of those
+	lap        turn.Lap[*link]
+	left       int     // how many at the front of its queue the last pass did not get to
 	gathering  []*link // with replies that wait for more
 	spare, due []*link
 }
@@ -151,7 +149,7 @@ func (p *poller) receive() (more bool) {
 	return len(events) == maxEvents || p.hasInput() && !full
 }
 
-func (p *poller) hasInput() bool { return len(p.queue)+len(p.owed) > 0 }
+func (p *poller) hasInput() bool { return p.lap.Len() > 0 }
 
 // send is the second half. It returns the work that is still owed replies.
 func (p *poller) send(now time.Time) (owed int64) {
@@ -195,39 +193,33 @@ func (p *poller) enqueue(l *link) {
 	case l.awaitsAnswers():
 		l.hold(true) // Its last answer brings it back.
 	default:
-		l.queued, p.queue = true, append(p.queue, l)
+		l.queued, p.lap.Queue = true, append(p.lap.Queue, l)
 	}
 }
 
 // giveTurns gives each link in the queue one turn, as far as the pass's time and the quota go. It reports whether the quota is full.
-// Links that are owed more get half of the reading, so they neither wait for a lap nor hold one up for long.
 func (p *poller) giveTurns() (full bool) {
-	now, done, queued := time.Now(), 0, len(p.queue)
-	for ends := now.Add(passTime); (done < queued || len(p.owed) > 0) && now.Before(ends); now = time.Now() {
-		if full = p.quota.full(); full {
-			break
+	now, queued := time.Now(), len(p.lap.Queue)
+	ends := now.Add(turn.PassTime)
+	left := p.lap.Pass(turn.Frames, func() bool {
+		full = now.Before(ends) && p.quota.full()
+		return now.Before(ends) && !full
+	}, func(l, next *link) int {
+		if next != nil {
+			next.tls.prefetchRead()
 		}
-		if len(p.owed) == 0 {
-			p.lead = 0
-		} else if p.lead > 0 || done == queued {
-			l := p.owed[0]
-			p.owed[0], p.owed = nil, p.owed[1:]
-			p.lead = max(p.lead-p.giveTurn(l, now), -turnFrames)
-			continue
-		}
-		if done+1 < queued {
-			p.queue[done+1].tls.prefetchRead()
-		}
-		p.lead += p.giveTurn(p.queue[done], now)
-		done++
-	}
+		used := p.giveTurn(l, now)
+		now = time.Now()
+		return used
+	})
 	p.intake.flush(p.server.backend)
 	// Those that an earlier pass left are marked already.
-	for _, l := range p.queue[min(max(done, p.left), queued):queued] {
+	marked := min(max(p.left-(queued-left), 0), left)
+	for _, l := range p.lap.Queue[marked:left] {
 		l.hold(!l.closed)
 	}
-	p.queue, p.left = slices.Delete(p.queue, 0, done), queued-done
-	p.quota.setBehind(p.left > 0 || len(p.owed) > 0)
+	p.left = left
+	p.quota.setBehind(p.left > 0 || len(p.lap.Owed) > 0)
 	return full
 }
 
@@ -235,12 +227,10 @@ func (p *poller) giveTurn(l *link, now time.Time) (used int) {
 	l.queued = false
 	l.hold(false)
 	used = l.receive(now)
-	// If most links are owed more, the queue is the quicker way.
-	if l.owed > 0 && l.wantsTurn() && !l.crude && len(p.owed) < len(p.queue) {
+	if p.lap.KeepOwed(l, &l.share, l.wantsTurn()) {
 		l.hold(true)
-		l.queued, p.owed = true, append(p.owed, l)
+		l.queued = true
 	} else {
-		l.owed = 0
 		p.enqueue(l)
 	}
 	return used

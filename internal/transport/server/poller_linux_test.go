@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 // A stream may join, and be told to hang up, within one pass of a poller that is short of CPU.
@@ -74,22 +75,22 @@ func lapAfterALongWait(t *testing.T, backlog int) (order []string) {
 }
 
 func TestAStreamThatHasWaitedLongIsReadWithinTheLap(t *testing.T) {
-	order := lapAfterALongWait(t, 4*turnFrames)
+	order := lapAfterALongWait(t, 4*turn.Frames)
 	require.Equal(t, "scanner", order[len(order)-1], "the hub server's last write has waited for another lap")
 	ahead := 0
 	for _, key := range order {
 		if ahead++; key == "scanner" {
 			ahead -= 2
 		}
-		require.LessOrEqual(t, ahead, 2*turnFrames, "the scanners get half of the reading")
+		require.LessOrEqual(t, ahead, 2*turn.Frames, "the scanners get half of the reading")
 	}
 }
 
 func TestAFloodIsOwedNoMoreThanItsWaitHasEarned(t *testing.T) {
-	order := lapAfterALongWait(t, 20*turnFrames)
+	order := lapAfterALongWait(t, 20*turn.Frames)
 	lastScanner := len(order) - 1
 	for order[lastScanner] != "scanner" {
 		lastScanner--
 	}
-	require.InDelta(t, 4*turnFrames, lastScanner+1-1000, turnFrames)
+	require.InDelta(t, 4*turn.Frames, lastScanner+1-1000, turn.Frames)
 }

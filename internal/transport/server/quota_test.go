@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 var served = (&api.Answer{Outcome: api.Outcome_APPLIED}).Response()
@@ -71,13 +72,13 @@ func TestAFloodIsSubmittedATurnAtATime(t *testing.T) {
 	server := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { submitted++; apply(c) }}})
 	defer server.Shutdown(t.Context())
 	var flood []byte
-	for tag := range uint64(turns * turnFrames) {
+	for tag := range uint64(turns * turn.Frames) {
 		flood = api.AppendFrame(flood, write(tag+1, "hub"))
 	}
 	st := newStream(server, new(pass), flood, nobody{})
-	for turn := 1; turn <= turns; turn++ {
+	for n := 1; n <= turns; n++ {
 		st.takeTurn(time.Now())
-		require.Equal(t, turn*turnFrames, submitted)
+		require.Equal(t, n*turn.Frames, submitted)
 	}
 }
 
@@ -113,7 +114,7 @@ func TestNoticesGetRarerAsAStreamWaits(t *testing.T) {
 	st.hold(true)
 	defer st.hold(false)
 	var seconds []int
-	for waited := time.Duration(0); waited < 10*time.Second; waited += watchInterval {
+	for waited := time.Duration(0); waited < 10*time.Second; waited += turn.WatchInterval {
 		if st.watch(began.Add(waited)); int(st.notices.Load()) > len(seconds) {
 			seconds = append(seconds, int(waited.Seconds()))
 		}
@@ -127,15 +128,15 @@ func TestTurnsShortenWhileTheyAreLongInComing(t *testing.T) {
 	turnAfter := func(wait time.Duration) int {
 		st.watch(now)
 		st.hold(true)
-		for end := now.Add(wait); now.Before(end); now = now.Add(watchInterval) {
+		for end := now.Add(wait); now.Before(end); now = now.Add(turn.WatchInterval) {
 			st.watch(now)
 		}
 		st.hold(false)
 		return st.beginTurn(now).left
 	}
-	require.Equal(t, turnFrames, turnAfter(time.Second))
-	require.Equal(t, turnFrames/4, turnAfter(3*time.Second))
-	require.Equal(t, turnFrames, turnAfter(0))
+	require.Equal(t, turn.Frames, turnAfter(time.Second))
+	require.Equal(t, turn.Frames/4, turnAfter(3*time.Second))
+	require.Equal(t, turn.Frames, turnAfter(0))
 	st.notices.Store(100)
-	require.Equal(t, turnFrames>>maxHalvings, turnAfter(0))
+	require.Equal(t, turn.Frames>>turn.MaxHalvings, turnAfter(0))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 // Backend is the node behind the port. Its methods are called from many goroutines, and none may block.
@@ -228,7 +229,7 @@ func (s *Server) hasStopped() bool {
 
 // keepHouse does the periodic work, so that no request or connection needs a timer for it.
 func (s *Server) keepHouse() {
-	watch := time.NewTicker(watchInterval)
+	watch := time.NewTicker(turn.WatchInterval)
 	defer watch.Stop()
 	for {
 		if s.window.Load() == 0 {

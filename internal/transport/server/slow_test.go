@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 func TestAClientHearsThatItsLargeRequestIsArriving(t *testing.T) {
@@ -34,7 +35,7 @@ func TestAClientHearsThatItsLargeRequestIsArriving(t *testing.T) {
 				require.Nil(t, notice.Response)
 				require.NotZero(t, notice.RetryAfterMicros)
 				return
-			case <-time.After(watchInterval):
+			case <-time.After(turn.WatchInterval):
 			}
 		}
 		t.Fatal("the node said nothing")

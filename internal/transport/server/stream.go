@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const tooManyAnswers = "too many answers are waiting to be sent"
@@ -38,12 +39,10 @@ type stream struct {
 	held     atomic.Bool  // it has requests, and is not being read
 	behind   atomic.Bool  // its last turn left input
 	failed   atomic.Bool  // it takes no more input
-	crude    bool         // its last turn met copies, on an overloaded node
+	share    turn.Share
 	notices  atomic.Int32 // that it waits, since its last turn
-	owed     int          // requests that it may yet submit in this lap
 	turns    atomic.Int64
 	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
-	excess   int          // copies beyond fairCopies, since it was last read to its end
 	chores   int          // not yet paid for
 	in       inbox
 	copies   copies

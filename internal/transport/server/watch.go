@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	watchInterval = 100 * time.Millisecond
 	// leastProgress is how many bytes a client must move in each timeout.SlowClient, while it has
 	// a request unfinished or answers unread. The worst radio link carries more.
 	leastProgress = 8 << 10
@@ -38,7 +37,7 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 }
 
 // watch stands in for every timer that a stream would need. It runs every
-// watchInterval. A client that vanishes while idle is left to TCP's keep-alive.
+// turn.WatchInterval. A client that vanishes while idle is left to TCP's keep-alive.
 func (st *stream) watch(now time.Time) {
 	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
 	st.watchLapse(now)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const (
@@ -139,7 +140,7 @@ func (d *dialling) connect() {
 func (d *dialling) upgrade(opened *conn, began, until time.Duration) {
 	r, n := d.run, opened.node
 	if d.dial.Patient && r.now < until && (!n.started || n.clusterTime() == 0) {
-		n.after(watchInterval, func() { d.upgrade(opened, began, until) })
+		n.after(turn.WatchInterval, func() { d.upgrade(opened, began, until) })
 		return
 	}
 	r.after(4*r.costs[costLatency], func() {

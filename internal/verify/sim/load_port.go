@@ -9,18 +9,11 @@ import (
 	"github.com/parcelwise/waybill/client/session"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
-// These are as in package server.
-const (
-	turnFrames            = 64
-	maxHalvings           = 3
-	passTime              = 5 * time.Millisecond
-	watchInterval         = 100 * time.Millisecond
-	fairCopies, maxExcess = 16, 512
-	// readFrames is about how many one read of a socket brings.
-	readFrames = 160
-)
+// readFrames is about how many requests one read of a socket brings.
+const readFrames = 160
 
 // copyShare is the part of a request's cost that a copy has, as copies are read in bulk and answered from a cache.
 // It is not measured, but set so that goodput under crude clients is about that of the drill `overload`.
@@ -29,10 +22,8 @@ const copyShare = 64
 // port stands for package server: a node's connections to its clients.
 type port struct {
 	node *chargedNode
-	// readable has the connections with unread requests, in the order of their turns.
-	// Those that are owed more in this lap wait apart, and get half of the reading. lead is how far the others are ahead.
-	readable, owed []*conn
-	lead           int
+	// lap has the connections with unread requests.
+	lap turn.Lap[*conn]
 	// answered has the replies of the present round, and unsent those that wait for the port's thread.
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
@@ -52,15 +43,13 @@ type conn struct {
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
-	// notices counts those since its last turn, and owed the requests that it may yet submit in this lap.
-	notices, owed int
+	// notices counts those since its last turn.
+	notices int
 	// open has the tags that the node has read and not answered.
 	open []uint64
 	// copies has an item for each open write, with the copies that have come since.
 	copies map[*write][]frame
-	// crude is set if its last turn met copies under overload, and excess counts those beyond fairCopies.
-	crude  bool
-	excess int
+	share  turn.Share
 	// sentIn is the last of the port's passes that had a reply for it.
 	sentIn int
 	// closed is set once the client has let go of it, and severed once either end may have missed something.
@@ -90,7 +79,7 @@ func (p *port) start(n *chargedNode) {
 	p.watch()
 }
 
-func (p *port) waiting() []*conn { return slices.Concat(p.readable, p.owed) }
+func (p *port) waiting() []*conn { return slices.Concat(p.lap.Queue, p.lap.Owed) }
 
 // watch tells clients that they are held back, as their pings lie unread.
 func (p *port) watch() {
@@ -106,7 +95,7 @@ func (p *port) watch() {
 		}
 	}
 	p.work()
-	n.after(watchInterval, p.watch)
+	n.after(turn.WatchInterval, p.watch)
 }
 
 // accept shakes hands.
@@ -171,7 +160,7 @@ func (c *conn) arrive(f frame) {
 	}
 	f.arrived = c.node.world.now
 	if c.unread = append(c.unread, f); len(c.unread) == 1 {
-		p.readable, c.noticeAt = append(p.readable, c), f.arrived+timeout.FirstNotice
+		p.lap.Queue, c.noticeAt = append(p.lap.Queue, c), f.arrived+timeout.FirstNotice
 	}
 	p.work()
 }
@@ -195,23 +184,14 @@ func (p *port) work() {
 		return
 	}
 	var work time.Duration
-	turns := len(p.readable)
-	for turns+len(p.owed) > 0 && work < passTime && p.open < min(p.most, p.room*3/4+1) {
-		var requests, copies int
-		if len(p.owed) == 0 {
-			p.lead = 0
-		}
-		if len(p.owed) > 0 && (p.lead > 0 || turns == 0) {
-			requests, copies = p.giveTurn(&p.owed)
-			p.lead = max(p.lead-requests, -turnFrames/n.run.scenario.hardware.weight)
-		} else {
-			requests, copies = p.giveTurn(&p.readable)
-			p.lead += requests
-			turns--
-		}
+	left := p.lap.Pass(turn.Frames/n.run.scenario.hardware.weight, func() bool {
+		return work < turn.PassTime && p.open < min(p.most, p.room*3/4+1)
+	}, func(c, _ *conn) int {
+		requests, copies := p.giveTurn(c)
 		work += p.cost(requests, min(requests+copies, 1)) + n.costs.of(costRequest, uint64(copies))/copyShare
-	}
-	p.behind = turns+len(p.owed) > 0
+		return requests
+	})
+	p.behind = left+len(p.lap.Owed) > 0
 	replies := p.unsent
 	if p.unsent = nil; len(replies) == 0 && work == 0 {
 		return
@@ -239,33 +219,21 @@ func (p *port) cost(frames, conns int) time.Duration {
 	return p.node.costs.of(costRequest, uint64(frames+2*conns)) / 6
 }
 
-// giveTurn is for the first connection of a queue.
-func (p *port) giveTurn(queue *[]*conn) (requests, copies int) {
-	c := (*queue)[0]
-	*queue = (*queue)[1:]
-	if !c.crude || len(c.open) == 0 {
-		requests, copies = p.turn(c)
+func (p *port) giveTurn(c *conn) (requests, copies int) {
+	if !c.share.Crude || len(c.open) == 0 {
+		requests, copies = p.read(c)
 	}
-	switch {
-	case len(c.unread) == 0:
-		c.owed = 0
-	case c.owed > 0 && !c.crude && len(p.owed) < len(p.readable):
-		p.owed = append(p.owed, c)
-	default:
-		c.owed, p.readable = 0, append(p.readable, c)
+	if more := len(c.unread) > 0; !p.lap.KeepOwed(c, &c.share, more) && more {
+		p.lap.Queue = append(p.lap.Queue, c)
 	}
 	return requests, copies
 }
 
-// turn returns how many of a connection's requests it has read, and how many copies among them.
-func (p *port) turn(c *conn) (requests, copies int) {
+// read returns how many of a connection's requests it has read, and how many copies among them.
+func (p *port) read(c *conn) (requests, copies int) {
 	weight := p.node.run.scenario.hardware.weight
-	frames, halvings := turnFrames/c.caller.weight, min(max(c.notices-1, 0), maxHalvings)
-	if c.owed <= 0 {
-		c.owed = frames << halvings
-	}
-	size := max(frames>>halvings, 1)
-	c.notices, c.owed = 0, c.owed-size
+	size := c.share.Begin(turn.Frames/c.caller.weight, c.notices)
+	c.notices = 0
 	for ; len(c.unread) > 0 && requests < size && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {
@@ -274,17 +242,17 @@ func (p *port) turn(c *conn) (requests, copies int) {
 				c.open, c.copies[f.write] = append(c.open, f.tag), append(others, f)
 			}
 			copies++
+			c.share.Copy(p.overloaded)
 		case f.pestering && f.write.final != nil:
 			copies++ // The client has the cached reply already, or gets it after its next pong.
+			c.share.Copy(p.overloaded)
 		default:
 			p.take(c, f)
 			requests++
+			c.share.Request()
 		}
 	}
-	c.crude, c.excess = p.overloaded && copies > 0, max(0, c.excess+copies-requests*fairCopies)
-	if !p.overloaded || len(c.unread) == 0 {
-		c.excess = 0
-	} else if c.excess > maxExcess/weight && len(c.open) == 0 {
+	if c.share.End(p.overloaded && len(c.unread) > 0, turn.MaxExcess/weight) && len(c.open) == 0 {
 		c.sever()
 	}
 	return requests, copies
