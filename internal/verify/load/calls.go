@@ -74,7 +74,7 @@ func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt
 	s.counts.count(s.bad, receipt.Attempts, err)
 	if err == nil {
 		s.last, s.wrote = w.Target, true
-		r.ledger.CheckOrder(&m.order, w, receipt.ID, receipt.Results)
+		r.ledger.CheckOrder(&m.order, w, receipt.ID, call.began, receipt.Results)
 		r.retries.offer(w, call, receipt, s.random)
 	}
 	s.endAndUnlock(m)

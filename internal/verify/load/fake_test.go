@@ -46,6 +46,8 @@ type fake struct {
 	calls  atomic.Int64
 	// While silent is set, the load's calls get no answer but UNKNOWN.
 	silent atomic.Bool
+	// behind is how many µs its time has gone back.
+	behind atomic.Int64
 }
 
 type fakeShard struct {
@@ -86,7 +88,7 @@ func startFake(t testing.TB, bug bug, shards int, window time.Duration) (f *fake
 	return f, addrs
 }
 
-func (f *fake) Now() uint64  { return uint64(time.Now().UnixMicro()) }
+func (f *fake) Now() uint64  { return uint64(time.Now().UnixMicro() - f.behind.Load()) }
 func (f *fake) Ready() error { return nil }
 
 func (f *fake) Cluster() string { return "fake" }

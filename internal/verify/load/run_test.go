@@ -70,6 +70,18 @@ func TestARightStorePasses(t *testing.T) {
 	assert.ErrorContains(t, err, "give another seed")
 }
 
+// A client that finds the time far behind its own estimate, as it can after a pause, goes on with lower seqs under a new identity.
+func TestANewIdentityIsNoBreachOfOrder(t *testing.T) {
+	t.Parallel()
+	f, config := small(t, "", 15*time.Minute)
+	config.Duration, config.Counters = patience, 2
+	config.Enough = func(seconds int, _ load.Counts, _ load.Retried) bool {
+		f.behind.Store((2 * time.Minute).Microseconds())
+		return seconds >= 3
+	}
+	require.NoError(t, run(t, config).Err())
+}
+
 func TestEveryBugIsCaught(t *testing.T) {
 	t.Parallel()
 	noReads := func(c *load.Config) { c.Reads = 0 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -117,20 +118,29 @@ type Order struct {
 
 type add struct {
 	target Target
-	seq    uint64
+	id     client.ID
+	issued time.Duration
 	total  int64
 }
 
+// precedes goes by seq only within an identity. When cluster time goes back, a client takes a new one, with lower seqs.
+func (a *add) precedes(b *add) bool {
+	if a.id.Client == b.id.Client {
+		return a.id.Seq < b.id.Seq
+	}
+	return a.issued < b.issued
+}
+
 // CheckOrder compares an applied write with the client's last on the same counter.
-func (l *Ledger) CheckOrder(o *Order, w Write, id client.ID, results []*api.Result) {
+func (l *Ledger) CheckOrder(o *Order, w Write, id client.ID, issued time.Duration, results []*api.Result) {
 	if w.Target.parcel || len(results) != 1 {
 		return
 	}
-	this := add{target: w.Target, seq: id.Seq, total: results[0].GetTotal()}
+	this := add{target: w.Target, id: id, issued: issued, total: results[0].GetTotal()}
 	last := &o.recent[int(w.Target.index)%len(o.recent)]
-	if last.seq != 0 && last.target == this.target && (last.seq < this.seq) != (last.total < this.total) {
-		l.findings.Add(WrongOrder, "%s, client %s: write %d left %d, and write %d left %d",
-			id.Key, id.Client, last.seq, last.total, this.seq, this.total)
+	if last.id.Seq != 0 && last.target == this.target && last.precedes(&this) != (last.total < this.total) {
+		l.findings.Add(WrongOrder, "%s: write %s %d left %d, and write %s %d left %d",
+			id.Key, last.id.Client, last.id.Seq, last.total, id.Client, id.Seq, this.total)
 	}
 	*last = this
 }

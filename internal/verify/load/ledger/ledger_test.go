@@ -101,11 +101,16 @@ func TestAddsMustApplyInIssueOrder(t *testing.T) {
 	l, findings, random := newLedger(Config{Counters: 1})
 	w := l.Begin(Count, random)
 	var order Order
-	l.CheckOrder(&order, w, client.ID{Seq: 20}, total(200))
-	l.CheckOrder(&order, w, client.ID{Seq: 10}, total(100))
+	l.CheckOrder(&order, w, client.ID{Seq: 20}, 0, total(200))
+	l.CheckOrder(&order, w, client.ID{Seq: 10}, 0, total(100))
 	assert.Zero(t, findings.Wrong().Count)
-	l.CheckOrder(&order, w, client.ID{Seq: 30}, total(50))
+	l.CheckOrder(&order, w, client.ID{Seq: 30}, 0, total(50))
 	assert.Equal(t, 1, findings.Wrong().ByCheck[WrongOrder])
+
+	l.CheckOrder(&order, w, client.ID{Client: "second", Seq: 5}, 1, total(300))
+	assert.Equal(t, 1, findings.Wrong().ByCheck[WrongOrder], "a new identity may have lower seqs")
+	l.CheckOrder(&order, w, client.ID{Client: "third", Seq: 1}, 2, total(250))
+	assert.Equal(t, 2, findings.Wrong().ByCheck[WrongOrder], "but it must keep the order")
 }
 
 func TestAReadMayShowAnOpenWriteButOnlyWhole(t *testing.T) {
