@@ -32,6 +32,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [What a small machine pays for](small-machines.md) | Wake-ups and packets: the runtime's monitor, one link for two nodes, and fewer rounds |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
+| [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |
 | [Retention](retention.md) | The log erases, and the store purges |

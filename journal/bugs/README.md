@@ -104,6 +104,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
 - [beside-old-drops-the-fence](beside-old-drops-the-fence.md)
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
@@ -444,6 +445,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [token-end-drops-answers](token-end-drops-answers.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
+- [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
