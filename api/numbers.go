@@ -3,9 +3,10 @@ package api
 // These are the schema's numbers for the fields that are read or written by hand, in plain.go, encoded.go
 // and response.go. The tests of those compare them with the generated code.
 const (
-	requestTag    = 1
-	requestWrite  = 2
-	requestRecord = 5
+	requestTag     = 1
+	requestWrite   = 2
+	requestOutcome = 4
+	requestRecord  = 5
 
 	keyRequestKey = 1
 
@@ -16,6 +17,8 @@ const (
 	writeOps     = 5
 	writeThen    = 6
 	writeLineage = 7
+
+	batchList = 1
 
 	followUpKey = 1
 	followUpOps = 2

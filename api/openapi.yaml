@@ -35,6 +35,29 @@ paths:
         "413": {$ref: "#/components/responses/Invalid"}
         "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
+  /v1/writes:
+    post:
+      operationId: writes
+      summary: Send up to 1,000 writes, in up to 2 MiB. Each has its own id and its own answer.
+      description: |
+        A client's writes to a shard apply in the order of their `seq`, so only its first to each shard needs `after`.
+        Writes that are undecided after a second get `UNKNOWN`. Any status but 200 has one answer for all the writes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WriteBatch"}
+      responses: &batchResponses
+        "200":
+          description: The answers, whatever they are.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AnswerBatch"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
   /v1/cancel:
     post:
       operationId: cancel
@@ -71,6 +94,16 @@ paths:
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
+  /v1/outcomes:
+    post:
+      operationId: getOutcomes
+      summary: Look up to 1,000 ids up. One that has no answer after a second gets `UNKNOWN`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/IDBatch"}
+      responses: *batchResponses
   /v1/record:
     get:
       operationId: getRecord
@@ -86,6 +119,25 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
+  /v1/records:
+    post:
+      operationId: getRecords
+      summary: Read up to 1,000 records, with their newest events. The answer has up to 3 MiB of them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RecordsRequest"}
+      responses:
+        "200":
+          description: The records.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RecordBatch"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/history:
@@ -148,6 +200,7 @@ paths:
       summary: Get the cluster's time, from which a client makes `seq`.
       parameters:
         - {name: key, in: query, description: "The answer names this key's shard in `Waybill-Shard`, without waiting for its owner.", schema: {type: string}}
+        - {name: client, in: query, description: "The answer says whether the token may write as this client.", schema: {type: string}}
       responses:
         "200":
           description: The time.
@@ -252,8 +305,13 @@ components:
       additionalProperties: false
       properties:
         writes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/WriteRequest"}}
+    IDBatch:
+      type: object
+      additionalProperties: false
+      properties:
+        ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/WriteID"}}
     AnswerBatch:
-      description: An answer for each write, in the same order.
+      description: An answer for each write or id, in the same order.
       type: object
       properties:
         answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
@@ -454,3 +512,5 @@ components:
         now: {$ref: "#/components/schemas/Uint64"}
         lineage: {$ref: "#/components/schemas/Lineage"}
         shards: {$ref: "#/components/schemas/Shards"}
+        windowMicros: {$ref: "#/components/schemas/Uint64"}
+        writable: {description: "Set if the request named a `client`, and its token may write as that.", type: boolean}

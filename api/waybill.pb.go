@@ -360,7 +360,52 @@ func (x *WriteBatch) GetWrites() []*WriteRequest {
 	return nil
 }
 
-// AnswerBatch has an answer for each write of a batch, in the same order. The rest is as in Time.
+// IDBatch has up to 1,000 ids to look up.
+type IDBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []*WriteID             `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDBatch) Reset() {
+	*x = IDBatch{}
+	mi := &file_waybill_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDBatch) ProtoMessage() {}
+
+func (x *IDBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDBatch.ProtoReflect.Descriptor instead.
+func (*IDBatch) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IDBatch) GetIds() []*WriteID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// AnswerBatch has an answer for each write or id of a batch, in the same order. The rest is as in Time.
 type AnswerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -373,7 +418,7 @@ type AnswerBatch struct {
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +430,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +443,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{2}
+	return file_waybill_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -440,7 +485,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +497,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +510,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{3}
+	return file_waybill_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FollowUp) GetKey() string {
@@ -500,7 +545,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +557,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +570,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{4}
+	return file_waybill_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Op) GetOp() isOp_Op {
@@ -657,7 +702,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +714,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +727,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{5}
+	return file_waybill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Add) GetField() string {
@@ -724,7 +769,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +781,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +794,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{6}
+	return file_waybill_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Append) GetField() string {
@@ -778,7 +823,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +835,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +848,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Move) GetField() string {
@@ -840,7 +885,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +897,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +910,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expire) GetTtlSeconds() uint32 {
@@ -887,7 +932,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +944,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +957,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trim) GetField() string {
@@ -940,7 +985,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +997,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1010,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Set) GetField() string {
@@ -993,7 +1038,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1050,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1063,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delete) GetField() string {
@@ -1046,7 +1091,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1103,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1116,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -1205,7 +1250,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1262,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1275,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1316,7 +1361,7 @@ type WriteID struct {
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1373,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1386,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteID) GetClient() string {
@@ -1381,7 +1426,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1438,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1451,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -1430,7 +1475,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1487,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1500,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1500,7 +1545,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1557,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1570,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordsRequest) GetKeys() []string {
@@ -1568,7 +1613,7 @@ type KeyedRecord struct {
 
 func (x *KeyedRecord) Reset() {
 	*x = KeyedRecord{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1625,7 @@ func (x *KeyedRecord) String() string {
 func (*KeyedRecord) ProtoMessage() {}
 
 func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1638,7 @@ func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
 func (*KeyedRecord) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyedRecord) GetKey() string {
@@ -1662,7 +1707,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1719,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1732,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordBatch) GetRecords() []*KeyedRecord {
@@ -1717,7 +1762,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1774,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1787,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -1807,7 +1852,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1864,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1877,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -1877,7 +1922,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1934,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1947,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -1939,7 +1984,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +1996,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2009,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2003,7 +2048,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2060,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2073,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 // Time has what a client needs to make ids.
@@ -2039,14 +2084,17 @@ type Time struct {
 	// Names the cluster and its latest forced recovery. It is opaque, and safe in a URL.
 	Lineage string `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// A key's shard is its XXH64, with the seed 0, modulo this.
-	Shards        uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards       uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	WindowMicros uint64 `protobuf:"varint,4,opt,name=window_micros,json=windowMicros,proto3" json:"window_micros,omitempty"`
+	// Set if the request named a client, and its token may write as that. Only HTTP's can name one.
+	Writable      bool `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2106,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2119,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -2095,6 +2143,20 @@ func (x *Time) GetShards() uint32 {
 	return 0
 }
 
+func (x *Time) GetWindowMicros() uint64 {
+	if x != nil {
+		return x.WindowMicros
+	}
+	return 0
+}
+
+func (x *Time) GetWritable() bool {
+	if x != nil {
+		return x.Writable
+	}
+	return false
+}
+
 // QueuedFollowUp is a follow-up with the id of its write.
 type QueuedFollowUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2107,7 +2169,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2181,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2194,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -2171,7 +2233,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2245,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2258,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -2248,7 +2310,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2322,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2335,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -2336,7 +2398,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2410,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2423,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -2395,7 +2457,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2469,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2482,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -2471,7 +2533,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2545,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2558,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -2573,7 +2635,7 @@ type FollowUpGap struct {
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2647,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2660,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -2656,7 +2718,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2730,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2743,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -2717,7 +2779,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2791,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2804,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -2779,7 +2841,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2853,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2866,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -2838,14 +2900,16 @@ func (x *NodeAddress) GetZone() string {
 type MapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A scanner needs only the nodes. A hub server also wants the owners.
-	Owners        bool `protobuf:"varint,1,opt,name=owners,proto3" json:"owners,omitempty"`
+	Owners bool `protobuf:"varint,1,opt,name=owners,proto3" json:"owners,omitempty"`
+	// If set, the answer says whether the stream's token may write as this client, and has no nodes or owners.
+	Client        string `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2921,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2934,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{36}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -2878,6 +2942,13 @@ func (x *MapRequest) GetOwners() bool {
 		return x.Owners
 	}
 	return false
+}
+
+func (x *MapRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
 }
 
 // ShardMap is one node's best knowledge of the cluster.
@@ -2889,13 +2960,14 @@ type ShardMap struct {
 	// By shard. Term 0 marks a guess.
 	Owners        []uint32 `protobuf:"varint,4,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	Terms         []uint64 `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Writable      bool     `protobuf:"varint,6,opt,name=writable,proto3" json:"writable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2979,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2992,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{37}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -2958,6 +3030,13 @@ func (x *ShardMap) GetTerms() []uint64 {
 	return nil
 }
 
+func (x *ShardMap) GetWritable() bool {
+	if x != nil {
+		return x.Writable
+	}
+	return false
+}
+
 // Request is a frame from a client on the stream.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2982,7 +3061,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3073,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3086,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{38}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3191,7 +3270,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3282,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3295,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{39}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -3252,7 +3331,7 @@ type Response struct {
 	// With UNKNOWN: how long to wait before the resend, or 0 for a client's own backoff.
 	// With the notice that requests wait their turn: how long the node may now be silent.
 	RetryAfterMicros uint32 `protobuf:"varint,11,opt,name=retry_after_micros,json=retryAfterMicros,proto3" json:"retry_after_micros,omitempty"`
-	// Set in the notice that the lineage is no longer the one that the stream began with, or was last told.
+	// Set with a map, and in the notice that the lineage is no longer the one that the stream began with, or was last told.
 	Lineage       string `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3260,7 +3339,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3351,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3364,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{40}
+	return file_waybill_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3493,7 +3572,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\alineage\x18\a \x01(\tR\alineage\">\n" +
 	"\n" +
 	"WriteBatch\x120\n" +
-	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"\x7f\n" +
+	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"0\n" +
+	"\aIDBatch\x12%\n" +
+	"\x03ids\x18\x01 \x03(\v2\x13.waybill.v1.WriteIDR\x03ids\"\x7f\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x18\n" +
@@ -3631,11 +3712,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\"\a\n" +
-	"\x05Empty\"J\n" +
+	"\x05Empty\"\x8b\x01\n" +
 	"\x04Time\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x04R\x03now\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\tR\alineage\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"m\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12#\n" +
+	"\rwindow_micros\x18\x04 \x01(\x04R\fwindowMicros\x12\x1a\n" +
+	"\bwritable\x18\x05 \x01(\bR\bwritable\"m\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
@@ -3690,16 +3773,18 @@ const file_waybill_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"$\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"<\n" +
 	"\n" +
 	"MapRequest\x12\x16\n" +
-	"\x06owners\x18\x01 \x01(\bR\x06owners\"\xa4\x01\n" +
+	"\x06owners\x18\x01 \x01(\bR\x06owners\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\"\xc0\x01\n" +
 	"\bShardMap\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x02 \x01(\x04R\fwindowMicros\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.waybill.v1.NodeAddressR\x05nodes\x12\x16\n" +
 	"\x06owners\x18\x04 \x03(\rR\x06owners\x12\x14\n" +
-	"\x05terms\x18\x05 \x03(\x04R\x05terms\"\x93\x04\n" +
+	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x1a\n" +
+	"\bwritable\x18\x06 \x01(\bR\bwritable\"\x93\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.waybill.v1.WriteRequestH\x00R\x05write\x12-\n" +
@@ -3770,13 +3855,17 @@ const file_waybill_proto_rawDesc = "" +
 	"\aTRIMMED\x10\x19\x12\f\n" +
 	"\bREPLACED\x10\x1a\x12\v\n" +
 	"\aREWOUND\x10\x1b\x12\b\n" +
-	"\x04LOST\x10\x1e2\x8d\x03\n" +
+	"\x04LOST\x10\x1e2\xc8\x04\n" +
 	"\aWaybill\x125\n" +
 	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
 	"\x06Cancel\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x125\n" +
 	"\n" +
-	"GetOutcome\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x127\n" +
+	"GetOutcome\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x129\n" +
+	"\x06Writes\x12\x16.waybill.v1.WriteBatch\x1a\x17.waybill.v1.AnswerBatch\x12;\n" +
+	"\vGetOutcomes\x12\x13.waybill.v1.IDBatch\x1a\x17.waybill.v1.AnswerBatch\x127\n" +
 	"\tGetRecord\x12\x16.waybill.v1.KeyRequest\x1a\x12.waybill.v1.Record\x12A\n" +
+	"\n" +
+	"GetRecords\x12\x1a.waybill.v1.RecordsRequest\x1a\x17.waybill.v1.RecordBatch\x12A\n" +
 	"\n" +
 	"GetHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x17.waybill.v1.HistoryPage\x125\n" +
 	"\bGetRoute\x12\x16.waybill.v1.KeyRequest\x1a\x11.waybill.v1.Route\x12.\n" +
@@ -3796,133 +3885,141 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),            // 0: waybill.v1.Outcome
 	(Cause)(0),              // 1: waybill.v1.Cause
 	(*WriteRequest)(nil),    // 2: waybill.v1.WriteRequest
 	(*WriteBatch)(nil),      // 3: waybill.v1.WriteBatch
-	(*AnswerBatch)(nil),     // 4: waybill.v1.AnswerBatch
-	(*FollowUp)(nil),        // 5: waybill.v1.FollowUp
-	(*Op)(nil),              // 6: waybill.v1.Op
-	(*Add)(nil),             // 7: waybill.v1.Add
-	(*Append)(nil),          // 8: waybill.v1.Append
-	(*Move)(nil),            // 9: waybill.v1.Move
-	(*Expire)(nil),          // 10: waybill.v1.Expire
-	(*Trim)(nil),            // 11: waybill.v1.Trim
-	(*Set)(nil),             // 12: waybill.v1.Set
-	(*Delete)(nil),          // 13: waybill.v1.Delete
-	(*Result)(nil),          // 14: waybill.v1.Result
-	(*Answer)(nil),          // 15: waybill.v1.Answer
-	(*WriteID)(nil),         // 16: waybill.v1.WriteID
-	(*KeyRequest)(nil),      // 17: waybill.v1.KeyRequest
-	(*Record)(nil),          // 18: waybill.v1.Record
-	(*RecordsRequest)(nil),  // 19: waybill.v1.RecordsRequest
-	(*KeyedRecord)(nil),     // 20: waybill.v1.KeyedRecord
-	(*RecordBatch)(nil),     // 21: waybill.v1.RecordBatch
-	(*HistoryRequest)(nil),  // 22: waybill.v1.HistoryRequest
-	(*Event)(nil),           // 23: waybill.v1.Event
-	(*HistoryPage)(nil),     // 24: waybill.v1.HistoryPage
-	(*Route)(nil),           // 25: waybill.v1.Route
-	(*Empty)(nil),           // 26: waybill.v1.Empty
-	(*Time)(nil),            // 27: waybill.v1.Time
-	(*QueuedFollowUp)(nil),  // 28: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),    // 29: waybill.v1.DeliveryMark
-	(*Delivery)(nil),        // 30: waybill.v1.Delivery
-	(*Delivered)(nil),       // 31: waybill.v1.Delivered
-	(*RefusedRequest)(nil),  // 32: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil), // 33: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),     // 34: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),     // 35: waybill.v1.RefusedPage
-	(*Hint)(nil),            // 36: waybill.v1.Hint
-	(*NodeAddress)(nil),     // 37: waybill.v1.NodeAddress
-	(*MapRequest)(nil),      // 38: waybill.v1.MapRequest
-	(*ShardMap)(nil),        // 39: waybill.v1.ShardMap
-	(*Request)(nil),         // 40: waybill.v1.Request
-	(*Pong)(nil),            // 41: waybill.v1.Pong
-	(*Response)(nil),        // 42: waybill.v1.Response
-	nil,                     // 43: waybill.v1.Record.CountersEntry
-	nil,                     // 44: waybill.v1.Record.StatesEntry
-	nil,                     // 45: waybill.v1.Record.HistoriesEntry
-	nil,                     // 46: waybill.v1.KeyedRecord.CountersEntry
-	nil,                     // 47: waybill.v1.KeyedRecord.StatesEntry
-	nil,                     // 48: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                     // 49: waybill.v1.KeyedRecord.EventsEntry
+	(*IDBatch)(nil),         // 4: waybill.v1.IDBatch
+	(*AnswerBatch)(nil),     // 5: waybill.v1.AnswerBatch
+	(*FollowUp)(nil),        // 6: waybill.v1.FollowUp
+	(*Op)(nil),              // 7: waybill.v1.Op
+	(*Add)(nil),             // 8: waybill.v1.Add
+	(*Append)(nil),          // 9: waybill.v1.Append
+	(*Move)(nil),            // 10: waybill.v1.Move
+	(*Expire)(nil),          // 11: waybill.v1.Expire
+	(*Trim)(nil),            // 12: waybill.v1.Trim
+	(*Set)(nil),             // 13: waybill.v1.Set
+	(*Delete)(nil),          // 14: waybill.v1.Delete
+	(*Result)(nil),          // 15: waybill.v1.Result
+	(*Answer)(nil),          // 16: waybill.v1.Answer
+	(*WriteID)(nil),         // 17: waybill.v1.WriteID
+	(*KeyRequest)(nil),      // 18: waybill.v1.KeyRequest
+	(*Record)(nil),          // 19: waybill.v1.Record
+	(*RecordsRequest)(nil),  // 20: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),     // 21: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),     // 22: waybill.v1.RecordBatch
+	(*HistoryRequest)(nil),  // 23: waybill.v1.HistoryRequest
+	(*Event)(nil),           // 24: waybill.v1.Event
+	(*HistoryPage)(nil),     // 25: waybill.v1.HistoryPage
+	(*Route)(nil),           // 26: waybill.v1.Route
+	(*Empty)(nil),           // 27: waybill.v1.Empty
+	(*Time)(nil),            // 28: waybill.v1.Time
+	(*QueuedFollowUp)(nil),  // 29: waybill.v1.QueuedFollowUp
+	(*DeliveryMark)(nil),    // 30: waybill.v1.DeliveryMark
+	(*Delivery)(nil),        // 31: waybill.v1.Delivery
+	(*Delivered)(nil),       // 32: waybill.v1.Delivered
+	(*RefusedRequest)(nil),  // 33: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil), // 34: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),     // 35: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),     // 36: waybill.v1.RefusedPage
+	(*Hint)(nil),            // 37: waybill.v1.Hint
+	(*NodeAddress)(nil),     // 38: waybill.v1.NodeAddress
+	(*MapRequest)(nil),      // 39: waybill.v1.MapRequest
+	(*ShardMap)(nil),        // 40: waybill.v1.ShardMap
+	(*Request)(nil),         // 41: waybill.v1.Request
+	(*Pong)(nil),            // 42: waybill.v1.Pong
+	(*Response)(nil),        // 43: waybill.v1.Response
+	nil,                     // 44: waybill.v1.Record.CountersEntry
+	nil,                     // 45: waybill.v1.Record.StatesEntry
+	nil,                     // 46: waybill.v1.Record.HistoriesEntry
+	nil,                     // 47: waybill.v1.KeyedRecord.CountersEntry
+	nil,                     // 48: waybill.v1.KeyedRecord.StatesEntry
+	nil,                     // 49: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                     // 50: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	6,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	5,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	7,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	6,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
 	2,  // 2: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
-	15, // 3: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
-	6,  // 4: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
-	7,  // 5: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	8,  // 6: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	9,  // 7: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	10, // 8: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	11, // 9: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
-	12, // 10: waybill.v1.Op.set:type_name -> waybill.v1.Set
-	13, // 11: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
-	0,  // 12: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	14, // 13: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 14: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	15, // 15: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	43, // 16: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	44, // 17: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	45, // 18: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	46, // 19: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	47, // 20: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	48, // 21: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	49, // 22: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
-	15, // 23: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
-	20, // 24: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	23, // 25: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	5,  // 26: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	29, // 27: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	29, // 28: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	5,  // 29: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	34, // 30: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	33, // 31: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	37, // 32: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 33: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	16, // 34: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	16, // 35: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	17, // 36: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	22, // 37: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	17, // 38: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	38, // 39: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	26, // 40: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	30, // 41: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	32, // 42: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	36, // 43: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	15, // 44: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	18, // 45: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	24, // 46: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	25, // 47: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	39, // 48: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	26, // 49: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	41, // 50: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	31, // 51: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	35, // 52: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	24, // 53: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	2,  // 54: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	16, // 55: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	16, // 56: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	17, // 57: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	22, // 58: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	17, // 59: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	26, // 60: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	15, // 61: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	15, // 62: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	15, // 63: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	18, // 64: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	24, // 65: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	25, // 66: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	27, // 67: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	61, // [61:68] is the sub-list for method output_type
-	54, // [54:61] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	17, // 3: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
+	16, // 4: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
+	7,  // 5: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	8,  // 6: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	9,  // 7: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	10, // 8: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	11, // 9: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	12, // 10: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	13, // 11: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	14, // 12: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	0,  // 13: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	15, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 15: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	16, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
+	44, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	45, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	46, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	47, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	48, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	49, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	50, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	16, // 24: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	21, // 25: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	24, // 26: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	6,  // 27: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	30, // 28: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	30, // 29: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	6,  // 30: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	35, // 31: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	34, // 32: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	38, // 33: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	2,  // 34: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	17, // 35: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	17, // 36: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	18, // 37: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	23, // 38: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	18, // 39: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	39, // 40: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	27, // 41: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	31, // 42: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	33, // 43: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	37, // 44: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	16, // 45: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	19, // 46: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	25, // 47: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	26, // 48: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	40, // 49: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	27, // 50: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	42, // 51: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	32, // 52: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	36, // 53: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	25, // 54: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	2,  // 55: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	17, // 56: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	17, // 57: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	3,  // 58: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	4,  // 59: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	18, // 60: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	20, // 61: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	23, // 62: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	18, // 63: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	27, // 64: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	16, // 65: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	16, // 66: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	16, // 67: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	5,  // 68: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	5,  // 69: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	19, // 70: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	22, // 71: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	25, // 72: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	26, // 73: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	28, // 74: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	65, // [65:75] is the sub-list for method output_type
+	55, // [55:65] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -3930,7 +4027,7 @@ func file_waybill_proto_init() {
 	if File_waybill_proto != nil {
 		return
 	}
-	file_waybill_proto_msgTypes[4].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[5].OneofWrappers = []any{
 		(*Op_Add)(nil),
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
@@ -3939,8 +4036,8 @@ func file_waybill_proto_init() {
 		(*Op_Set)(nil),
 		(*Op_Delete)(nil),
 	}
-	file_waybill_proto_msgTypes[5].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[12].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[6].OneofWrappers = []any{}
+	file_waybill_proto_msgTypes[13].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
@@ -3948,7 +4045,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[38].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[39].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -3960,7 +4057,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[40].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[41].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -3977,7 +4074,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,6 +66,10 @@ type reply struct {
 	Events                      []struct{ Position, Event, Client, Seq string }
 	Next, Cursor                string
 	Cause, Position             string
+	Stuck                       bool
+
+	Answers, Records []reply
+	Found            bool
 
 	Shard    int
 	Owner    string

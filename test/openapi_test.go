@@ -117,7 +117,7 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	d.description = loadOpenAPI(t, text)
 
 	var now uint64
-	_, err = fmt.Sscanf(string(d.expect(200, "/v1/time", "")), `{"now":"%d"}`, &now)
+	_, err = fmt.Sscanf(string(d.expect(200, "/v1/time", "")), `{"now":"%d"`, &now)
 	require.NoError(t, err)
 	longAgo, ahead := now-uint64((48*time.Hour).Microseconds()), now+uint64(time.Hour.Microseconds())
 	id := func(client string, seq uint64) string {
@@ -138,6 +138,12 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	d.expect(403, "/v1/write", write(id("b", now), ops))
 	d.expect(400, "/v1/write", write(id("a", now), `{"add":{"field":"cents","maximum":"5"}}`))
 	d.expect(413, "/v1/write", write(id("a", now), strings.Repeat(event+",", api.MaxOps)+event))
+	d.expect(200, "/v1/writes", `{"writes":[`+write(id("a", now), ops)+","+write(id("a", now), event)+","+write(id("a", longAgo), ops)+`]}`)
+	d.expect(400, "/v1/writes", `{"write":[]}`)
+	d.expect(413, "/v1/writes", `{"writes":[`+strings.Repeat(write(id("a", now), ops)+",", api.MaxBatch)+write(id("a", now), ops)+`]}`)
+	d.expect(200, "/v1/outcomes", `{"ids":[`+id("a", now)+","+id("b", now)+`]}`)
+	d.expect(200, "/v1/records", `{"keys":["k","none"],"last":1}`)
+	d.expect(400, "/v1/records", `{"keys":[""]}`)
 	d.expect(200, "/v1/cancel", id("a", now))
 	d.expect(409, "/v1/cancel", id("a", now+2))
 	d.expect(410, "/v1/cancel", id("a", longAgo))

@@ -121,3 +121,11 @@ func (n *Node) Cluster() string {
 	}
 	return "" // Ready does not tell of that while the node starts or stops.
 }
+
+// Lineage returns the name of the cluster's, or "" when Cluster does.
+func (n *Node) Lineage() string {
+	if n.Cluster() == "" {
+		return ""
+	}
+	return n.catalog.Map().LineageName().String()
+}

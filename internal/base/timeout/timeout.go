@@ -29,6 +29,8 @@ const (
 const (
 	// Reply is how long the port waits for a node whose rounds are stuck, before it answers UNKNOWN itself.
 	Reply = Call + 500*time.Millisecond
+	// Batch is how long the answers of a batch wait for its slowest write. Most failovers are over by then.
+	Batch = time.Second
 	// SlowClient is how long a client may leave a request unfinished, or its answers unread. Both hold memory.
 	SlowClient = 10 * time.Second
 	// Request is how long a request over HTTP/1.1 may take to arrive, or a large one may pause.

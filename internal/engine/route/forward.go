@@ -87,7 +87,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 	}
 	var learnt bool
 	if e, ok := api.CutApplied(encoded); ok {
-		learnt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term})
+		learnt, r.ownedAt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term}), r.now()
 		e.Now = max(e.Now, r.env.Now.Cluster)
 		r.addHint(&e)
 		r.flights.land(&r.flights.list[i]).ReplyEncoded(e)
@@ -129,7 +129,7 @@ func (r *Router) recall(lost func(*flight) bool) {
 		}
 	}
 	r.flights.trim()
-	r.Return(calls)
+	r.reroute(calls)
 }
 
 // pollFlights reports whether any flight is overdue. Most nodes that we
@@ -144,9 +144,9 @@ func (r *Router) pollFlights() (overdue bool) {
 		case f.call == nil:
 		case r.now() >= f.call.Deadline && r.env.Peers.Live(f.to):
 			// Another node would do no better.
-			r.refuse(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time")
+			r.giveUp(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time", r.env.HasRoom(f.to))
 		case r.now() >= f.call.Deadline:
-			r.refuse(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time")
+			r.giveUp(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time", r.env.HasRoom(f.to))
 		case r.now()-f.due >= timeout.Overdue:
 			overdue = true
 			if r.now()-f.due >= timeout.Overdue<<f.resends && r.env.Peers.LostSince(f.to, f.sent) && r.hasRoomToResend(f) {

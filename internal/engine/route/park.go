@@ -66,9 +66,16 @@ func (r *Router) merge(c, parked *call.Call) bool {
 	return true
 }
 
-// Return takes back calls that were handed to an owner, and routes them afresh
-// ahead of any that came later.
+// Return takes back calls that were handed to this node's owner.
 func (r *Router) Return(calls []*call.Call) {
+	if len(calls) > 0 {
+		r.ownedAt = r.now()
+		r.reroute(calls)
+	}
+}
+
+// reroute routes calls afresh, ahead of any that came later.
+func (r *Router) reroute(calls []*call.Call) {
 	for _, c := range calls {
 		r.env.Parked += c.Charge().Work
 	}
@@ -101,7 +108,8 @@ func (r *Router) expireParked() {
 			next = min(next, c.Deadline)
 			return false
 		}
-		r.refuse(c, api.Cause_NO_OWNER, "the shard has no owner at present")
+		_, known := r.owner()
+		r.giveUp(c, api.Cause_NO_OWNER, "the shard has no owner at present", !known)
 		return true
 	})
 	r.parked.expiresAt = next

@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -86,6 +87,8 @@ type Router struct {
 	parked  parking
 	flights flights
 	search  search
+	// ownedAt is the last sign of an owner that this node has had while it had calls waiting.
+	ownedAt time.Duration
 }
 
 // New returns a router that knows of no owner.
@@ -174,7 +177,7 @@ func (r *Router) learn(hint Hint) bool {
 	if hint.Node == 0 || hint.Term <= r.hint.Term || hint.Term >= membership.FirstTerm(r.env.Map.Generation(r.shard)+1) {
 		return false
 	}
-	r.hint, r.denied, r.relay = hint, false, 0
+	r.hint, r.denied, r.relay, r.ownedAt = hint, false, 0, r.now()
 	r.shared.Store(hint.Term<<16 | uint64(hint.Node))
 	return true
 }
@@ -209,6 +212,14 @@ func (r *Router) now() time.Duration { return r.env.Now.Mono }
 
 func (r *Router) refuse(c *call.Call, cause api.Cause, reason string) {
 	r.reply(c, api.Refusal(cause, reason).Response())
+}
+
+// giveUp refuses a call that has waited its whole time, all the while searching for an owner. If that
+// search could have found one, and for long has not, the shard is called stuck.
+func (r *Router) giveUp(c *call.Call, cause api.Cause, reason string, couldFind bool) {
+	refusal := api.Refusal(cause, reason)
+	refusal.Stuck = couldFind && r.now()-r.ownedAt >= timeout.Ownerless
+	r.reply(c, refusal.Response())
 }
 
 // reply answers for another node, and so tells the caller where to go next time.

@@ -320,3 +320,32 @@ func TestForwardedWriteWithAnUnknownFieldIsNotTaken(t *testing.T) {
 	request.GetWrite().ProtoReflect().SetUnknown([]byte{15 << 3, 1})
 	r.Nil(r.Forwarded(2, 78, api.AppendMessage(nil, request)))
 }
+
+func TestAShardIsStuckOnlyIfNoOwnerHasShownItselfForLong(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(*rig)
+		stuck     bool
+	}{
+		"no owner":                  {func(*rig) {}, true},
+		"a silent one":              {func(r *rig) { r.follow(2, 1); r.wait(timeout.Ownerless) }, true},
+		"one that answers a search": {func(r *rig) { r.follow(2, 1); r.wait(timeout.Ownerless); r.Told(2, route.Hint{Node: 2, Term: 1}) }, false},
+		"one behind a full link":    {func(r *rig) { r.linksFull = true; r.follow(2, 1) }, false},
+		"one that has just resigned": {func(r *rig) {
+			r.follow(1, 1)
+			r.wait(timeout.Ownerless)
+			r.follow(0, 0)
+			r.Return(r.replica.calls)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			got := r.submit(write(1, 1))
+			r.wait(time.Second)
+			test.meanwhile(r)
+			r.wait(timeout.Call)
+			r.Len(*got, 1)
+			r.Equal(api.Outcome_UNKNOWN, (*got)[0].GetAnswer().Outcome)
+			r.Equal(test.stuck, (*got)[0].GetAnswer().Stuck)
+		})
+	}
+}

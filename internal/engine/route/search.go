@@ -112,7 +112,7 @@ func (r *Router) Told(from cluster.NodeID, hint Hint) {
 	case hint != r.hint:
 	case from == hint.Node:
 		// It is the owner after all, or again.
-		r.denied = false
+		r.denied, r.ownedAt = false, r.now()
 	case r.search.downSince != 0 && r.now()-r.search.downSince >= timeout.Overdue && r.env.Peers.Recent(from):
 		r.relay = from
 		r.unpark(func(c *call.Call) bool {

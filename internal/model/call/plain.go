@@ -60,6 +60,20 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	return true
 }
 
+// SetAfter changes that of a write that has not been submitted. It returns the scratch space, for the next.
+func (s *Space) SetAfter(after uint64, scratch []byte) []byte {
+	if s.encoded != nil {
+		// It can only fail by its size, and then it has changed nothing.
+		if scratch = api.AppendWithAfter(scratch[:0], s.encoded, after); s.TakePlain(scratch, s.Replier) {
+			return scratch
+		}
+	}
+	request := s.Request()
+	request.GetWrite().After = after
+	s.Reset(request, s.Replier)
+	return scratch
+}
+
 // buffers returns empty ones for a request of some size, and for its brief's text.
 func (s *Space) buffers(size int) (room, text []byte) {
 	switch {

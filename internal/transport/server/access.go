@@ -36,6 +36,8 @@ type pass struct {
 	// header is the one that gave grant, so that its signature is checked only once.
 	header string
 	shared *shared
+	// lineage is the one that a stream was last told.
+	lineage string
 }
 
 type passKey struct{}
@@ -192,6 +194,11 @@ func (p *pass) forbids(request *api.Request) *api.Answer {
 		return nil
 	}
 	return p.grant.Forbids(request)
+}
+
+// mayWriteAs lets an outbox learn that its token is good before it makes ids. It is false of no client.
+func (p *pass) mayWriteAs(client string) bool {
+	return client != "" && (p.grant == nil || p.grant.ForbidsClient(client) == nil)
 }
 
 // allows is the opposite of forbids, for a plain request.

@@ -23,7 +23,7 @@ import (
 const (
 	// maxBodySize fits the largest write even if JSON escapes every byte of it.
 	maxBodySize = 2 << 20
-	// A body up to smallBodySize is not counted against the node's buffers. It fits any request but a write.
+	// A body up to smallBodySize is not counted against the node's buffers. It fits any request but a write or a batch.
 	smallBodySize = 4 << 10
 	// maxReasonSize cuts an error short that quotes the input.
 	maxReasonSize = 300
@@ -37,25 +37,13 @@ func bodyLimit(k kind) int64 {
 	return smallBodySize
 }
 
-// read returns the checked request in r and its size, or the refusal.
-func (s *Server) read(w http.ResponseWriter, r *http.Request, p *pass, e endpoint) (*api.Request, int, *api.Answer) {
-	input := []byte(r.URL.RawQuery)
-	if e.method == http.MethodPost {
-		body := &countedBody{buffered: s.buffersOf(p), body: keptMoving(w, http.MaxBytesReader(w, r.Body, bodyLimit(e.kind)))}
-		defer body.release()
-		var err error
-		if input, err = io.ReadAll(body); err != nil {
-			return nil, len(input), refuseBody(err)
-		}
-	}
-	request, err := e.decode(input)
+// checked returns a request that was decoded, or the refusal.
+func checked(request *api.Request, err error) (*api.Request, *api.Answer) {
 	if err != nil {
-		return nil, len(input), malformed(err)
+		return nil, malformed(err)
 	}
-	return request, len(input), check(request)
+	return request, call.Check(request)
 }
-
-func check(request *api.Request) *api.Answer { return call.Check(request) }
 
 // refuseBody answers a failure to read. That is INVALID only if the same request could never succeed.
 func refuseBody(err error) *api.Answer {
@@ -71,6 +59,9 @@ func refuseBody(err error) *api.Answer {
 func malformed(err error) *api.Answer {
 	if errors.Is(err, api.ErrTooManyParts) {
 		return api.Refusal(api.Cause_TOO_LARGE, api.ErrTooManyParts.Error())
+	}
+	if errors.Is(err, api.ErrBatchTooLong) {
+		return api.Refusal(api.Cause_TOO_LARGE, err.Error())
 	}
 	reason := err.Error()
 	if len(reason) > maxReasonSize {
@@ -97,18 +88,64 @@ func (b *countedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *countedBody) release() { b.buffered.take(-b.size) }
+func (b *countedBody) read() ([]byte, *api.Answer) {
+	data, err := io.ReadAll(b)
+	if err != nil {
+		return nil, refuseBody(err)
+	}
+	return data, nil
+}
+
+func (b *countedBody) release() int {
+	b.buffered.take(-b.size)
+	return int(b.size)
+}
+
+// queryOf is a GET's source.
+type queryOf string
+
+func (q queryOf) read() ([]byte, *api.Answer) { return []byte(q), nil }
+func (q queryOf) release() int                { return len(q) }
 
 func decodeWrite(body []byte) (*api.Request, error) {
+	t := newTranscoder(body)
+	defer t.recycle()
+	if t.read(ofWrites.shape) && t.atEnd() {
+		if request, err := api.DecodeRequest(api.AppendWriteRequest(nil, t.out)); err == nil {
+			return request, nil
+		}
+	}
+	return decodeAnyWrite(body)
+}
+
+// decodeAnyWrite takes all that protobuf's JSON allows, and says what is wrong with the rest.
+func decodeAnyWrite(text []byte) (*api.Request, error) {
 	write := &api.WriteRequest{}
-	err := decodeJSON(body, write, `{"client":…,"seq":…,"key":…,"ops":[…]}`)
+	err := decodeJSON(text, write, `{"client":…,"seq":…,"key":…,"ops":[…]}`)
 	return &api.Request{Request: &api.Request_Write{Write: write}}, err
+}
+
+func decodeRecords(body []byte, into *api.RecordsRequest) error {
+	return asLongBatch(decodeJSON(body, into, `{"keys":[…],"last":…}`))
+}
+
+// asLongBatch is for a request whose parts are keys.
+func asLongBatch(err error) error {
+	if errors.Is(err, api.ErrTooManyParts) {
+		return api.ErrBatchTooLong
+	}
+	return err
 }
 
 func decodeCancel(body []byte) (*api.Request, error) {
 	id := &api.WriteID{}
 	err := decodeJSON(body, id, `{"client":…,"seq":…,"key":…}`)
 	return &api.Request{Request: &api.Request_Cancel{Cancel: id}}, err
+}
+
+func decodeLookUp(text []byte) (*api.Request, error) {
+	cancel, err := decodeCancel(text)
+	return &api.Request{Request: &api.Request_Outcome{Outcome: cancel.GetCancel()}}, err
 }
 
 // decodeJSON refuses unknown fields: a misspelt "max" must not become an add without a limit.

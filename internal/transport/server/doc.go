@@ -10,8 +10,12 @@
 //   - access.go, account.go: who a client is, and what its connections share.
 //   - metrics.go, traffic.go: counts of what clients were told.
 //
-// HTTP/JSON is in http.go, decode.go and openapi.go, and gRPC in http2.go, rpc.go
-// and rpc_methods.go.
+// HTTP/JSON is in http.go, decode.go, transcode.go, encode.go and openapi.go, and
+// gRPC in http2.go, rpc.go and rpc_methods.go. The two share:
+//
+//   - door.go: a request is read, and a lone one becomes a call.
+//   - batch.go, records.go: many writes, or many reads, in one request.
+//   - stuck.go: shards that are not worth waiting for.
 //
 // The stream carries nearly all writes, and most files are about it:
 //

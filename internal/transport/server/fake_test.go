@@ -47,9 +47,12 @@ type fakeBackend struct {
 	unfounded, retired  atomic.Bool
 	gather              atomic.Int64
 	overloaded, halted  atomic.Bool
+	lineage             atomic.Value
+	submits             atomic.Int64
 }
 
 func (b *fakeBackend) Submit(calls ...*call.Call) {
+	b.submits.Add(1)
 	for _, c := range calls {
 		b.submit(c)
 	}
@@ -163,6 +166,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
 	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
+	config.Lineage = func() string { lineage, _ := r.backend.lineage.Load().(string); return lineage }
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}
@@ -209,6 +213,8 @@ type peer struct {
 	t      testing.TB
 	conn   net.Conn
 	reader *bufio.Reader
+	// header is that of the upgrade.
+	header http.Header
 }
 
 // dial opens a stream, and sends the early requests along with the upgrade.
@@ -228,6 +234,7 @@ func (r *rig) dial(early ...*api.Request) *peer {
 	response, err := http.ReadResponse(p.reader, nil)
 	require.NoError(r.t, err)
 	require.Equal(r.t, http.StatusSwitchingProtocols, response.StatusCode)
+	p.header = response.Header
 	return p
 }
 

@@ -1,24 +1,20 @@
 package server
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/console"
 )
 
@@ -41,11 +37,16 @@ var endpoints = []endpoint{
 func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	for _, e := range endpoints {
-		mux.HandleFunc(e.path, s.forThisCluster(func(w http.ResponseWriter, r *http.Request) {
-			response := s.door.answer(w, r, e)
-			writeResponse(w, s.conclude(e.kind, response))
-		}))
+		mux.HandleFunc(e.path, s.forThisCluster(s.serveLone(e)))
 	}
+	for path, f := range map[string]*form{"/v1/writes": ofWrites, "/v1/outcomes": ofOutcomes} {
+		mux.HandleFunc(path, s.forThisCluster(s.serveMany(f.kind, func(v *visit) (proto.Message, *api.Response) {
+			return v.batch(f, splitJSON)
+		})))
+	}
+	mux.HandleFunc("/v1/records", s.forThisCluster(s.serveMany(kindRead, func(v *visit) (proto.Message, *api.Response) {
+		return v.records(decodeRecords)
+	})))
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
 	mux.HandleFunc("GET /v1/time", s.forThisCluster(s.serveTime))
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
@@ -84,28 +85,60 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// door leads HTTP and gRPC requests to the backend.
-type door struct {
-	*Server
-	quota *quota
+// visitBy returns the visit of a request that should have a method, or else the response that refuses it.
+func (s *Server) visitBy(w http.ResponseWriter, r *http.Request, method string, k kind, limit int64) (*visit, *api.Response) {
+	v := &visit{door: s.door, ctx: r.Context(), pass: &pass{}, kind: k, from: queryOf(r.URL.RawQuery)}
+	if r.Method != method {
+		w.Header().Set("Allow", method)
+		return nil, v.refuse(api.Refusal(api.Cause_MALFORMED, fmt.Sprintf("%s takes a %s", r.URL.Path, method)))
+	}
+	if s.tokens != nil {
+		v.pass = passOf(r)
+	}
+	if method == http.MethodPost {
+		v.from = &countedBody{buffered: s.buffersOf(v.pass), body: keptMoving(w, http.MaxBytesReader(w, r.Body, limit))}
+	}
+	return v, nil
 }
 
-func (d *door) answer(w http.ResponseWriter, r *http.Request, e endpoint) *api.Response {
-	if r.Method != e.method {
-		w.Header().Set("Allow", e.method)
-		return d.refusal(api.Cause_MALFORMED, fmt.Sprintf("%s takes a %s", e.path, e.method))
-	}
-	p := &pass{}
-	if d.tokens != nil {
-		p = passOf(r)
-	}
-	return d.lead(r.Context(), p, e.kind, func() (*api.Request, int, *api.Answer) {
-		request, size, refusal := d.read(w, r, p, e)
-		if refusal == nil {
-			d.nameShard(w, request.Key())
+func (s *Server) serveLone(e endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		v, response := s.visitBy(w, r, e.method, e.kind, bodyLimit(e.kind))
+		if v != nil {
+			response = s.conclude(e.kind, v.lead(func(input []byte) (*api.Request, *api.Answer) {
+				request, refusal := checked(e.decode(input))
+				if refusal == nil {
+					s.nameShard(w, request.Key())
+				}
+				return request, refusal
+			}))
 		}
-		return request, size, refusal
-	})
+		writeResponse(w, response)
+	}
+}
+
+// serveMany is for a batch of writes or of reads. Its answer may be large, and so counts until it is sent.
+func (s *Server) serveMany(k kind, serve func(*visit) (proto.Message, *api.Response)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		v, refusal := s.visitBy(w, r, http.MethodPost, k, api.MaxBatchSize)
+		var answers proto.Message
+		if v != nil {
+			answers, refusal = serve(v)
+		}
+		if refusal != nil {
+			writeResponse(w, refusal)
+			return
+		}
+		body, err := appendJSON(nil, answers)
+		held := s.buffersOf(v.pass)
+		if size := int64(len(body)); held.take(size) || size <= smallBodySize {
+			defer held.take(-size)
+			writeBody(w, http.StatusOK, body, err)
+		} else {
+			held.take(-size)
+			writeResponse(w, v.refuse(overloaded(tooManyAnswers)))
+		}
+	}
 }
 
 func (s *Server) nameShard(w http.ResponseWriter, key string) {
@@ -114,112 +147,20 @@ func (s *Server) nameShard(w http.ResponseWriter, key string) {
 	}
 }
 
-// lead takes a request to the backend, and waits for the
-// response. Read returns the checked request and its size, or the refusal.
-func (d *door) lead(ctx context.Context, p *pass, k kind, read func() (*api.Request, int, *api.Answer)) *api.Response {
-	// A request can't be left unread here, and waiting costs less than a refusal. So only memory turns one away.
-	if d.quota.exceeds(d.calls.capacity) {
-		return d.stamp(overloaded("this node has too many requests open").Response())
-	}
-	d.quota.add(httpWork)
-	defer d.quota.add(-httpWork)
-
-	request, refusal := readIfAllowed(p, k, read)
-	if refusal == nil {
-		refusal = d.calls.refusal(p, request.GetHistory().GetWaitMillis() != 0, p.openWork())
-	}
-	if refusal != nil {
-		return d.stamp(refusal.Response())
-	}
-	if history := request.GetHistory(); history.Wait() > 0 {
-		d.quota.add(-httpWork)
-		defer d.quota.add(httpWork)
-		return d.awaitEvent(ctx, p, history)
-	}
-	started := time.Now()
-	defer func() { d.metrics.waited(k, time.Since(started)) }()
-	return d.ask(p, request)
-}
-
-// awaitEvent asks again and again, as no call lasts long. So a read finds its way after a failover as any other call does.
-func (d *door) awaitEvent(ctx context.Context, p *pass, history *api.HistoryRequest) *api.Response {
-	for end := time.Now().Add(history.Wait()); ; {
-		response := d.ask(p, &api.Request{Request: &api.Request_History{History: history}})
-		page, left := response.GetHistory(), time.Until(end)
-		if page == nil || len(page.Events) > 0 || left <= 0 || ctx.Err() != nil {
-			return response
-		}
-		if d.calls.closed.Load() {
-			return d.refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
-		}
-		if p.grant != nil {
-			if lapsed := d.tokens.Lapsed(p.grant, time.Now()); lapsed != nil {
-				return d.stamp(lapsed.Response())
-			}
-		}
-		history = history.Again(page, left)
-	}
-}
-
-func (d *door) ask(p *pass, request *api.Request) *api.Response {
-	c := &httpCall{quota: d.quota, account: p.account, reply: make(chan *api.Response, 1)}
-	c.call.Reset(request, c)
-	c.call.Sender = p.sender()
-	c.count(1)
-	d.backend.Submit(&c.call)
-
-	stuck := time.NewTimer(timeout.Reply)
-	defer stuck.Stop()
-	select {
-	case response := <-c.reply:
-		return response
-	case <-stuck.C:
-		return d.refusal(api.Cause_TIMED_OUT, "this node got no answer in time: retry the same id, perhaps on another node")
-	case <-d.stopped:
-		return d.refusal(api.Cause_NOT_SERVING, "this node has stopped: retry the same id on another")
-	}
-}
-
-// readIfAllowed makes a client pay for a request that leads nowhere, as no other limit would hold it back.
-func readIfAllowed(p *pass, k kind, read func() (*api.Request, int, *api.Answer)) (request *api.Request, refusal *api.Answer) {
-	size := 0
-	if refusal = p.forbidsKind(k); refusal == nil {
-		request, size, refusal = read()
-	}
-	if refusal == nil {
-		refusal = p.forbids(request)
-	}
-	if refusal != nil {
-		p.account.pay(invalidChores + size/bytesPerChore) // Its next request waits.
-	}
-	return request, refusal
-}
-
-// httpCall counts as open until the backend replies, even if the client has
-// been answered: until then the backend holds the request.
-type httpCall struct {
-	call    call.Call
-	quota   *quota
-	account *account
-	reply   chan *api.Response
-}
-
-func (c *httpCall) Reply(response *api.Response) {
-	c.count(-1)
-	c.reply <- response
-}
-
-func (c *httpCall) count(sign int64) {
-	c.account.countOpen(c.quota.count(loadOf(&c.call), sign))
-}
-
-// conclude gives a response the time, if it lacks that, and counts it.
-func (s *Server) conclude(k kind, response *api.Response) *api.Response {
+// unlessShut sends a client away, where the backend would have it wait.
+func (s *Server) unlessShut(response *api.Response) *api.Response {
 	if response.GetAnswer().GetCause() == api.Cause_RESTORING {
 		if why := s.shut(); why != nil {
-			response = s.stamp(shutRefusal(why).Response())
+			return s.stamp(shutRefusal(why).Response())
 		}
 	}
+	return response
+}
+
+// conclude gives a response the lineage and the time, if it lacks that, and counts it.
+func (s *Server) conclude(k kind, response *api.Response) *api.Response {
+	response = s.unlessShut(response)
+	response.Lineage = s.lineage()
 	if response.Now == 0 {
 		response.Now = s.awaitTime()
 	}
@@ -247,11 +188,20 @@ func (s *Server) serveTime(w http.ResponseWriter, r *http.Request) {
 	if key := r.URL.Query().Get("key"); key != "" { // Any other request about a key waits for its owner.
 		s.nameShard(w, key)
 	}
-	if now := s.backend.Now(); now != 0 {
-		writeJSON(w, http.StatusOK, &api.Time{Now: now})
-		return
+	if now, refusal := s.time(); refusal != nil {
+		writeResponse(w, refusal.Response())
+	} else {
+		now.Writable = passOf(r).mayWriteAs(r.URL.Query().Get("client"))
+		writeJSON(w, http.StatusOK, now)
 	}
-	writeResponse(w, s.refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time yet"))
+}
+
+func (s *Server) time() (*api.Time, *api.Answer) {
+	if now := s.backend.Now(); now != 0 {
+		m := s.backend.Map(false)
+		return &api.Time{Now: now, Lineage: s.lineage(), Shards: m.GetShards(), WindowMicros: m.GetWindowMicros()}, nil
+	}
+	return nil, api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time yet")
 }
 
 // serveLive asks nothing of the cluster, as a restart would not help a node that waits for others.
@@ -277,9 +227,7 @@ func (s *Server) ready() error {
 func writeResponse(w http.ResponseWriter, response *api.Response) {
 	switch body := response.Response.(type) {
 	case *api.Response_Answer:
-		// The backend may share one answer among the copies of a write.
-		answer := proto.CloneOf(body.Answer)
-		answer.Now = response.Now
+		answer := ownAnswer(response)
 		if answer.Outcome == api.Outcome_UNKNOWN {
 			w.Header().Set("Retry-After", "1")
 		}
@@ -295,6 +243,13 @@ func writeResponse(w http.ResponseWriter, response *api.Response) {
 	default:
 		http.Error(w, "the node gave an answer of an unknown kind", http.StatusInternalServerError)
 	}
+}
+
+// ownAnswer returns a response's answer as HTTP and gRPC give it.
+func ownAnswer(response *api.Response) *api.Answer {
+	answer := response.GetAnswer().CloneVT() // The backend may share one among the copies of a write.
+	answer.Now, answer.Lineage = response.Now, response.Lineage
+	return answer
 }
 
 func statusOf(answer *api.Answer) int {
@@ -322,23 +277,22 @@ func statusOf(answer *api.Answer) int {
 }
 
 func writeJSON(w http.ResponseWriter, status int, message proto.Message) {
-	// Shard 0 is a shard like any other, and should be seen.
-	_, isRoute := message.(*api.Route)
-	loose, err := protojson.MarshalOptions{EmitDefaultValues: isRoute}.Marshal(message)
-	var body bytes.Buffer
-	if err == nil {
-		err = json.Compact(&body, loose) // protojson varies its spaces on purpose.
-	}
+	body, err := appendJSON(make([]byte, 0, 256), message)
+	writeBody(w, status, body, err)
+}
+
+func writeBody(w http.ResponseWriter, status int, body []byte, err error) {
 	if err != nil {
 		http.Error(w, "encoding the answer: "+err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body.WriteByte('\n')
+	body = append(body, '\n')
 
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Header().Set("Cache-Control", "no-store")
 	// If either call fails the client is gone, and nobody is left to tell.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient + time.Duration(body.Len())*timeout.PerByte))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient + time.Duration(len(body))*timeout.PerByte))
 	w.WriteHeader(status)
-	_, _ = w.Write(body.Bytes())
+	_, _ = w.Write(body)
 }

@@ -156,7 +156,7 @@ func TestBadInputIsInvalid(t *testing.T) {
 
 func TestPagesOfTheNode(t *testing.T) {
 	r := startRig(t, transport{}, apply)
-	require.Equal(t, `{"now":"1799070000000000"}`, r.fetch("/v1/time", "").body)
+	require.Equal(t, `{"now":"1799070000000000","shards":64,"windowMicros":"60000000"}`, r.fetch("/v1/time", "").body)
 	for path, status := range map[string]int{"/": 200, "/readyz": 200, "/v1/admin/x": 418, "/debug/x": 418, "/v2/x": 404} {
 		require.Equal(t, status, r.fetch(path, "").status, path)
 	}

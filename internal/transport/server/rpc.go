@@ -41,6 +41,7 @@ type rpcCall struct {
 	control *http.ResponseController
 	pass    *pass
 	room    room
+	stream  *connect.ClientStream[encoded]
 	// limit bounds its message, in bytes.
 	limit int64
 	// refusal is set if the guard has turned the request away.

@@ -33,8 +33,17 @@ func (service *rpcService) addMethods() {
 	addMethod(service, "GetRoute", kindRead, asRead((*api.Response).GetRoute), func(in *api.KeyRequest) *api.Request {
 		return &api.Request{Request: &api.Request_Route{Route: in}}
 	})
-	handle(service, "GetTime", kindRead, service.getTime)
+	for name, f := range map[string]*form{"Writes": ofWrites, "GetOutcomes": ofOutcomes} {
+		addMany(service, name, f.kind, func(v *visit) (*api.AnswerBatch, *api.Response) { return v.batch(f, splitMessage) })
+	}
+	addMany(service, "GetRecords", kindRead, func(v *visit) (*api.RecordBatch, *api.Response) {
+		return v.records(func(data []byte, into *api.RecordsRequest) error { return asLongBatch(decodeMessage(data, into)) })
+	})
+	handle(service, "GetTime", smallBodySize, service.getTime)
 }
+
+// envelopeSize is what gRPC puts before a message.
+const envelopeSize = 5
 
 // encoded is a request that is not yet decoded.
 type encoded []byte
@@ -44,7 +53,12 @@ type lateCodec struct{}
 
 func (lateCodec) Name() string { return "proto" }
 
-func (lateCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
+func (lateCodec) Marshal(message any) ([]byte, error) {
+	if own, ok := message.(api.Message); ok {
+		return api.AppendMessage(nil, own), nil
+	}
+	return proto.Marshal(message.(proto.Message)) // It is a status.
+}
 
 func (lateCodec) Unmarshal(data []byte, into any) error {
 	*into.(*encoded) = bytes.Clone(data)
@@ -54,13 +68,13 @@ func (lateCodec) Unmarshal(data []byte, into any) error {
 // handle serves a unary method as a stream of one request, which is the same on
 // the wire. So the method reads its own request: it can refuse before decoding,
 // and answer a bad request with an Answer where Connect would send a status.
-func handle[Out any](service *rpcService, name string, k kind, method func(*rpcCall, *connect.ClientStream[encoded]) (*Out, error)) {
+func handle[Out any](service *rpcService, name string, limit int64, method func(*rpcCall) (*Out, error)) {
 	path := "/" + serviceName + "/" + name
 	serve := func(ctx context.Context, stream *connect.ClientStream[encoded]) (*connect.Response[Out], error) {
 		call := ctx.Value(rpcCallKey{}).(*rpcCall)
-		call.limit = min(bodyLimit(k), api.MaxFrameSize)
+		call.stream, call.limit = stream, limit
 		call.room.body = http.MaxBytesReader(nil, call.room.body, call.limit)
-		out, err := method(call, stream)
+		out, err := method(call)
 		if err != nil {
 			return nil, err
 		}
@@ -73,46 +87,80 @@ func handle[Out any](service *rpcService, name string, k kind, method func(*rpcC
 type message[T any] interface {
 	*T
 	proto.Message
+	api.Message
 	UnmarshalVT([]byte) error
+}
+
+func decodeMessage[T any, P message[T]](data []byte, into P) error {
+	if err := api.Screen(data, into.ProtoReflect().Descriptor()); err != nil {
+		return err
+	}
+	return into.UnmarshalVT(data)
 }
 
 // addMethod adds a method that leads to the backend.
 func addMethod[In, Out any, P message[In]](service *rpcService, name string, k kind, unwrap func(*api.Response) (*Out, error), wrap func(P) *api.Request) {
 	s := service.server
-	handle(service, name, k, func(call *rpcCall, stream *connect.ClientStream[encoded]) (*Out, error) {
+	handle(service, name, min(bodyLimit(k), api.MaxFrameSize), func(call *rpcCall) (*Out, error) {
 		if call.refusal != nil {
 			return unwrap(s.conclude(kindOther, s.stamp(call.refusal.Response())))
 		}
-		response := s.door.lead(call.ctx, call.pass, k, func() (*api.Request, int, *api.Answer) {
-			defer call.room.release() // The quota counts it from here on.
-			data, refusal := call.receive(stream)
-			if refusal != nil {
-				return nil, int(call.room.size), refusal
-			}
+		response := service.visit(call, k).lead(func(data []byte) (*api.Request, *api.Answer) {
 			in := P(new(In))
-			err := api.Screen(data, in.ProtoReflect().Descriptor())
-			if err == nil {
-				err = in.UnmarshalVT(data)
-			}
-			if err != nil {
-				return nil, len(data), malformed(err)
-			}
+			err := decodeMessage(data, in)
 			request := wrap(in)
 			if wait := request.GetHistory().Wait(); wait > 0 {
 				_ = call.control.SetWriteDeadline(time.Now().Add(rpcLife + min(wait, api.MaxWait))) // If that fails, the client is gone.
 			}
-			return request, len(data), check(request)
+			return checked(request, err)
 		})
-		if !call.room.take(response.SizeVT()) {
-			call.room.release()
-			response = s.stamp(overloaded("too many answers are waiting to be sent").Response())
+		if !call.hold(response) {
+			response = s.stamp(overloaded(tooManyAnswers).Response())
 		}
 		return unwrap(s.conclude(k, response))
 	})
 }
 
-// receive returns the call's one message, or the refusal.
-func (call *rpcCall) receive(stream *connect.ClientStream[encoded]) (encoded, *api.Answer) {
+// addMany adds a method for a batch of writes or of reads.
+func addMany[Out any, P message[Out]](service *rpcService, name string, k kind, serve func(*visit) (P, *api.Response)) {
+	handle(service, name, api.MaxBatchSize+envelopeSize, func(call *rpcCall) (*Out, error) {
+		v := service.visit(call, k)
+		if call.refusal != nil {
+			return nil, statusError(ownAnswer(v.refuse(call.refusal)))
+		}
+		answers, refusal := serve(v)
+		if refusal == nil && !call.hold(answers) {
+			refusal = v.refuse(overloaded(tooManyAnswers))
+		}
+		if refusal != nil {
+			return nil, statusError(ownAnswer(refusal))
+		}
+		return answers, nil
+	})
+}
+
+func (service *rpcService) visit(call *rpcCall, k kind) *visit {
+	return &visit{door: service.server.door, ctx: call.ctx, pass: call.pass, kind: k, from: call}
+}
+
+// hold counts an answer until it is sent, and reports whether there is room for it.
+func (call *rpcCall) hold(answer api.Message) bool {
+	fits := call.room.take(answer.SizeVT())
+	if !fits {
+		call.room.release()
+	}
+	return fits
+}
+
+func (call *rpcCall) release() int {
+	size := call.room.size
+	call.room.release()
+	return int(size)
+}
+
+// read returns the call's one message, or the refusal.
+func (call *rpcCall) read() ([]byte, *api.Answer) {
+	stream := call.stream
 	var data encoded
 	count := 0
 	for ; count < 2 && stream.Receive(); count++ {
@@ -133,10 +181,7 @@ func asAnswer(response *api.Response) (*api.Answer, error) {
 	if response.GetAnswer() == nil {
 		return nil, connect.NewError(connect.CodeUnknown, errors.New("the node gave an answer of an unknown kind"))
 	}
-	// The backend may share one answer among the copies of a write.
-	answer := response.GetAnswer().CloneVT()
-	answer.Now = response.Now
-	return answer, nil
+	return ownAnswer(response), nil
 }
 
 func asRead[Out any](get func(*api.Response) *Out) func(*api.Response) (*Out, error) {
@@ -155,15 +200,16 @@ func asRead[Out any](get func(*api.Response) *Out) func(*api.Response) (*Out, er
 	}
 }
 
-func (service *rpcService) getTime(call *rpcCall, stream *connect.ClientStream[encoded]) (*api.Time, error) {
-	if call.refusal != nil {
-		return nil, statusError(call.refusal)
+func (service *rpcService) getTime(call *rpcCall) (now *api.Time, _ error) {
+	refusal := call.refusal
+	if refusal == nil {
+		_, refusal = call.read()
 	}
-	if _, refusal := call.receive(stream); refusal != nil {
+	if refusal == nil {
+		now, refusal = service.server.time()
+	}
+	if refusal != nil {
 		return nil, statusError(refusal)
 	}
-	if now := service.server.backend.Now(); now != 0 {
-		return &api.Time{Now: now}, nil
-	}
-	return nil, statusError(api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time yet"))
+	return now, nil
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Overloaded func() bool
 	// Halted, if set, reports whether the node serves nobody because of another's map. Clients are then sent away: see retired.go.
 	Halted func() bool
+	// Lineage, if set, returns the name of the cluster's, or "" while that is unknown.
+	Lineage func() string
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
 	Room   func() int
 	Logger *slog.Logger
@@ -76,6 +78,7 @@ type Server struct {
 	calls      openWork
 	overloaded func() bool
 	halted     func() bool
+	lineage    func() string
 	door       *door
 	rpc        *rpcService
 	http       *http.Server
@@ -114,6 +117,7 @@ func New(config Config) *Server {
 		gather:         config.Gather,
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
+		lineage:        config.Lineage,
 		tls:            WithProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,
@@ -127,11 +131,15 @@ func New(config Config) *Server {
 	if s.overloaded == nil {
 		s.overloaded = func() bool { return false }
 	}
+	if s.lineage == nil {
+		s.lineage = func() string { return "" }
+	}
 	memory := cmp.Or(config.CallMemory, int64(new(limit.Table).Of(limit.CallMemory)))
 	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
 	s.calls.room, s.accounts.buffered = config.Room, &s.buffered
 	s.vacancies.Store(memory / 2 / originalMemory)
 	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}
+	s.door.stuck.asked = map[uint32]time.Time{}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
 	s.metrics = newMetrics(registry, s)
@@ -240,7 +248,11 @@ func (s *Server) keepHouse() {
 		s.noteStart()
 		select {
 		case now := <-watch.C:
-			s.eachStream(func(st *stream) { st.watch(now) })
+			lineage := s.lineage()
+			s.eachStream(func(st *stream) {
+				st.watch(now)
+				st.watchLineage(lineage)
+			})
 			if why := s.shut(); why != nil {
 				s.eachStream(func(st *stream) { st.sendAway(why) })
 			}

@@ -54,9 +54,11 @@ func overSlowLink(t *testing.T, rate int) (status int, err error) {
 		s := &Server{}
 		s.buffered.limit = maxBodySize
 		port := &http.Server{ReadTimeout: timeout.Request, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if request, _, refusal := s.read(w, r, &pass{}, endpoints[0]); refusal != nil {
+			v, _ := s.visitBy(w, r, http.MethodPost, kindWrite, maxBodySize)
+			if data, refusal := v.from.read(); refusal != nil {
 				writeResponse(w, refusal.Response())
 			} else {
+				request, _ := decodeWrite(data)
 				writeJSON(w, http.StatusOK, request)
 			}
 		})}

@@ -153,8 +153,7 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 	case *api.Request_Ping:
 		st.sendPong(request.Tag)
 	case *api.Request_Map:
-		st.chores += mapChores
-		st.sendMap(request, body.Map.GetOwners())
+		st.sendMap(request, body.Map)
 	default:
 		c.call.Reset(request, c)
 		return true
@@ -162,13 +161,17 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 	return false
 }
 
-func (st *stream) sendMap(request *api.Request, owners bool) {
-	shardMap := st.server.backend.Map(owners)
+func (st *stream) sendMap(request *api.Request, wish *api.MapRequest) {
+	st.chores += mapChores
+	shardMap := st.server.backend.Map(wish.GetOwners())
 	if shardMap == nil {
 		st.refuse(kindOther, request.Tag, api.Refusal(api.Cause_NOT_SERVING, unknownCluster))
 		return
 	}
-	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
+	if client := wish.GetClient(); client != "" {
+		shardMap = &api.ShardMap{Shards: shardMap.Shards, WindowMicros: shardMap.WindowMicros, Writable: st.pass.mayWriteAs(client)}
+	}
+	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Lineage: st.server.lineage(), Response: &api.Response_Map{Map: shardMap}}))
 }
 
 func (st *stream) countOpen(l load, sign int64) {

@@ -44,17 +44,19 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	// A client may send its first frames without waiting for the upgrade.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 
-	if confirmUpgrade(conn, cluster) != nil || s.startStream(passOf(r), early) != nil {
+	p := passOf(r)
+	p.lineage = s.lineage()
+	if confirmUpgrade(conn, cluster, p.lineage) != nil || s.startStream(p, early) != nil {
 		conn.Close()
 		s.farewell(conn)
 	}
 }
 
-func confirmUpgrade(conn net.Conn, cluster string) error {
+func confirmUpgrade(conn net.Conn, cluster, lineage string) error {
 	if err := conn.SetWriteDeadline(time.Now().Add(timeout.SlowClient)); err != nil {
 		return err
 	}
-	if _, err := conn.Write([]byte(upgraded + api.ClusterHeader + ": " + cluster + "\r\n\r\n")); err != nil {
+	if _, err := conn.Write([]byte(upgraded + api.ClusterHeader + ": " + cluster + "\r\n" + api.LineageHeader + ": " + lineage + "\r\n\r\n")); err != nil {
 		return err
 	}
 	return conn.SetWriteDeadline(time.Time{})

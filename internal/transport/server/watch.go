@@ -84,3 +84,11 @@ func (st *stream) watch(now time.Time) {
 		st.send(st.server.stamp(&api.Response{RetryAfterMicros: uint32(timeout.NextNotice.Microseconds())}))
 	}
 }
+
+// watchLineage tells a stream of a recovery, so that no answer need repeat the lineage.
+func (st *stream) watchLineage(lineage string) {
+	if lineage != "" && lineage != st.pass.lineage {
+		st.pass.lineage = lineage
+		st.send(st.server.stamp(&api.Response{Lineage: lineage}))
+	}
+}
