@@ -4,7 +4,7 @@
 
 **Found by** the sweep of load, before 1.0.0.
 
-**How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../docs/contributors/simulator.md#what-is-missed) has each kind.
+**How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../docs/contributors/sweep.md#what-is-missed) has each kind.
 
 **Cause.** Several. Of the first 714 seeds, 148 still miss, 18 of them with room. It was 149 and 18 before [the port's second queue](overload-leaves-requests-unanswered.md). These are the causes of the misses with room, as far as they were read:
 

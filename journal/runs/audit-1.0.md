@@ -80,7 +80,7 @@ Not audited: S3, Kubernetes and the packages, the libraries for Java, TypeScript
 
 ## The passes
 
-All above this heading is the plan. [The last pass](#the-last-pass) is below in detail, and [the audit's page](../../docs/audit.md) is now of later code. A pass takes about 14 minutes.
+All above this heading is the plan. [The last pass](#the-last-pass) is below in detail, and [the audit's page](audit-1.1.md) is now of later code. A pass takes about 14 minutes.
 The counts leave out the two drills, which passed each time, with about 670,000 writes.
 
 | Pass | Commit | Writes | Faults | Result |
