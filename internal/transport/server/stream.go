@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const tooManyAnswers = "too many answers are waiting to be sent"
@@ -38,12 +39,10 @@ type stream struct {
 	held     atomic.Bool  // it has requests, and is not being read
 	behind   atomic.Bool  // its last turn left input
 	failed   atomic.Bool  // it takes no more input
-	crude    bool         // its last turn met copies, on an overloaded node
+	share    turn.Share
 	notices  atomic.Int32 // that it waits, since its last turn
-	owed     int          // requests that it may yet submit in this lap
 	turns    atomic.Int64
 	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
-	excess   int          // copies beyond fairCopies, since it was last read to its end
 	chores   int          // not yet paid for
 	in       inbox
 	copies   copies
@@ -154,8 +153,7 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 	case *api.Request_Ping:
 		st.sendPong(request.Tag)
 	case *api.Request_Map:
-		st.chores += mapChores
-		st.sendMap(request, body.Map.GetOwners())
+		st.sendMap(request, body.Map)
 	default:
 		c.call.Reset(request, c)
 		return true
@@ -163,13 +161,17 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 	return false
 }
 
-func (st *stream) sendMap(request *api.Request, owners bool) {
-	shardMap := st.server.backend.Map(owners)
+func (st *stream) sendMap(request *api.Request, wish *api.MapRequest) {
+	st.chores += mapChores
+	shardMap := st.server.backend.Map(wish.GetOwners())
 	if shardMap == nil {
 		st.refuse(kindOther, request.Tag, api.Refusal(api.Cause_NOT_SERVING, unknownCluster))
 		return
 	}
-	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Response: &api.Response_Map{Map: shardMap}}))
+	if client := wish.GetClient(); client != "" {
+		shardMap = &api.ShardMap{Shards: shardMap.Shards, WindowMicros: shardMap.WindowMicros, Writable: st.pass.mayWriteAs(client)}
+	}
+	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Lineage: st.server.lineage(), Response: &api.Response_Map{Map: shardMap}}))
 }
 
 func (st *stream) countOpen(l load, sign int64) {

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	watchInterval = 100 * time.Millisecond
 	// leastProgress is how many bytes a client must move in each timeout.SlowClient, while it has
 	// a request unfinished or answers unread. The worst radio link carries more.
 	leastProgress = 8 << 10
@@ -38,7 +37,7 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 }
 
 // watch stands in for every timer that a stream would need. It runs every
-// watchInterval. A client that vanishes while idle is left to TCP's keep-alive.
+// turn.WatchInterval. A client that vanishes while idle is left to TCP's keep-alive.
 func (st *stream) watch(now time.Time) {
 	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
 	st.watchLapse(now)
@@ -83,5 +82,13 @@ func (st *stream) watch(now time.Time) {
 		// The client's pings lie behind a large request, and it would take the node for dead.
 		seen.received = received
 		st.send(st.server.stamp(&api.Response{RetryAfterMicros: uint32(timeout.NextNotice.Microseconds())}))
+	}
+}
+
+// watchLineage tells a stream of a recovery, so that no answer need repeat the lineage.
+func (st *stream) watchLineage(lineage string) {
+	if lineage != "" && lineage != st.pass.lineage {
+		st.pass.lineage = lineage
+		st.send(st.server.stamp(&api.Response{Lineage: lineage}))
 	}
 }
