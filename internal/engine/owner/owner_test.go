@@ -257,8 +257,8 @@ func TestHorizonNeverGoesBack(t *testing.T) {
 	r.now.Cluster, r.env.Policy.Window = start, 10*window
 	r.failOver(0)
 	r.settled(r.send(addOne("other", start+uint64(expiry.Microseconds()), 0)))
-	// By this owner's clock the id is young, so it is not called expired. It is shut out all the same.
-	require.Equal(t, api.Cause_NEVER_ARRIVED, r.settled(r.write(start, 0)).answer().Cause)
+	// By this owner's clock the id is young. It has expired all the same.
+	require.Equal(t, api.Outcome_EXPIRED, r.settled(r.write(start, 0)).answer().Outcome)
 }
 
 func TestRecordOutlivesTheWindowWhateverIsKept(t *testing.T) {
