@@ -194,7 +194,7 @@ func TestALargeClusterSendsTwoTablesAHeartbeat(t *testing.T) {
 		for _, node := range f.layout.Nodes {
 			if table := m.NoteFor(node.ID).Table; table != nil {
 				tables++
-				require.Less(t, len(table), 6<<10)
+				require.Less(t, len(table), 5<<10)
 			}
 		}
 		require.Equal(t, fanOut, tables)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
@@ -130,13 +132,17 @@ func (c *Clock) appendTable(buf []byte) []byte {
 	for _, r := range c.rows {
 		if c.counts(r) {
 			buf = codec.AppendFixed(codec.AppendUint(buf, r.node), r.boot)
-			for _, n := range [...]int64{r.mono, r.mono - r.uptime, r.wall, r.guess, r.logged, c.held(r), r.travel} {
+			for _, n := range [...]int64{r.mono, r.mono - r.uptime, r.guess, fold(r.wall - r.guess), fold(r.logged - r.guess), c.held(r), r.travel} {
 				buf = codec.AppendUint(buf, n)
 			}
 		}
 	}
 	return buf
 }
+
+// fold keeps the encoding of a difference short, whatever its sign.
+func fold(n int64) int64    { return int64(protowire.EncodeZigZag(n)) }
+func unfold(n uint64) int64 { return protowire.DecodeZigZag(n) }
 
 // merge takes a peer's table, whose packet has completed a round trip.
 func (c *Clock) merge(data []byte, trip time.Duration) {
@@ -148,9 +154,10 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 		if in.Uints(n[:]); in.Err() != nil {
 			return
 		}
+		guess := int64(n[2])
 		c.take(row{
 			node:      node,
-			reading:   reading{boot: boot, mono: int64(n[0]), uptime: int64(n[0] - n[1]), wall: int64(n[2]), guess: int64(n[3]), logged: int64(n[4])},
+			reading:   reading{boot: boot, mono: int64(n[0]), uptime: int64(n[0] - n[1]), guess: guess, wall: guess + unfold(n[3]), logged: guess + unfold(n[4])},
 			heldSince: c.own.mono - int64(n[5]), travel: int64(n[6]) + trip.Microseconds(),
 		})
 	}
