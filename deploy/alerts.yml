@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: Shards have kept changing owners for half an hour. Unless nodes are being added, suspect a link or a disk.
 
+      - alert: WaybillClockWrong
+        expr: waybill_clock_error_milliseconds > 2000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from cluster time. If only a few nodes say so, mend their clocks before more go wrong."
+
       - alert: WaybillRetriesTooLate
         expr: sum(increase(waybill_answers_total{kind="write", outcome="EXPIRED"}[15m])) > 0
         labels: {severity: ticket}

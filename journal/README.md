@@ -95,8 +95,9 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 - [Bugs found by the simulator and by drills](bugs.md)
 - [One all-clear](all-clear.md): what a replica must be to count, for `settled`, `/readyz` and `status`
 - [Last copies, cold copies and untrue reports](last-copies.md): one bad bit on each node founded a new cluster
-- [A minority's clocks set the time](minority-clocks.md)
-- [No one clock is believed](wrong-clocks.md)
+- [Time that names, and time that destroys](time.md): the design that replaced these two
+  - [A minority's clocks set the time](minority-clocks.md)
+  - [No one clock is believed](wrong-clocks.md)
 - [Calls that did not find their owner](finding-the-owner.md)
 - [Bugs at the client's edges](client-bugs.md)
 - [The end of the log](log-end.md): a flipped bit passed for a torn write

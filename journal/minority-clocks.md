@@ -1,5 +1,7 @@
 # A minority's clocks set the time
 
+*Superseded by [the design of time](time.md). This page tells of 1.1.0.*
+
 Two nodes of five had clocks that were a day fast, and came back from an outage 3 s before the others. They started cluster time between them,
 the others adopted it, and a record with 12 hours to live was erased. The cause was that "the median of the wall clocks" meant the median of those
 that a node happened to hear. It now means that of all the cluster's nodes. An outside review found it; the same steps now leave the time off by 0 s.

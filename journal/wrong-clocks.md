@@ -1,5 +1,7 @@
 # No one clock is believed
 
+*Superseded by [the design of time](time.md). This page tells of 1.1.0.*
+
 [The first fix](minority-clocks.md) made the median of the wall clocks that of all nodes. It still took every monotonic clock for right, and
 any logged time, or any running peer's, for the truth. An independent test then slewed, stepped and suspended one node's monotonic clock, and
 erased records with it. The package `engine/clock` has the rules, and `sim/wrong_clocks_test.go` the stories.

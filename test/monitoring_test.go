@@ -77,7 +77,7 @@ func TestMetricsDoNotGrowWithShardsOrClients(t *testing.T) {
 	require.GreaterOrEqual(t, total["waybill_duplicates_total"], float64(clients))
 	for _, name := range []string{
 		`waybill_answer_seconds_count{kind="write"}`, "waybill_forwards_total", "waybill_owner_changes_total",
-		"waybill_dedup_clients_in_memory", "waybill_log_sync_seconds_count",
+		"waybill_dedup_clients_in_memory", "waybill_log_sync_seconds_count", "waybill_tells_time",
 	} {
 		require.Positive(t, total[name], name)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -35,6 +36,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.timings.syncs.Collect(out)
 	m := metricSink(out)
 	n.collectQueues(m)
+	n.collectClock(m)
 
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()
@@ -84,6 +86,16 @@ func (n *Node) collectQueues(m metricSink) {
 	for name := range limit.Count {
 		m <- prometheus.MustNewConstMetric(hits, prometheus.CounterValue, float64(n.limits.Hits(name)), name.String())
 	}
+}
+
+func (n *Node) collectClock(m metricSink) {
+	var off time.Duration
+	now := n.Now()
+	if now != 0 {
+		off = time.Since(time.UnixMicro(int64(now))).Abs()
+	}
+	m.gauge("tells_time", "1 if the node is in touch with half of the nodes, and so knows cluster time. It serves only then.", oneIf(now != 0))
+	m.gauge("clock_error_milliseconds", "How far this machine's wall clock is from cluster time, either way. It is 0 while that is unknown.", uint64(off.Milliseconds()))
 }
 
 func collectOwners(m metricSink, stats *core.Stats) {
