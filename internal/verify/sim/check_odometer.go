@@ -76,6 +76,9 @@ func (w *world) checkTimes(l *ledger, e *loggedEntry, made time.Duration) {
 		w.logf("shard %d entry %d skips %v", l.shard, e.index, micros(is.Skipped-was.Skipped))
 		w.reach(TimeSkipped)
 	}
+	if was.Time == 0 {
+		l.firstApplied = w.now
+	}
 	if e.term != l.last.term {
 		l.ownerChanged = w.now
 	}

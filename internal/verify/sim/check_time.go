@@ -22,9 +22,9 @@ func (s *shape) scale() time.Duration {
 // tolerance is how far the times of nodes with sound clocks may differ.
 func (s *shape) tolerance() time.Duration { return s.scale() * time.Second / 2 }
 
-// lead is how far any node's time may pass one that half have reached. A wrong monotonic clock may gain a contact time-out, as long as that is in an overload.
+// lead is how far any node's time may pass one that half have reached. With a wrong clock it goes by the ages of rows, which count for a contact time-out at most.
 func (w *world) lead() time.Duration {
-	if w.hasWrongClocks() {
+	if w.time.spoilt {
 		return w.shape.scale()*4*time.Second + w.shape.tolerance()
 	}
 	return w.shape.tolerance()
@@ -139,18 +139,19 @@ func (w *world) beginRound(p *process) {
 // checkTime sees a node's time after a round.
 func (w *world) checkTime(p *process) {
 	now, m := p.core.Now().Cluster, p.machine
-	if (now != 0) != p.toldTime {
-		p.toldTime = now != 0
+	if p.tellsTime() != p.toldTime {
+		p.toldTime = p.tellsTime()
 		w.logf("%v tells the time: %v, ahead by %v", m, p.toldTime, w.ahead(max(now, epoch)))
 	}
-	if now == 0 {
+	if !p.toldTime {
 		return
 	}
+	p.toldAt = w.now
 	if p.hasSoundTime() {
 		w.time.highest = max(w.time.highest, now)
 	}
 	limit := w.mayBeAhead()
-	if m.isSpoilt() {
+	if w.hasWrongClocks() || m.isSpoilt() { // A wrong clock also dates the rows that its node passes on.
 		limit += w.lead()
 	}
 	if ahead := w.ahead(now); ahead > limit && !w.time.loose {

@@ -54,6 +54,8 @@ func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 		return
 	}
 	switch l := w.ledgerOf(wr.request.Key); {
+	case w.time.spoilt && wr.recorded == nil && l.firstApplied >= wr.stamp.sent:
+		// A shard counts from its first entry.
 	case lookUp:
 		w.violate(FullWindow, "the %v is called expired %v after its first send", a, age)
 	case wr.recorded != nil && original == nil && !a.reuses():

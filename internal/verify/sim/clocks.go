@@ -178,6 +178,7 @@ func (m *machine) leap(by time.Duration, mended bool) {
 	m.world.reach(Leapt)
 	m.goWrong()
 	m.world.time.leaps++
+	m.leaptAt = m.world.now
 	if m.crystal.showed += by; mended {
 		m.corrected -= by
 	}

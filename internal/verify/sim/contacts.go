@@ -27,7 +27,7 @@ type contacts struct {
 	linkedFrom [maxNodes + 1]time.Duration
 	// steadyFrom is since when it has had warm links to half of the nodes, or 0.
 	steadyFrom time.Duration
-	// nearRightClocks is set while it has them to half whose clocks were never wrong.
+	// nearRightClocks is set while it has them to over half whose clocks were never wrong.
 	nearRightClocks bool
 }
 
@@ -35,7 +35,7 @@ type contacts struct {
 func (w *world) runsWell(m *machine) bool {
 	p := m.process
 	return p != nil && p.core != nil && m.member && p.core.Trusted() && p.core.Map().Revision == w.layout().Revision &&
-		w.now > max(p.started, p.pausedUntil, m.stalledUntil)+watchPeriod
+		w.now > max(p.started, p.pausedUntil, m.stalledUntil, m.leaptAt)+watchPeriod
 }
 
 func (w *world) isGood(from, to *machine) bool {
@@ -59,7 +59,7 @@ func (w *world) watchContacts() {
 		}
 		nodes := w.layout().Present(m.id)
 		w.since(&p.steadyFrom, w.half(nodes, warm))
-		p.nearRightClocks = w.half(nodes, func(other *machine) bool { return warm(other) && !other.isSpoilt() })
+		p.nearRightClocks = !w.half(nodes, func(other *machine) bool { return !warm(other) || other.isSpoilt() })
 		if p.steadyFrom != 0 && !p.tellsTime() {
 			w.violate(TrueTime, "%v tells no time, though it has been in touch with half of the nodes", m)
 		}

@@ -39,18 +39,23 @@ func (s script) lives(m *machine, wr *write, life, mayBeLate time.Duration) {
 // putOffBy is how late an outage may make a record: by its length, the start, and the time since its idle shard last logged.
 func putOffBy(down time.Duration) time.Duration { return down + 8*time.Second }
 
-func TestRestartsOfAFewPutOffNoDeadline(t *testing.T) {
-	tell(t, 5, func(s script) {
-		owner, _, _ := s.cast()
-		wr := s.applyFor(owner, time.Minute)
-		for range 4 {
-			s.runFor(4 * time.Second)
-			s.owner(0).restart(killed, 3*time.Second)
-			s.runFor(6 * time.Second)
-		}
-		s.rest()
-		s.lives(owner, wr, time.Minute, 0)
-	})
+// A new owner has counted since it got the last entry. One that has restarted can't have, and an idle shard logs only every 5 s.
+func TestAFailoverPutsOffNoDeadline(t *testing.T) {
+	for name, down := range map[string]time.Duration{"the owner stays down": forGood, "it comes back": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				owner, follower, _ := s.cast()
+				wr := s.applyFor(owner, time.Minute)
+				s.runFor(9 * time.Second)
+				owner.restart(powerCut, down)
+				late := 5 * time.Second
+				if down == forGood {
+					late = 0
+				}
+				s.lives(follower, wr, time.Minute, late)
+			})
+		})
+	}
 }
 
 func TestNoStartOnWrongClocksCostsARecordItsLife(t *testing.T) {
@@ -289,6 +294,8 @@ func TestANodeThatMissedTheEndOfATiePutsOffNoDeadline(t *testing.T) {
 					s.stopAll()
 				}
 				s.startAll()
+				s.rest()
+				s.apply(fast)
 				s.place(0, away.id, fast.id, third.id)
 				s.lives(away, wr, 30*time.Second, late)
 			})
@@ -353,8 +360,8 @@ func (s script) followsUp(m *machine) {
 	wr.request.Key = s.keys[1]
 	s.Equal(api.Outcome_APPLIED, s.ask(m, wr.copy(), wr).Outcome)
 	s.runFor(time.Second)
-	if err := s.undelivered(); err != nil {
-		s.violate(Liveness, "a second later, %v", err)
+	if owed := s.ledgers[0].books.owed[0]; len(owed) > 0 {
+		s.violate(Liveness, "%v is not done after a second", owed[0])
 	}
 }
 

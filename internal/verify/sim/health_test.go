@@ -216,7 +216,7 @@ func TestFencedShardDoesNotCountAsServing(t *testing.T) {
 
 // A rehearsal that was ended then leaves such a disk, and its copy would pass for the cluster's.
 func TestRecoveredShardGivesNoBackupFromItsOneVoter(t *testing.T) {
-	shape := calmShape(3)
+	shape := calmShape(5) // The one voter needs half of the nodes for the time.
 	shape.window = 15 * time.Second
 	tellOn(t, shape, func(s script) {
 		owner, first, second := s.cast()

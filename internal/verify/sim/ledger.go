@@ -44,10 +44,10 @@ type ledger struct {
 	// ids are those of all recorded writes.
 	ids []writeID
 
-	// spell is the present one. Least is the odometer's lowest reading for its moment, and ownerChanged when a term last had its first entry applied.
-	spell        steadySpell
-	least        reading
-	ownerChanged time.Duration
+	// spell is the present one. Least is the odometer's lowest reading for its moment, firstApplied is when the shard's first entry was, and ownerChanged the same for its latest term.
+	spell                      steadySpell
+	least                      reading
+	firstApplied, ownerChanged time.Duration
 
 	books books
 	feeds map[string]*feed

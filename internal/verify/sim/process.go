@@ -32,10 +32,10 @@ type process struct {
 	atEnd []func()
 
 	contacts
-	// These are what the checkers saw of the last round, which was at roundWas.
-	roundWas time.Duration
-	toldTime bool
-	seen     []sighting
+	// These are what the checkers saw of the last round, which was at roundWas. The last one that told the time was at toldAt.
+	roundWas, toldAt time.Duration
+	toldTime         bool
+	seen             []sighting
 }
 
 func newProcess(m *machine) *process {
@@ -66,13 +66,15 @@ func (p *process) mono() time.Duration {
 	return time.Millisecond + p.machine.elapsed() - p.origin
 }
 
-// clusterTime returns what the node would say the time is, or 0.
+// clusterTime returns what a client would make of the last time that the node has told, or 0.
 func (p *process) clusterTime() uint64 {
-	now := p.core.Now()
+	now, at := p.core.Now(), p.toldAt
 	if now.Cluster == 0 {
 		return 0
+	} else if now.Sure() {
+		at = p.roundWas
 	}
-	return now.Cluster + uint64((p.world.now - p.roundWas).Microseconds())
+	return now.Cluster + uint64((p.world.now - at).Microseconds())
 }
 
 // wake asks for a round, as there is new input.

@@ -20,7 +20,7 @@ const (
 	StrongReads      Property = "a strong read reflects every acknowledged write"
 	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
 	OnTime           Property = "a record lasts until its deadline, and is then erased"
-	TrueTime         Property = "a node tells the time while it hears half of the nodes, and a minority's clocks can't put it off"
+	TrueTime         Property = "a node tells the time of half of the nodes, while it hears them"
 	FollowUpsOnce    Property = "each follow-up of an applied write is done once, and no other ever"
 	FollowUpOrder    Property = "follow-ups from one shard to another keep their order"
 	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"

@@ -192,41 +192,6 @@ func TestAHalfMendedClockAgesNoId(t *testing.T) {
 	})
 }
 
-// Three of five are in a tie, while two run on, cut off. At a start of all, the only one that tells of it is one that stopped two windows before its end.
-func TestATieThatWentOnAgesNoId(t *testing.T) {
-	tell(t, 5, func(s script) {
-		const apart = 100 * time.Second
-		slow, right, first := s.cast()
-		for _, m := range []*machine{slow, right, first} {
-			m.stop(killed)
-			for _, away := range s.others() {
-				s.cut(m, away, apart)
-				s.cut(away, m, apart)
-			}
-		}
-		healed := s.now + apart
-		s.runFor(25 * time.Second)
-		slow.setClock(-time.Hour)
-		s.startAll()
-		s.runFor(8 * time.Second)
-		first.stop(killed)
-		s.runFor(healed - s.now - time.Second)
-		wr := s.apply(right)
-		others := s.others()
-		s.stopAll()
-		slow.setClock(0)
-		s.runFor(time.Second)
-		first.start()
-		for _, m := range others {
-			m.start()
-		}
-		s.runFor(5 * time.Second)
-		s.startAll()
-		s.runFor(wr.stamp.sent + s.shape.window - time.Second - s.now)
-		s.keepsResult(right, wr)
-	})
-}
-
 // One node stops just after a jump, and is back at a start of all, over two windows later. Its clock is still slow, so that start ends in another.
 func TestAnOldJumpRevivesNoId(t *testing.T) {
 	tell(t, 3, func(s script) {

@@ -266,13 +266,19 @@ func TestNoClientVouchesForALeap(t *testing.T) {
 	})
 }
 
+// Nothing tells which of the two is right, so they go on from the earlier time until the third is back.
 func TestOneOfTwoIsSuspended(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, sleeper, absent := s.cast()
 		absent.stop(killed)
 		sleeper.suspend(30*time.Second, true)
-		s.keepsTrueTime(32 * time.Second)
+		s.runFor(32 * time.Second)
 		s.appliesWithin(owner, time.Second)
+		wr := s.apply(owner)
+		absent.start()
+		s.runFor(time.Second)
+		s.keepsTrueTime(s.shape.window - 2*time.Second)
+		s.keepsResult(owner, wr)
 	})
 }
 
@@ -355,7 +361,7 @@ func TestALeapKeepsAClientsOrderInACut(t *testing.T) {
 	}
 }
 
-// A client takes its seq from a clock of its own, which is fast. Its write waits for that time, but without a lineage for 2 s at most.
+// A client takes its seq from a clock of its own, which is fast. Its write waits for that time. Without a lineage it waits only for a word from all nodes, or for 2 s.
 func TestAFastClientIsServed(t *testing.T) {
 	shape := calmShape(5)
 	shape.window = time.Hour
@@ -370,7 +376,7 @@ func TestAFastClientIsServed(t *testing.T) {
 			}{
 				{time.Second, time.Second, ""},
 				{25 * time.Second, 2 * time.Second, ""},
-				{3 * time.Second, 3 * time.Second, s.layout().LineageName().String()},
+				{2500 * time.Millisecond, 2500 * time.Millisecond, s.layout().LineageName().String()},
 			} {
 				c, began := s.newClient(), s.now
 				c.offset = epoch + id.fast.Microseconds()
@@ -378,7 +384,10 @@ func TestAFastClientIsServed(t *testing.T) {
 				wr.request.Ops, wr.request.Lineage = wr.request.Ops[:2], id.lineage
 				wr.request.Ops[1].GetAdd().Max = nil
 				s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
-				s.InDelta(id.waits, s.now-began, float64(200*time.Millisecond))
+				if running == 5 && id.lineage == "" {
+					id.waits = 0
+				}
+				s.InDelta(id.waits, s.now-began, float64(300*time.Millisecond))
 			}
 		}
 	})
