@@ -16,7 +16,12 @@ type Holdings struct {
 	Cuts int
 	// From is the earliest cut, and To the latest.
 	From, To uint64
+	// Gaps are the stretches between them that it cannot restore, oldest first.
+	Gaps []Gap
 }
+
+// A Gap is left where the log broke off, and a shard was copied again. Both its ends restore.
+type Gap struct{ After, Before uint64 }
 
 // Check reads all that the plan needs, as a restore would.
 func (p *Plan) Check(ctx context.Context, read func(size int)) error {
@@ -48,16 +53,21 @@ func (s Series) Verify(ctx context.Context, read func(size int)) (h Holdings, er
 		if err != nil || len(cuts) == 0 {
 			return h, err
 		}
-		v := verifier{chain: chain{series: s, cuts: cuts}, seen: map[string]bool{}, read: read}
+		v := verifier{chain: chain{series: s, cuts: cuts}, begins: map[string]uint64{}, read: read}
 		err = v.checkAll(ctx)
 		if v.isDropped(ctx, cuts[len(cuts)-1].Needs, err) {
 			continue
 		}
 		h.To = cuts[len(cuts)-1].Time
+		begins := uint64(0)
 		for _, c := range slices.Backward(cuts) {
-			if c.Needs >= v.keptFrom.Load() {
-				h.Cuts, h.From = h.Cuts+1, c.Time
+			if c.Needs < v.keptFrom.Load() {
+				continue
 			}
+			if begins > c.Time+1 {
+				h.Gaps = slices.Insert(h.Gaps, 0, Gap{c.Time, begins})
+			}
+			h.Cuts, h.From, begins = h.Cuts+1, c.Time, v.begins[c.Name]
 		}
 		return h, err
 	}
@@ -69,8 +79,9 @@ type verifier struct {
 	// keptFrom only rises. Looking is held while it is brought up to date.
 	keptFrom atomic.Uint64
 	looking  sync.Mutex
-	seen     map[string]bool
-	read     func(size int)
+	// begins has each manifest that was read, with the latest time of its images that no log leads to.
+	begins map[string]uint64
+	read   func(size int)
 }
 
 // isDropped reports whether the series has given up a stamp. It looks again if the failure to read something says that it may have.
@@ -122,7 +133,10 @@ func (v *verifier) checkAll(ctx context.Context) error {
 
 // ancestry returns a manifest after those of its ancestors that are kept, less any that it has returned before.
 func (v *verifier) ancestry(ctx context.Context, name string) (line []Manifest, err error) {
-	for stampOf(name) > v.keptFrom.Load() && !v.seen[name] {
+	for stampOf(name) > v.keptFrom.Load() {
+		if _, seen := v.begins[name]; seen {
+			break
+		}
 		m, err := v.chain.get(ctx, name)
 		if err != nil && v.isDropped(ctx, stampOf(name), err) {
 			break
@@ -130,7 +144,13 @@ func (v *verifier) ancestry(ctx context.Context, name string) (line []Manifest, 
 			return nil, err
 		}
 		line = append(line, Manifest{Cut: m.Cut, Images: m.Images, Log: m.Log}) // A week's cursors would not fit in memory.
-		v.seen[name], name = true, m.Parent
+		v.begins[name] = 0
+		for _, image := range m.Images {
+			if image.First {
+				v.begins[name] = max(v.begins[name], image.Time)
+			}
+		}
+		name = m.Parent
 	}
 	slices.Reverse(line)
 	return line, nil

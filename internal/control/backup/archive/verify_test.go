@@ -53,6 +53,29 @@ func TestVerifyLeavesOutWhatIsDroppedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestVerifyNamesJustTheTimesThatDoNotRestore(t *testing.T) {
+	s := newScribe(t)
+	s.image(0, 4, 5, true)
+	s.run(0, 5, 10)
+	s.cut(9)
+	s.image(0, 5, 10, false)
+	s.run(0, 6, 20)
+	s.cut(19)
+	s.image(0, 50, 35, true)
+	s.run(0, 51, 40)
+	s.cut(39)
+	s.run(0, 52, 50)
+	s.cut(49)
+
+	holds, err := s.Verify(t.Context(), func(int) {})
+	require.NoError(t, err)
+	require.Equal(t, Holdings{Cuts: 4, From: 9, To: 49, Gaps: []Gap{{19, 35}}}, holds)
+	for time := holds.From; time <= holds.To; time++ {
+		_, err := s.restore(time)
+		require.Equal(t, 19 < time && time < 35, err != nil, "at %d: %v", time, err)
+	}
+}
+
 func TestADamagedSeriesHidesNoOther(t *testing.T) {
 	sound, damaged := newScribe(t), newScribe(t)
 	for _, s := range []*scribe{sound, damaged} {
