@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// objectTime bounds one object's way, with its retries. That takes a link of about 1 Mbit/s for each.
+	// objectTime bounds one object's way, or one page's of a list, with its retries. That takes a link of about 1 Mbit/s for each.
 	objectTime = 2 * time.Minute
 	// roleTime bounds the question to a cloud machine for its role, which elsewhere goes unanswered.
 	roleTime = 3 * time.Second
@@ -30,6 +30,7 @@ const (
 type s3 struct {
 	client         *minio.Client
 	bucket, prefix string
+	patience       time.Duration
 }
 
 // openS3 takes its settings from the environment, under the names that AWS's own tools use.
@@ -44,16 +45,16 @@ func openS3(location string) (Bucket, error) {
 		Secure:     endpoint.Scheme == "https",
 		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		MaxRetries: attempts,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
+		Creds: credentials.New(&signer{sources: []credentials.Provider{
 			&credentials.EnvAWS{},
 			&credentials.FileAWSCredentials{},
 			&credentials.IAM{Client: &http.Client{Timeout: roleTime}},
-		}),
+		}}),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
-	return &s3{client: client, bucket: name, prefix: strings.Trim(prefix, "/")}, nil
+	return &s3{client: client, bucket: name, prefix: strings.Trim(prefix, "/"), patience: objectTime}, nil
 }
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
@@ -72,7 +73,7 @@ func (s *s3) explain(name string, err error) error {
 }
 
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
 	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), options)
@@ -80,7 +81,7 @@ func (s *s3) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	// The library tries a request again, but not a body that breaks off.
 	for range attempts {
@@ -98,27 +99,33 @@ func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
 }
 
 func (s *s3) Stat(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	_, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{})
 	return s.explain(name, err)
 }
 
 func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) {
+	// A folder may have any number of pages, so each object that comes renews the time.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(s.patience, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
 	prefix := strings.TrimPrefix(s.key(folder)+"/", "/")
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, s.explain(folder, object.Err)
+			return nil, s.explain(folder, cmp.Or(context.Cause(ctx), object.Err))
 		}
+		stalled.Reset(s.patience)
 		if name, isFolder := strings.CutSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
 			items = append(items, Item{Name: name, Folder: isFolder, Size: object.Size})
 		}
 	}
-	return items, ctx.Err()
+	return items, s.explain(folder, context.Cause(ctx))
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	return s.explain(name, s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{}))
 }

@@ -1,0 +1,43 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAListWhoseBodyStallsEnds(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult>")
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "here", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "key"} {
+		t.Setenv(name, value)
+	}
+	b, err := Open("s3://backups")
+	require.NoError(t, err)
+	b.(*s3).patience = 100 * time.Millisecond
+	_, err = b.List(t.Context(), "")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestMissingCredentialsAreAnErrorThatSaysWhy(t *testing.T) {
+	file := &credentials.FileAWSCredentials{Filename: filepath.Join(t.TempDir(), "mislaid")}
+	_, err := (&signer{sources: []credentials.Provider{&credentials.Static{}, file}}).Retrieve()
+	require.ErrorIs(t, err, errNoCredentials)
+	require.ErrorContains(t, err, "mislaid")
+
+	given := &credentials.Static{Value: credentials.Value{AccessKeyID: "id", SecretAccessKey: "key"}}
+	keys, err := (&signer{sources: []credentials.Provider{file, given}}).Retrieve()
+	require.NoError(t, err)
+	require.Equal(t, "id", keys.AccessKeyID)
+}
