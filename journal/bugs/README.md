@@ -385,6 +385,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
+- [s3-hangs-and-goes-anonymous](s3-hangs-and-goes-anonymous.md)
 - [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvage-of-old-copies](salvage-of-old-copies.md)
@@ -469,6 +470,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [upgraded-record-swallows-new-events](upgraded-record-swallows-new-events.md)
 - [url-path-dropped](url-path-dropped.md)
 - [verbs-mislead-on-a-retired-cluster](verbs-mislead-on-a-retired-cluster.md)
+- [verify-hides-a-hole](verify-hides-a-hole.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
