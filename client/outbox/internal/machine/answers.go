@@ -1,0 +1,93 @@
+package machine
+
+// The limit grows while batches are answered within the one time, and halves if they take the other.
+const quickBatch, slowBatch = 2 * second, 4 * second
+
+// silent is the trouble of a lane whose look-ups are answered, and whose write is not.
+var silent = &Answer{Outcome: "UNKNOWN", Cause: "UNREACHABLE", Reason: "the cluster is in reach, but this write gets no answer: a gateway may refuse it"}
+
+var oversize = &Answer{Outcome: "INVALID", Cause: "TOO_LARGE", Reason: "the write is larger than any request that a node takes"}
+
+// itemsAnswered lets each lane go by the first of its items that the call has left where it was.
+func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
+	answered, failed := int64(0), false
+	for i, e := range f.entries {
+		l, a := f.lanes[i], answers[i]
+		first := i == 0 || l != f.lanes[i-1]
+		if first {
+			failed = false
+		}
+		switch {
+		case a != nil && m.take(f, i, a):
+			answered += e.weight()
+			if first {
+				l.recover()
+			}
+			// Those behind a write that left no record have only waited for it.
+			failed = failed || e.answer == nil
+		case !failed:
+			failed = true
+			m.fail(f, l, a)
+		}
+	}
+	if took := m.now - f.sentAt; took <= quickBatch {
+		m.limit = max(m.limit, min(m.limit+answered, 2*m.used, m.config.MaxInFlight))
+	} else if took > slowBatch && !f.apart {
+		m.limit = max(m.limit/2, min(firstLimit, m.config.MaxInFlight))
+	}
+}
+
+// take reports whether an item's answer has brought its write a step on.
+func (m *Machine) take(f *flight, i int, a *Answer) bool {
+	e := f.entries[i]
+	if a.Cause == "UNAUTHENTICATED" || a.Cause == "FORBIDDEN" {
+		return false
+	}
+	if !e.hasID() {
+		return m.searchAnswered(f.lanes[i], f.call.Items[i].Seq, a)
+	}
+	if e.Size > maxRequest {
+		e.invalid = oversize
+	}
+	switch {
+	case a.Outcome == "EXPIRED" && f.kind != Look:
+		e.expired = true
+	case a.Outcome == "INVALID" && f.kind == Send && a.Cause != "ID_REUSED":
+		e.invalid = a // That speaks of one copy. A node of another version may have taken an earlier one.
+	case e.invalid != nil && (a.Cause == "CANCELLED" || a.Cause == "NEVER_ARRIVED" || a.Outcome == "INVALID"):
+		e.answer = e.invalid
+	case a.Cause == "NEVER_ARRIVED" && m.justExpired(e):
+		e.expired = true
+		return false
+	case a.Outcome == "APPLIED" || a.Outcome == "NOT_APPLIED" || a.Outcome == "EXPIRED" || a.Outcome == "INVALID":
+		e.answer = a
+		e.stream.stale = e.stream.stale || needsRecord(e)
+	default:
+		return false
+	}
+	return true
+}
+
+// justExpired reports whether an id that was given together with e's may still apply. This file may be a copy that lacks it.
+func (m *Machine) justExpired(e *entry) bool {
+	return m.latest()-e.Seq > m.window && m.earliest()-e.Seq < m.window+m.grace()*8/5
+}
+
+// fail has l try again later, after an answer that settled nothing, or nil.
+func (m *Machine) fail(f *flight, l *lane, a *Answer) {
+	switch {
+	case a == nil:
+		l.silences++
+	case f.kind == Look && a.Cause == "STILL_OPEN" && l.silences > 0 && l.silences%2 == 0:
+		l.silences++
+		l.stuck, l.trouble = true, silent
+	default:
+		l.failures++
+		if a.Stuck || a.Cause == "RESTORING" || a.Cause == "QUEUE_FULL" || a.Cause == "CLOCK_AHEAD" || a.Cause == "FORBIDDEN" {
+			l.stuck, l.trouble = true, a
+		} else if f.kind == Look && (a.Cause == "STILL_OPEN" || a.Cause == "NEVER_ARRIVED") {
+			l.stuck = true // It waits for the window to close.
+		}
+	}
+	l.retryAt = f.sentAt + m.pause(l.failures+max(l.silences-1, 0), l.trouble)
+}

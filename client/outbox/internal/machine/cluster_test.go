@@ -1,0 +1,220 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// scan is a write as the application knows it, in whichever copy of the file.
+type scan struct {
+	name, key string
+	size      int64
+	// Nodes refuse one that is malformed, and a gateway swallows one that is poison. One that fails has a condition that does not hold.
+	malformed, poison, fails bool
+	// earlier has those that were unsettled in its file when it was put.
+	earlier []*scan
+	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
+	everApplied, mayDouble, cancelled bool
+	results                           []*Answer
+}
+
+// record is an entry of a shard's log: a completion record, and a scan or a claim if it applied one.
+type record struct {
+	at            int64
+	client        string
+	seq           int64
+	answer        Answer
+	scan          *scan
+	stream, event string
+}
+
+type shard struct {
+	log []record
+	// latest has each client's highest seq, and byID each record's place in the log.
+	latest map[string]int64
+	byID   map[Item]int
+	// It has no owner until downUntil. Ids from before recovery number recovered are lost, as are those without a lineage below fence.
+	downUntil, fullUntil, fence int64
+	recovered                   int
+}
+
+// cluster judges ids as internal/engine/once does.
+type cluster struct {
+	now, window, keep int64
+	shards            []*shard
+	// A restore counts the one up, and a recovery the other.
+	restores, recoveries int
+	restoredAt           int64
+	lostClaims           bool
+}
+
+func (c *cluster) lineage() string { return fmt.Sprintf("c%dr%d", c.restores, c.recoveries) }
+func (c *cluster) horizon() int64  { return c.now - c.window - c.window/15 }
+
+func (c *cluster) shardOf(key string) *shard { return c.shards[api.ShardOf(key, len(c.shards))] }
+
+func (s *shard) add(r record) Answer {
+	s.byID[Item{Client: r.client, Seq: r.seq}] = len(s.log)
+	s.latest[r.client] = max(s.latest[r.client], r.seq)
+	s.log = append(s.log, r)
+	return r.answer
+}
+
+// cut keeps the log up to a time, and reports whether that has dropped a claim.
+func (s *shard) cut(at int64) (claims bool) {
+	log := s.log
+	s.log, s.latest, s.byID = nil, map[string]int64{}, map[Item]int{}
+	for _, r := range log {
+		if r.at <= at {
+			s.add(r)
+		} else if r.event != "" {
+			claims = true
+		}
+	}
+	return claims
+}
+
+func (c *cluster) recover(s *shard, at int64) {
+	c.recoveries++
+	c.lostClaims = s.cut(at) || c.lostClaims
+	s.recovered, s.fence = c.recoveries, c.now
+}
+
+// restore needs no note of lost claims, as a cut that has a write has its claim.
+func (c *cluster) restore(at int64) {
+	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
+	for _, s := range c.shards {
+		s.cut(at)
+		s.recovered, s.fence = 0, 0
+	}
+}
+
+func refusal(cause api.Cause) Answer {
+	return Answer{Outcome: api.Refusal(cause, "").Outcome.String(), Cause: cause.String()}
+}
+
+// lookUp returns STILL_OPEN for an id that may yet apply.
+func (c *cluster) lookUp(s *shard, id Item) Answer {
+	var restores, recoveries int
+	_, _ = fmt.Sscanf(id.Lineage, "c%dr%d", &restores, &recoveries)
+	foreign := id.Lineage != "" && restores != c.restores || id.Lineage == "" && id.Seq < c.restoredAt
+	lost := !foreign && (id.Lineage != "" && recoveries < s.recovered || id.Lineage == "" && id.Seq < s.fence)
+	place, recorded := s.byID[Item{Client: id.Client, Seq: id.Seq}]
+	switch later := s.latest[id.Client] > id.Seq; {
+	case c.now < s.downUntil:
+		return Answer{Outcome: "UNKNOWN", Cause: "NO_OWNER", Stuck: s.downUntil-c.now > 4*second}
+	case id.Seq < c.now-c.keep:
+		return Answer{Outcome: "EXPIRED"}
+	case recorded:
+		return s.log[place].answer
+	case lost && later:
+		return Answer{Outcome: "EXPIRED", Cause: "LOST", Position: s.latest[id.Client]}
+	case lost:
+		return refusal(api.Cause_LOST)
+	case later:
+		return refusal(api.Cause_SUPERSEDED)
+	case foreign || id.Seq < c.horizon():
+		return refusal(api.Cause_NEVER_ARRIVED)
+	}
+	return refusal(api.Cause_STILL_OPEN)
+}
+
+// decide returns the answer for a write or a cancel, unless it is to be evaluated.
+func (c *cluster) decide(s *shard, id Item) (a Answer, fresh bool) {
+	switch a = c.lookUp(s, id); {
+	case a.Cause != "NO_OWNER" && id.Seq < c.horizon():
+		return Answer{Outcome: "EXPIRED"}, false
+	case a.Cause != "STILL_OPEN":
+		return a, false
+	case id.Seq > c.now+c.window/15+second:
+		return refusal(api.Cause_CLOCK_AHEAD), false
+	case id.After >= c.horizon() && s.latest[id.Client] < id.After:
+		return refusal(api.Cause_WAITING), false
+	}
+	return a, true
+}
+
+func (c *cluster) write(id Item, w *scan) Answer {
+	if w.malformed {
+		return refusal(api.Cause_MALFORMED)
+	}
+	s := c.shardOf(w.key)
+	a, fresh := c.decide(s, id)
+	switch r := (record{at: c.now, client: id.Client, seq: id.Seq}); {
+	case !fresh:
+		return a
+	case c.now < s.fullUntil:
+		return refusal(api.Cause_QUEUE_FULL)
+	case w.fails:
+		r.answer = refusal(api.Cause_CONDITION_FAILED)
+		return s.add(r)
+	default:
+		r.answer, r.scan, w.everApplied = Answer{Outcome: "APPLIED"}, w, true
+		return s.add(r)
+	}
+}
+
+func (c *cluster) cancel(id Item, key string) Answer {
+	s := c.shardOf(key)
+	id.After = 0
+	if a, fresh := c.decide(s, id); !fresh {
+		return a
+	}
+	return s.add(record{at: c.now, client: id.Client, seq: id.Seq, answer: refusal(api.Cause_CANCELLED)})
+}
+
+func (c *cluster) claims(stream string) (events []string) {
+	for _, r := range c.shardOf(api.ClaimKey(stream)).log {
+		if r.stream == stream {
+			events = append(events, r.event)
+		}
+	}
+	return events
+}
+
+func (c *cluster) claim(call Call) Answer {
+	s, r := c.shardOf(api.ClaimKey(call.Stream)), record{at: c.now, client: call.Client, seq: call.Seq}
+	if a, fresh := c.decide(s, Item{Client: call.Client, Seq: call.Seq, Lineage: call.Lineage}); !fresh {
+		return a
+	}
+	last := ""
+	if events := c.claims(call.Stream); len(events) > 0 {
+		last = parseClaim(events[len(events)-1]).tag
+	}
+	if r.answer = refusal(api.Cause_CONDITION_FAILED); last == call.From {
+		r.answer, r.stream, r.event = Answer{Outcome: "APPLIED"}, call.Stream, call.Event
+	}
+	return s.add(r)
+}
+
+// serve has the scan of each item.
+func (c *cluster) serve(call Call, scans []*scan) *Reply {
+	r := &Reply{Now: c.now, Lineage: c.lineage()}
+	switch call.Kind {
+	case Greet:
+		r.Shards, r.Window, r.Writable = int64(len(c.shards)), c.window, true
+	case Claim:
+		r.Answers = []Answer{c.claim(call)}
+	case Read:
+		if a := c.lookUp(c.shardOf(api.ClaimKey(call.Stream)), Item{}); a.Cause == "NO_OWNER" {
+			return &Reply{Refusal: &a}
+		}
+		const page = 3
+		events := c.claims(call.Stream)
+		events = events[min(int(call.Position)-1, len(events)):]
+		return &Reply{Events: slices.Clone(events[:min(page, len(events))]), More: len(events) > page}
+	}
+	for i, id := range call.Items {
+		switch call.Kind {
+		case Send:
+			r.Answers = append(r.Answers, c.write(id, scans[i]))
+		case Cancel:
+			r.Answers = append(r.Answers, c.cancel(id, scans[i].key))
+		case Look:
+			r.Answers = append(r.Answers, c.lookUp(c.shardOf(scans[i].key), id))
+		}
+	}
+	return r
+}

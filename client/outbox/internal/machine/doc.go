@@ -1,0 +1,28 @@
+// Package machine has the rules of an outbox, with no I/O. The outboxes of Java, Python and TypeScript
+// have the same machine, and clients/conformance/transcripts holds all four to the same steps.
+//
+// A driver tells it what has happened, and then asks for a [Machine.Step]. It commits the step's saves, and
+// only then makes the step's calls. The machine reads no clock and draws no random number of its own.
+//
+// # The rules
+//
+// Every copy of the file must come to the same id for a write, for only then can the cluster apply it once.
+//
+//  1. Each opening draws a stream, and a write keeps the identity NAME/STREAM that it was queued under.
+//  2. A put is saved with its id if a node has just answered, and no earlier write of its shard lacks one (put.go).
+//  3. Any other write gets its id by a claim: a conditional write to its stream's record, which lists the new ids.
+//     Of two copies of a file only one can win. The other reads the record, and takes the winner's ids (claim.go).
+//  4. An id is sent while it is within the window, and then only looked up. Each names the one before it in `after` (send.go).
+//  5. An id is void once the cluster says that no copy arrived and none now can. Its write then needs another, unless a
+//     later write has passed it. Any other final answer is the result (settle.go).
+//  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
+//     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED (lookback.go).
+//
+// Nothing is saved before a claim or a cancel, so a crash needs no step of its own.
+//
+// A shard's unanswered ids share a stream and a lineage, and lie within half the grace. So they expire together, and are
+// fenced together. Otherwise a later one could apply once the owner had stopped waiting for the one before it.
+//
+// An id that stays unanswered for longer than outcomes are kept ends as EXPIRED. So ids are given out sparingly: 16 after a
+// silence, more only while batches are answered, and none to a shard that is in trouble.
+package machine

@@ -1,0 +1,132 @@
+package machine
+
+// All times are in microseconds. A `now` that the driver gives is from a clock that counts through sleep and is never set.
+const (
+	millisecond = 1000
+	second      = 1000 * millisecond
+	hour        = 3600 * second
+)
+
+// Config is what an opening of an outbox starts from.
+type Config struct {
+	// Name is the device's name.
+	Name string `json:"name"`
+	// MaxInFlight bounds the unanswered ids, apart from those of stuck shards. It is from 1 to 1,000.
+	MaxInFlight int64 `json:"maxInFlight"`
+	// Jitter scales each pause, in thousandths. It is drawn from 750 to 1,250.
+	Jitter int64 `json:"jitter"`
+	// Tag returns a new random text of 12 letters or digits.
+	Tag func() string `json:"-"`
+}
+
+// Write is what the machine knows of a queued write. The file keeps all of it.
+type Write struct {
+	Number int64  `json:"number"`
+	Key    string `json:"key"`
+	// Size is about how many bytes the write takes in a request.
+	Size int64 `json:"size"`
+	// Stream is its identity. One that 1.0.0 queued may have none yet.
+	Stream string `json:"stream,omitempty"`
+	// Client is set if 1.0.0 gave it an id under another identity.
+	Client string `json:"client,omitempty"`
+	// Seq is that of its latest id, or 0. Void says that this id can never apply.
+	Seq  int64 `json:"seq,omitempty"`
+	Void bool  `json:"void,omitempty"`
+	// Lineage is that of its id. Without an id, it is the latest under which the write is known not to have been sent.
+	Lineage string `json:"lineage,omitempty"`
+	// Floor is at or above each record that the file can account for, of this stream in this shard.
+	Floor int64 `json:"floor,omitempty"`
+}
+
+// Save is a write's new state.
+type Save struct {
+	Write
+	// Result, if set, settles the write, and the machine has forgotten it.
+	Result *Answer `json:"result,omitempty"`
+}
+
+// Answer is a node's answer, with the names that JSON gives to outcomes and causes.
+type Answer struct {
+	Outcome  string `json:"outcome"`
+	Cause    string `json:"cause,omitempty"`
+	Reason   string `json:"reason,omitempty"`
+	Position int64  `json:"position,omitempty"`
+	Stuck    bool   `json:"stuck,omitempty"`
+	Checksum string `json:"checksum,omitempty"`
+	// Detail is the driver's. It comes back in the result.
+	Detail any `json:"-"`
+}
+
+// The kinds of call.
+const (
+	// Greet asks for the time, and whether the token may write as Client.
+	Greet = "greet"
+	// Send, Look and Cancel are about Items. A Cancel has one.
+	Send   = "send"
+	Look   = "look"
+	Cancel = "cancel"
+	// Claim is a write to Stream's record under the id Client, Seq and Lineage. It moves `last` from From to To, and appends Event to `claims`.
+	Claim = "claim"
+	// Read asks for a page of `claims` in Stream's record, from Position on.
+	Read = "read"
+)
+
+// Call is one request. The driver sends it once, and never again by itself: a late copy could pass an expired write.
+type Call struct {
+	ID       int64  `json:"id"`
+	Kind     string `json:"kind"`
+	Items    []Item `json:"items,omitempty"`
+	Stream   string `json:"stream,omitempty"`
+	Client   string `json:"client,omitempty"`
+	Seq      int64  `json:"seq,omitempty"`
+	Lineage  string `json:"lineage,omitempty"`
+	From     string `json:"from,omitempty"`
+	To       string `json:"to,omitempty"`
+	Event    string `json:"event,omitempty"`
+	Position int64  `json:"position,omitempty"`
+}
+
+// Item is an id, for the key and the operations of a queued write.
+type Item struct {
+	Number  int64  `json:"number"`
+	Client  string `json:"client"`
+	Seq     int64  `json:"seq"`
+	Lineage string `json:"lineage,omitempty"`
+	After   int64  `json:"after,omitempty"`
+}
+
+// Reply is what a node said to a call. Anything else is silence.
+type Reply struct {
+	// Now is cluster time. It and Lineage are empty if the node told none.
+	Now     int64  `json:"now,omitempty"`
+	Lineage string `json:"lineage,omitempty"`
+	// Refusal is set if the call was refused whole.
+	Refusal *Answer `json:"refusal,omitempty"`
+	// Checksum is that of the request as it was sent, or empty if the protocol has its own check.
+	Checksum string `json:"checksum,omitempty"`
+
+	// Answers has one for each item, or one for a claim.
+	Answers []Answer `json:"answers,omitempty"`
+
+	// These answer a greeting.
+	Shards   int64 `json:"shards,omitempty"`
+	Window   int64 `json:"window,omitempty"`
+	Writable bool  `json:"writable,omitempty"`
+
+	// These answer a read. A record that was never written has no events.
+	Events []string `json:"events,omitempty"`
+	More   bool     `json:"more,omitempty"`
+}
+
+// Output is the work of one step.
+type Output struct {
+	// Saves go into one commit. They are in the order of their numbers, and include the puts.
+	Saves []Save `json:"saves,omitempty"`
+	// Calls are made once that has succeeded. Each ends in one [Machine.Answered].
+	Calls []Call `json:"calls,omitempty"`
+	// WakeAt is when the next step is due if nothing happens, or 0.
+	WakeAt int64 `json:"wakeAt,omitempty"`
+	// Trouble is why writes wait, if that is more than being offline. Troubled is the first of those, or 0 for all.
+	Trouble  *Answer `json:"trouble,omitempty"`
+	Troubled int64   `json:"troubled,omitempty"`
+}

@@ -1,0 +1,56 @@
+package machine
+
+// PutWait is how long a put may wait for an answer that would give it an id, and so spare it a claim.
+const PutWait = 250 * millisecond
+
+// maxClaims bounds what a restart must read: after so many, new writes get a new stream.
+const maxClaims = 1000
+
+// ShouldWait reports whether such an answer is on its way. The driver asks again after each event, for up to [PutWait].
+func (m *Machine) ShouldWait(now int64, key string) bool {
+	m.now = now
+	if l := m.lanes[m.shardOf(key)]; l != nil && !l.writes[len(l.writes)-1].hasID() {
+		// Without this wait, a busy key would need claims for ever once it had needed one.
+		last := l.writes[len(l.writes)-1]
+		return last.claimed && last.stream == m.own && now-last.stream.claimedAt < PutWait
+	}
+	if m.inTouch() || m.missed > 0 {
+		return false
+	}
+	m.wanted = true
+	return m.greeting == nil || now-m.greeting.sentAt < PutWait
+}
+
+// Put queues a write. The next step saves it.
+func (m *Machine) Put(now, number int64, key string, size int64) {
+	m.now = now
+	if m.own.claims >= maxClaims {
+		m.own = m.newStream()
+	}
+	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}
+	if m.inTouch() && m.writable && !m.inLastMoments() && m.used < m.limit {
+		l := m.lanes[m.shardOf(key)]
+		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {
+			e.Seq = m.nextSeq()
+			m.high = e.Seq
+			m.used += e.weight()
+		}
+	}
+	m.enqueue(e)
+	m.changed[number] = e
+}
+
+// takesIDs reports whether new ids would expire, or be fenced, together with those that l has.
+func (m *Machine) takesIDs(l *lane) bool {
+	if l.inTrouble() {
+		return false
+	}
+	seq := m.nextSeq()
+	for _, e := range l.ids() {
+		if e.answer != nil || e.invalid != nil || e.expired || e.isListed() ||
+			e.Lineage != m.lineage || e.Seq >= seq || seq-e.Seq > m.grace()/2 {
+			return false
+		}
+	}
+	return true
+}

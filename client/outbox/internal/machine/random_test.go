@@ -1,0 +1,190 @@
+package machine
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many seeds to play for each mix of faults")
+
+// Each mix also has crashes, lost messages, garbling, failing disks, refused tokens, and shards that are down or full.
+var mixes = []string{
+	"",
+	"copy",
+	"copy sleep old",
+	"copy late sleep forget cancel",
+	"copy late sleep forget restore old",
+	"late sleep forget recover restore cancel old",
+	"copy late sleep recover",
+}
+
+func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
+	for _, mix := range mixes {
+		t.Run(mix, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds {
+				play(seeded{t, seed}, seed, mix)
+			}
+		})
+	}
+}
+
+type seeded struct {
+	testing.TB
+	seed uint64
+}
+
+func (s seeded) Fatalf(format string, args ...any) {
+	s.TB.Fatalf("seed %d: %s", s.seed, fmt.Sprintf(format, args...))
+}
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
+
+// randomKeys take each branch of XXH64.
+var randomKeys = []string{"a", "van/7", "parcel/1Z9", "Zürich/包裹/📦", "parcel/1Z999AA10123456784/signature/by-the-recipient-or-a-neighbour-x"}
+
+func (w *world) randomScan() *scan {
+	s := w.newScan(pick(w, randomKeys...))
+	s.size, s.malformed, s.fails = pick[int64](w, 200, 200, 200, 3000, 200_000), w.chance(4), w.chance(4)
+	return s
+}
+
+func play(t testing.TB, seed uint64, mix string) *world {
+	has := func(fault string) bool { return strings.Contains(mix, fault) }
+	w := newWorld(t, seed, 1+int(seed%4))
+	w.loss, w.garbling, w.diskErrors = pick(w, 0, 10, 30), pick(w, 0, 0, 10), pick(w, 0, 0, 10)
+	w.maxInFlight, w.keep = pick[int64](w, 2, 5, 1000, 1000), 7*day
+	if has("late") {
+		w.lateness = 30
+	}
+	if has("forget") {
+		w.keep = pick[int64](w, hour, day)
+	}
+	first := w.newDevice(file{})
+	if has("old") && w.chance(50) {
+		first.queueOldWrites(has("copy"))
+	}
+	backups := []file{first.copy()}
+	if first.open(); slices.ContainsFunc(slices.Collect(maps.Values(backups[0].rows)), func(r row) bool { return r.Stream == "" }) {
+		backups = nil // Each copy would draw a stream of its own.
+	}
+	var cuts []int64
+	for range 20 + w.rand.IntN(100) {
+		d := pick(w, w.devices...)
+		switch x := w.rand.IntN(100); {
+		case d.life == nil:
+		case x < 25:
+			for range pick(w, 1, 1, 1, 2, 5) {
+				d.put(w.randomScan())
+			}
+		case x < 31:
+			d.open()
+		case x < 37:
+			w.offline = !w.offline
+		case x < 42 && !slices.ContainsFunc(slices.Collect(maps.Values(d.rows)), func(r row) bool { return r.Stream == "" }):
+			backups, cuts = append(backups, d.copy()), append(cuts, w.now)
+		case x < 46 && has("copy") && len(backups) > 0:
+			if len(w.devices) > 2 || w.chance(50) {
+				d.close()
+			}
+			w.newDevice(pick(w, backups...)).open()
+		case x >= 46 && x < 52 && has("sleep"):
+			// Ids expire between these times.
+			edge := w.window - 10*second + w.rand.Int64N(w.window/7)
+			if !has("late") {
+				w.quiesce()
+			}
+			w.sleep(pick(w, 6*second, 29*second, edge, edge, edge-20*second, 20*minute))
+		case x == 52 && has("forget"):
+			w.sleep(w.keep + pick[int64](w, -minute, minute, hour))
+		case x >= 53 && x < 58 && len(w.late) > 0:
+			pick(w, w.late...)()
+		case x == 58:
+			pick(w, w.shards...).downUntil = w.now + pick[int64](w, second, 20*second)
+		case x == 59:
+			pick(w, w.shards...).fullUntil = w.now + 10*second
+		case x == 60:
+			w.refuses = pick(w, 0, 0, api.Cause_UNAUTHENTICATED)
+			w.readOnly = w.chance(25)
+			d.life.token(w.now-hour, w.now+pick[int64](w, 3*second, 7*second, day))
+			d.step()
+		case x >= 61 && x < 64 && has("cancel") && len(d.rows) > 0:
+			if r := d.rows[pick(w, slices.Sorted(maps.Keys(d.rows))...)]; r.Seq != 0 {
+				r.scan.cancelled = true
+				w.cancel((&entry{Write: r.Write}).item(0), r.Key)
+			}
+		case x >= 64 && x < 66 && has("restore") && len(cuts) > 0:
+			w.restore(pick(w, cuts...))
+		case x >= 66 && x < 68 && has("recover") && len(cuts) > 0:
+			w.recover(pick(w, w.shards...), pick(w, cuts...))
+		default:
+			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
+		}
+	}
+	w.offline, w.loss, w.garbling, w.diskErrors, w.refuses, w.readOnly = false, 0, 0, 0, 0, false
+	w.drain(hour)
+	for _, deliver := range w.late {
+		deliver()
+	}
+
+	// The price: a claim is lost, and a copy of the file looks for its write before that has applied, or after it is forgotten.
+	for _, s := range w.scans {
+		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1
+	}
+	w.check()
+	if has("late") || has("old") {
+		return w
+	}
+	for _, s := range w.scans {
+		for _, result := range s.results {
+			if result.Outcome != "APPLIED" && !s.malformed && result.Cause != "CONDITION_FAILED" {
+				t.Fatalf("%s was given up: %+v", s.name, *result)
+			}
+		}
+	}
+	return w
+}
+
+// quiesce lets what is on its way arrive, and nothing more leave.
+func (w *world) quiesce() {
+	offline := w.offline
+	w.offline = true
+	w.run(w.roundTrip)
+	w.offline = offline
+}
+
+// queueOldWrites fills a file as 1.0.0 or 1.1.0 would have, and has some of its writes sent since it was saved.
+func (d *device) queueOldWrites(copied bool) {
+	used := map[*shard]bool{}
+	for i := range 1 + d.rand.IntN(6) {
+		s, seq := d.randomScan(), d.now-pick[int64](d.world, second, 10*minute, 20*minute)
+		write := Write{Stream: fmt.Sprint("van/old", i)}
+		// Only a shard's first write had an id.
+		switch first := !used[d.shardOf(s.key)]; {
+		case d.chance(20):
+			write.Stream = ""
+		case first && d.chance(20):
+			write.Seq, write.Client = seq, "van/1.0.0"
+		case first && d.chance(30):
+			write.Seq, write.Floor = seq, seq+1
+			d.shardOf(s.key).add(record{client: write.Stream, seq: seq + 1, answer: refusal(api.Cause_CANCELLED)})
+		case first && d.chance(50):
+			write.Seq = seq
+			if !s.malformed && d.chance(50) {
+				s.everApplied = true
+				d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
+			}
+		case first && copied && d.chance(50) && !s.malformed:
+			s.everApplied, s.mayDouble = true, d.keep < 7*day
+			d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
+		}
+		used[d.shardOf(s.key)] = true
+		d.queue(s, write)
+	}
+}

@@ -1,0 +1,137 @@
+package machine
+
+import "slices"
+
+var sentElsewhere = &Answer{
+	Outcome: "EXPIRED",
+	Reason:  "another copy of the outbox's file may have sent this write, under an id that is no longer known",
+}
+
+// isDecision reports whether a is a write's result, whatever else is known.
+func isDecision(a *Answer) bool {
+	return a.Outcome != "EXPIRED" && a.Cause != "NEVER_ARRIVED" && a.Cause != "SUPERSEDED"
+}
+
+// neverArrived reports whether e's id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too.
+func neverArrived(e *entry) bool {
+	return e.answer.Cause == "NEVER_ARRIVED" || e.answer.Cause == "SUPERSEDED" && e.Client != ""
+}
+
+// needsRecord reports whether e's answer may be outdated by an id that another copy of the file has claimed.
+func needsRecord(e *entry) bool { return !isDecision(e.answer) && !neverArrived(e) }
+
+// settle does all for l that needs no call.
+func (m *Machine) settle(l *lane) {
+	for len(l.writes) > 0 {
+		first := l.writes[0]
+		switch {
+		case first.result != nil:
+			m.dropFirst(l)
+		case first.hasID() && first.answer != nil && isDecision(first.answer):
+			m.finish(first, first.answer)
+		case first.hasID():
+			if !m.resolve(l) {
+				return
+			}
+		case !first.stream.known():
+			return
+		case first.isListed():
+			m.takeListed(l)
+		case m.wasFound(l):
+			m.finish(first, sentElsewhere)
+		default:
+			return
+		}
+	}
+}
+
+func (m *Machine) finish(e *entry, result *Answer) {
+	e.result = result
+	delete(m.entries, e.Number)
+	m.changed[e.Number] = e
+}
+
+// dropFirst leaves the next write a floor above the first one's record. An id above that does as well.
+func (m *Machine) dropFirst(l *lane) {
+	first := l.writes[0]
+	if l.writes = l.writes[1:]; len(l.writes) == 0 || l.writes[0].stream != first.stream {
+		return
+	}
+	next, floor := l.writes[0], max(first.Seq, first.Floor)
+	if floor > next.Floor && (!next.hasID() || floor > next.Seq) {
+		next.Floor = floor
+		m.changed[next.Number] = next
+	}
+}
+
+// resolve is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit.
+func (m *Machine) resolve(l *lane) bool {
+	ids, floor := l.ids(), int64(0)
+	for _, e := range ids {
+		if e.answer == nil || !e.stream.known() && (needsRecord(e) || e.answer.Outcome == "APPLIED" || e.answer.Cause == "CONDITION_FAILED") {
+			return false
+		}
+		if floor = max(floor, e.Floor); m.farAhead(e.Seq) {
+			floor = max(floor, m.earliest())
+		} else {
+			floor = max(floor, e.Seq)
+		}
+	}
+	// passed says that a later write was decided, or may have been. explained says that a later record is of no such write.
+	passed, explained := false, false
+	for _, e := range ids {
+		explained = explained || e.listedSeq > e.Seq
+	}
+	for _, e := range slices.Backward(ids) {
+		a := e.answer
+		switch {
+		case a.Cause == "CANCELLED" || a.Outcome == "INVALID":
+			m.finish(e, a)
+			explained = true
+		case !isDecision(a) && e.listedSeq > e.Seq:
+			m.void(e, floor)
+		case isDecision(a) || a.Outcome == "EXPIRED" || passed:
+			m.finish(e, a)
+			passed = true
+		case neverArrived(e):
+			m.void(e, floor)
+		case explained || e.Floor > e.Seq:
+			m.void(e, floor)
+			e.Lineage = "" // It must be looked for above the floor.
+		default:
+			m.finish(e, sentElsewhere)
+			passed = true
+		}
+	}
+	if len(l.writes) > len(ids) && l.writes[len(ids)].stream == ids[0].stream {
+		next := l.writes[len(ids)]
+		next.Floor = max(next.Floor, floor)
+		m.changed[next.Number] = next
+	}
+	l.writes = slices.DeleteFunc(l.writes, func(e *entry) bool { return e.result != nil })
+	l.search = search{}
+	return true
+}
+
+func (m *Machine) void(e *entry, floor int64) {
+	e.Void, e.Client, e.Floor = true, "", floor
+	e.answer, e.invalid, e.expired = nil, nil, false
+	m.changed[e.Number] = e
+}
+
+// takeListed gives the writes at l's front the ids that the record has for them.
+func (m *Machine) takeListed(l *lane) {
+	for _, e := range l.writes {
+		if e.stream != l.writes[0].stream || e.hasID() || !e.isListed() {
+			break
+		}
+		m.takeID(e)
+	}
+	l.search = search{}
+}
+
+func (m *Machine) takeID(e *entry) {
+	e.Seq, e.Lineage, e.Void = e.listedSeq, e.listedLineage, false
+	m.raiseHigh(e.Seq)
+	m.changed[e.Number] = e
+}

@@ -1,0 +1,312 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// story is played on one open device and two shards. want has the results of each scan, in any copy of the file.
+type story struct {
+	name, about string
+	play        func(w *world, d *device)
+	want        string
+}
+
+// These keys are in different shards of two.
+const here, there = "parcel/1", "parcel/2"
+
+func (d *device) scan(keys ...string) {
+	for _, key := range keys {
+		d.waiting = append(d.waiting, waitingPut{d.newScan(key), d.now})
+	}
+	d.step()
+}
+
+// scanOffline leaves the writes without ids.
+func (d *device) scanOffline(keys ...string) {
+	d.offline = true
+	d.scan(keys...)
+	d.run(1100 * millisecond)
+	d.offline = false
+}
+
+func (w *world) expect(calls string, count int) {
+	w.t.Helper()
+	if w.calls[calls] != count {
+		w.t.Fatalf("%d calls of the kind %s, want %d", w.calls[calls], calls, count)
+	}
+}
+
+// withIDs leaves a closed file whose writes have ids, of which no copy has arrived.
+func withIDs(d *device, keys ...string) {
+	d.intercept = func(call Call) (*Reply, bool) { return nil, call.Kind == Send }
+	d.scan(keys...)
+	d.run(50 * millisecond)
+	d.intercept = nil
+	d.close()
+}
+
+var stories = []story{
+	{"online", "Puts wait for a greeting, are saved with their ids, and go in one batch.", func(w *world, d *device) {
+		d.scan(here, there, here)
+		w.drain(second)
+		w.expect(Claim, 0)
+		w.expect(Send, 1)
+	}, "APPLIED APPLIED APPLIED"},
+	{"backlog", "Writes that were queued offline get their ids by claims, 16 at first.", func(w *world, d *device) {
+		d.scanOffline(strings.Fields(strings.Repeat(here+" "+there+" ", 20))...)
+		w.drain(5 * second)
+		w.expect(Claim, 2)
+	}, strings.TrimSpace(strings.Repeat("APPLIED ", 40))},
+	{"restored-file", "A backup's claim fails, so it reads the record and gets the original results.", func(w *world, d *device) {
+		d.scanOffline(here, there)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.sleep(hour)
+		w.newDevice(backup).open()
+	}, "APPLIED,APPLIED APPLIED,APPLIED"},
+	{"old-backup", "A backup that is older than any outcome applies nothing again.", func(w *world, d *device) {
+		d.scanOffline(here)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.sleep(30 * day)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
+	{"two-copies", "Two copies claim at once, and the loser takes the winner's ids.", func(w *world, d *device) {
+		d.scanOffline(here, here)
+		w.newDevice(d.file).open()
+		d.open()
+	}, "APPLIED,APPLIED APPLIED,APPLIED"},
+	{"never-arrived", "Ids that expired unsent are void, and their writes get new ones, in order.", func(w *world, d *device) {
+		withIDs(d, here, here)
+		w.sleep(hour)
+		d.open()
+	}, "APPLIED APPLIED"},
+	{"passed", "A late copy of the second write applies once the first has expired. The first then gets no new id.", func(w *world, d *device) {
+		d.scan(there)
+		w.run(second)
+		w.offline = true
+		d.scan(here)
+		w.run(900 * millisecond)
+		d.scan(here)
+		d.close()
+		w.offline = false
+		older, newer := d.rows[2], d.rows[3]
+		w.sleep(older.Seq + w.window + w.window/15 + 500*millisecond - w.now)
+		d.open()
+		w.run(300 * millisecond)
+		w.write((&entry{Write: newer.Write}).item(older.Seq), newer.scan)
+	}, "APPLIED SUPERSEDED APPLIED"},
+	{"cancelled", "A person cancels the second write. That shuts the first out, which gets a new id.", func(w *world, d *device) {
+		withIDs(d, here, here)
+		d.rows[2].scan.cancelled = true
+		w.cancel((&entry{Write: d.rows[2].Write}).item(0), here)
+		d.open()
+	}, "APPLIED CANCELLED"},
+	{"invalid", "A write that a node refuses is cancelled, and those behind it go on.", func(w *world, d *device) {
+		scans := []*scan{w.newScan(here), w.newScan(here), w.newScan(here), w.newScan(there)}
+		scans[1].malformed, scans[3].malformed, scans[3].size = true, true, 3<<20
+		d.put(scans...)
+	}, "APPLIED MALFORMED APPLIED TOO_LARGE"},
+	{"garbled", "An INVALID with another checksum is silence. Nothing is cancelled.", func(w *world, d *device) {
+		w.intercept = func(call Call) (*Reply, bool) {
+			return &Reply{Checksum: "sent", Answers: []Answer{{Outcome: "INVALID", Cause: "MALFORMED", Checksum: "other"}}}, call.Kind == Send && w.calls[Send] < 4
+		}
+		d.scan(here)
+		w.drain(minute)
+		w.expect(Cancel, 0)
+	}, "APPLIED"},
+	{"swallowed", "A gateway swallows each batch that has one write. In the end that holds up only its own shard.", func(w *world, d *device) {
+		poison := w.newScan(here)
+		poison.poison = true
+		w.maxInFlight = 2
+		d.open().put(poison, w.newScan(there), w.newScan(there), w.newScan(there))
+		if w.run(8 * second); len(d.rows) != 1 || d.trouble == nil {
+			w.t.Fatalf("%d writes wait, and the trouble is %v", len(d.rows), d.trouble)
+		}
+		poison.poison = false
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"stuck-shard", "The ids of a shard with a full queue do not count, and it gets no more.", func(w *world, d *device) {
+		w.maxInFlight, w.shardOf(here).fullUntil = 1, w.now+3*second
+		d.open().scan(here, here, there, there)
+		if w.run(2 * second); len(d.rows) != 2 || d.rows[2].Seq != 0 || d.trouble.Cause != "QUEUE_FULL" {
+			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
+		}
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"refused-token", "No write gets an id while its token is refused, may only read, or is about to end.", func(w *world, d *device) {
+		w.refuses = api.Cause_UNAUTHENTICATED
+		d.scan(here)
+		w.run(second)
+		w.sleep(30 * day)
+		w.refuses, w.readOnly = 0, true
+		d.life.token(0, 0)
+		d.scan(there)
+		w.run(second)
+		w.sleep(30 * day)
+		w.readOnly = false
+		d.life.token(w.now-hour, w.now+second)
+		d.scan(there)
+		w.run(second)
+		w.refuses = api.Cause_UNAUTHENTICATED
+		w.run(2 * second)
+		for _, r := range d.rows {
+			if r.Seq != 0 || d.trouble == nil {
+				w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
+			}
+		}
+		w.refuses = 0
+		d.life.token(w.now, w.now+day)
+		d.step()
+	}, "APPLIED APPLIED APPLIED"},
+	{"restored-cluster", "A restore fences the ids of the old lineage, also one from the future.", func(w *world, d *device) {
+		d.queue(w.newScan(there), Write{Stream: "van/fast", Seq: w.now + 30*day, Lineage: w.lineage()})
+		withIDs(d.open(), here, here)
+		w.restore(0)
+		d.open()
+	}, "APPLIED APPLIED APPLIED"},
+	{"lost-claim", "A recovery loses a claim and keeps its write. A backup finds the write's record, and does not send it again.", func(w *world, d *device) {
+		key := here
+		if w.shardOf(key) == w.shardOf(api.ClaimKey(d.life.machine.own.name)) {
+			key = there
+		}
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(w.shardOf(api.ClaimKey(d.life.machine.own.name)), 0)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
+	{"older-libraries", "Writes of 1.0.0 and 1.1.0: unsent, with an id, with a noted cancel, and sent since the file was saved.", func(w *world, d *device) {
+		seq, done := w.now-hour, Answer{Outcome: "APPLIED"}
+		d.queue(w.newScan(here), Write{Stream: "van/derived", Client: "van/1.0.0", Seq: seq})
+		w.shardOf(here).add(record{client: "van/1.0.0", seq: seq + 5, answer: done})
+		d.queue(w.newScan(here), Write{})
+		d.queue(w.newScan(there), Write{Stream: "van/a", Seq: seq, Floor: seq + 1})
+		w.shardOf(there).add(record{client: "van/a", seq: seq + 1, answer: refusal(api.Cause_CANCELLED)})
+		d.queue(w.newScan(there), Write{Stream: "van/b"})
+		d.queue(w.newScan(there), Write{Stream: "van/c"})
+		w.shardOf(there).add(record{client: "van/c", seq: seq, answer: done})
+		d.queue(w.newScan(there), Write{Stream: "van/d", Seq: seq - hour})
+		w.shardOf(there).add(record{client: "van/d", seq: seq, answer: done})
+		d.open()
+	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
+	{"lost-own-claim", "A recovery loses the claim that the outbox knows last. It reads the record from the start, past events that are no claims.", func(w *world, d *device) {
+		stream := d.life.machine.own.name
+		d.scanOffline(here)
+		w.drain(5 * second)
+		claims := w.shardOf(api.ClaimKey(stream))
+		w.recover(claims, 0)
+		for _, event := range []string{"a", "b x c0r0 2", "c 1800000000000000 c0r0 2-5000", "d 1800000000000000 c0r0 2,+3"} {
+			claims.add(record{stream: stream, event: event})
+		}
+		w.sleep(minute)
+		d.scanOffline(here, there)
+	}, "APPLIED APPLIED APPLIED"},
+	{"other-shards", "The addresses lead to a new cluster with more shards, while a batch is under way.", func(w *world, d *device) {
+		w.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind == Send && w.calls[Send] == 1 {
+				w.roundTrip = 20 * second
+			}
+			return nil, call.Kind == Send && w.calls[Send] == 1
+		}
+		d.scan(here, here)
+		w.run(second)
+		w.roundTrip, w.shards = 30*millisecond, newWorld(w.t, 1, 5).shards
+		w.restore(0)
+		w.run(5 * second)
+		d.scan(there)
+		w.run(10 * second)
+	}, "APPLIED APPLIED APPLIED"},
+	{"failed-commit", "A commit fails. Its put is dropped, and its result is saved by the next.", func(w *world, d *device) {
+		d.scan(here)
+		w.run(50 * millisecond)
+		w.diskErrors = 100
+		d.scan(here)
+		w.run(50 * millisecond)
+		w.diskErrors = 0
+		d.scan(here)
+	}, "APPLIED  APPLIED"},
+}
+
+func TestStories(t *testing.T) {
+	if api.ShardOf(here, 2) == api.ShardOf(there, 2) {
+		t.Fatal("the keys share a shard")
+	}
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			w := newWorld(t, 1, 2)
+			s.play(w, w.newDevice(file{}).open())
+			w.drain(hour)
+			w.check()
+			var got []string
+			for _, scan := range w.scans {
+				var results []string
+				for _, a := range scan.results {
+					results = append(results, cmp.Or(a.Cause, a.Outcome))
+				}
+				got = append(got, strings.Join(results, ","))
+			}
+			if strings.Join(got, " ") != s.want {
+				t.Fatalf("the results are %q, want %q", got, s.want)
+			}
+			w.lives[0].opening.About = s.about
+			saveTranscript(t, s.name, w.lives)
+		})
+	}
+}
+
+func TestABacklogTakesFewRoundTrips(t *testing.T) {
+	for _, shards := range []int{1, 64, 2048} {
+		w := newWorld(t, 1, shards)
+		w.roundTrip, w.offline = 150*millisecond, true
+		d := w.newDevice(file{}).open()
+		for i := range 2000 {
+			d.scan(fmt.Sprint("parcel/", i))
+		}
+		w.run(second)
+		w.offline = false
+		d.open()
+		took := w.drain(4500 * millisecond)
+		t.Logf("%d shards: %d ms, %v", shards, took/millisecond, w.calls)
+		w.check()
+	}
+}
+
+func TestAStreamOfPutsSoonNeedsNoClaims(t *testing.T) {
+	for _, keys := range []int{1, 5000} {
+		w := newWorld(t, 1, 64)
+		d := w.newDevice(file{}).open()
+		for i := range 6000 {
+			if i == 3000 {
+				t.Log(w.calls)
+				clear(w.calls)
+			}
+			d.scan(fmt.Sprint("parcel/", i%keys))
+			w.run(second / 3000)
+		}
+		w.drain(100 * millisecond)
+		w.expect(Claim, 0)
+		w.check()
+	}
+}
+
+func TestBatchesGetThroughASlowLink(t *testing.T) {
+	w := newWorld(t, 1, 64)
+	w.bytesPerSecond = 5000
+	d := w.newDevice(file{}).open()
+	var bytes int64
+	for i := range 600 {
+		s := w.newScan(fmt.Sprint("parcel/", i))
+		if i%200 == 199 {
+			s.size = 256 << 10
+		}
+		d.put(s)
+		bytes += s.size + 100
+	}
+	w.drain(bytes * second / w.bytesPerSecond * 5 / 4)
+	w.expect(Cancel, 0)
+	w.check()
+}
