@@ -407,3 +407,38 @@ func TestMessageAfterTheSyncIsNotLostBehindThoseHeld(t *testing.T) {
 	r.deliver(message)
 	require.Equal(t, leader.raft.Term()+1, first.raft.Term(), "it was told to take over")
 }
+
+func TestHeartbeatTellsOfNoEntryThatOnlyOneDiskHolds(t *testing.T) {
+	r, leader, first, _ := calmRig(t)
+	for leader.raft.lead.ticks%HeartbeatTicks != 0 {
+		r.pass(1, r.voters()...)
+	}
+	committed := leader.raft.Last().Index
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	first.sync(len(first.unsynced))
+	r.deliver(r.flying[len(r.flying)-1])
+	require.Equal(t, committed+1, leader.raft.lead.find(first.id).match)
+
+	sent := len(r.sent)
+	leader.tick()
+	require.True(t, leader.raft.OnFastPath())
+	heartbeat := r.sent[sent]
+	require.Equal(t, pb.MsgHeartbeat, heartbeat.Type)
+	require.EqualValues(t, first.id, heartbeat.To)
+	require.Equal(t, committed, heartbeat.Commit)
+}
+
+// A failover among slow disks would take one more sync.
+func TestRequestForAVoteWaitsForNoSync(t *testing.T) {
+	r, leader, first, second := calmRig(t)
+	require.NoError(t, leader.propose(1))
+	r.deliver(r.flying[0])
+	first.raft.ForgetLeader()
+	first.advance()
+
+	last := first.raft.Last()
+	r.deliver(wire.RaftMessage{Type: pb.MsgVote, From: uint64(second.id), To: uint64(first.id), Term: last.Term + 1, Index: last.Index, LogTerm: last.Term})
+	require.True(t, first.raft.fallback.holding, "its entry is not on disk yet")
+	require.EqualValues(t, second.id, first.raft.library.BasicStatus().GetVote())
+}
