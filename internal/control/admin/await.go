@@ -39,12 +39,15 @@ func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error
 	return founding, err
 }
 
-// AwaitReady returns when every node is ready, and every shard is served.
+// AwaitReady returns when every node is ready, and every shard is served and has all the replicas that there are nodes for.
 func (c *Client) AwaitReady(ctx context.Context) error {
 	return c.await(ctx, func() (string, bool, error) {
 		s, err := c.Status(ctx)
 		if s.NodesReady == s.Nodes && s.ShardsOwned < s.Shards {
 			return fmt.Sprintf("%d of %d shards have an owner", s.ShardsOwned, s.Shards), false, err
+		}
+		if s.NodesReady == s.Nodes && s.ShardsDegraded > 0 && s.Nodes >= s.Replicas {
+			return fmt.Sprintf("%d of %d shards are short of a replica", s.ShardsDegraded, s.Shards), false, err
 		}
 		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes), s.NodesReady == s.Nodes, err
 	})
