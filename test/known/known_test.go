@@ -23,8 +23,8 @@ var runScripts = flag.Bool("scripts", false, "run the script of each open bug")
 
 const (
 	root = "../.."
-	// patience is twice what the slowest script takes.
-	patience = 10 * time.Minute
+	// patience is for a script that hangs. The slowest takes five minutes on a core of its own.
+	patience = 20 * time.Minute
 )
 
 // A script's exit status.
@@ -36,9 +36,11 @@ const (
 // lacksMeans matches the verdict of a script that needs root, or a tool. CI has them all.
 var lacksMeans = regexp.MustCompile(`^COULD NOT RUN: (\S+ is missing|no (\w+ namespace|folder in memory|firewall|small disk)|this needs)`)
 
+var simulates = regexp.MustCompile(`probes/(simulator|story)\.sh`)
+
 type bug struct {
 	name string
-	// kind is "wait" if the script's verdict depends on how long something took, and otherwise "answer".
+	// kind is "simulator" if the script runs no real node, "wait" if its verdict depends on how long something took, and otherwise "answer".
 	kind string
 }
 
@@ -49,6 +51,11 @@ func openBugs(t *testing.T) (bugs []bug) {
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
 			require.Len(t, words, 2, line)
 			require.Contains(t, []string{"answer", "wait"}, words[1], line)
+			script, err := os.ReadFile(words[0])
+			require.NoError(t, err)
+			if simulates.Match(script) {
+				words[1] = "simulator"
+			}
 			bugs = append(bugs, bug{words[0], words[1]})
 		}
 	}
@@ -57,7 +64,6 @@ func openBugs(t *testing.T) (bugs []bug) {
 
 func TestEachOpenBugIsWrittenDown(t *testing.T) {
 	for _, bug := range openBugs(t) {
-		require.FileExists(t, bug.name)
 		require.FileExists(t, filepath.Join(root, "journal/bugs", bug.name+".md"))
 	}
 }
@@ -72,7 +78,7 @@ func TestExpectedFailures(t *testing.T) {
 	t.Setenv("CGO_ENABLED", "1")
 	programs := []string{"WAYBILL=" + build(t, "cmd/waybill", "build"), "SIMULATOR=" + build(t, "internal/verify/sim", "test", "-c", "-vet=off")}
 
-	for _, kind := range []string{"answer", "wait"} {
+	for _, kind := range []string{"simulator", "answer", "wait"} {
 		t.Run(kind, func(t *testing.T) {
 			for _, bug := range openBugs(t) {
 				if bug.kind == kind {

@@ -4,8 +4,6 @@ if [ -n "${SIMULATOR:-}" ]; then
 else
   go test -c -o "$T/sim.test" ./internal/verify/sim || cannot "the simulator does not build"
 fi
-# Its verdicts don't depend on the time that it gets, and those of real nodes beside it may.
-renice -n 5 $$ >/dev/null
 MISSED=
 # A script may set this to the name of the only limit that it is about.
 LIMIT=
