@@ -1,0 +1,3 @@
+# CI
+
+The stages, and why they are laid out so.
