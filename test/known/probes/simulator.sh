@@ -8,15 +8,30 @@ MISSED=
 # A script may set this to the name of the only limit that it is about.
 LIMIT=
 
-# play NAME FLAGS... runs a test of the simulator, and notes the name if a limit is missed.
-play() {
-  local name=$1; shift
-  (cd internal/verify/sim && GOMAXPROCS=2 "$T/sim.test" "$@") >"$T/sim.out" 2>&1 && return
-  ! grep -E 'broken: |^panic: ' "$T/sim.out" || worse "$name did more than miss a limit"
-  grep MISSED "$T/sim.out" | sed "s/^[[:space:]]*/$name: /" | grep . || cannot "$name failed in another way: $(tail -3 "$T/sim.out")"
-  ! grep -q "MISSED $LIMIT" "$T/sim.out" || MISSED+=" $name,"
+# simulate NAME FLAGS... runs a test of the simulator. Its output stays only if it fails.
+simulate() { (cd internal/verify/sim && GOMAXPROCS=2 exec "$T/sim.test" "${@:2}") >"$T/$1.failed" 2>&1 && rm "$T/$1.failed"; }
+
+# note NAME notes that run if it missed a limit.
+note() {
+  local output=$T/$1.failed
+  [ -e "$output" ] || return 0
+  ! grep -E 'broken: |^panic: ' "$output" || worse "$1 did more than miss a limit"
+  grep MISSED "$output" | sed "s/^[[:space:]]*/$1: /" | grep . || cannot "$1 failed in another way: $(tail -3 "$output")"
+  ! grep -q "MISSED $LIMIT" "$output" || MISSED+=" $1,"
 }
-seeds() { local seed; for seed; do play "seed $seed" -test.run 'TestSweep$' -seed "$seed"; done; }
+
+play() { simulate "$@"; note "$1"; }
+
+# A seed may take minutes and 4 GiB, so a large machine plays several at once.
+seeds() {
+  local seed
+  for seed; do
+    while (($(jobs -rp | wc -l) > $(nproc) / 8)); do wait -n; done
+    simulate "seed $seed" -test.run 'TestSweep$' -seed "$seed" &
+  done
+  wait
+  for seed; do note "seed $seed"; done
+}
 scenarios() { play "$1" -test.run 'TestFindings$' -findings -only "$1"; }
 
 judge_by_simulator() {
