@@ -15,6 +15,8 @@ const (
 	tolerance = 500_000
 	// slack is the longest step of a clock that is neither a pause nor a leap.
 	slack = 1_000_000
+	// tieWait is how long a node that starts waits for more clocks, if those that it hears disagree.
+	tieWait = 2_000_000
 	// leastLease outlasts the delays of any overload in which nodes stay in contact.
 	leastLease = 10 * time.Second
 )
@@ -69,6 +71,12 @@ type Clock struct {
 	// weak is set if it was a vote of exactly half, or on rows that outlasted the patience. Such a one is not taken before waryUntil.
 	weak      bool
 	waryUntil int64
+	// urgent is set if the next vote can't wait for its turn.
+	urgent bool
+	// fewAt is when too few rows last counted.
+	fewAt int64
+	// othersTell is set once a peer is known to tell the time.
+	othersTell bool
 	// lostAt is when the node started, or last lost the time.
 	lostAt time.Duration
 }
@@ -76,7 +84,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet. The nonce tells this run of the node from any other.
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
-	c.own = &row{node: self, reading: reading{boot: nonce, logged: c.floor}}
+	c.own = &row{node: self, reading: reading{boot: uint32(nonce), logged: c.floor}}
 	c.fence = fence{ahead: int64(saved.Ahead), wasAway: true}
 	c.TakeMap(layout)
 	return c
@@ -94,7 +102,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	step, walled := mono.Microseconds()-own.mono, int64(wall)-own.wall
 	own.mono, own.wall, own.guess, c.now.Mono = own.mono+step, int64(wall), own.guess+step, mono
 	if first {
-		own.guess, c.lostAt = own.wall, mono
+		own.guess, c.lostAt, c.fewAt = own.wall, mono, own.mono
 	}
 	if first || step > slack {
 		if !c.weak {
@@ -105,6 +113,13 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	} else {
 		own.uptime, c.stopwatch.step = own.uptime+step, step
 	}
+	if gain := walled - step; !first && gain > 2*slack {
+		// The machine may have stood still, and its rows be that much older.
+		for _, r := range c.rows {
+			r.heldSince -= gain
+		}
+		c.urgent = true
+	}
 	if step-walled > slack {
 		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
 		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+c.stopwatch.step))
@@ -114,7 +129,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 // Settle works out the round's time, once its packets are heard. It votes if that is due, or if the node is without the time.
 // Contact is the present time-out of package liveness.
 func (c *Clock) Settle(due bool, contact time.Duration) {
-	if c.patience = c.scale * contact.Microseconds(); due || !c.now.Sure() && c.news {
+	if c.patience = c.scale * contact.Microseconds(); due || c.urgent || !c.now.Sure() && c.news {
 		c.vote()
 	}
 	if c.now.LeaseEnds == 0 {
@@ -130,10 +145,16 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 func (c *Clock) vote() {
 	own, now := c.own, &c.now
 	own.guess = max(own.guess, c.floor)
+	c.urgent = false
 	c.stopwatch.bound(&c.table)
 	lag, enough := c.count()
 	weak := lag > c.patience || 2*len(c.counted) == len(c.rows)
-	if !enough || weak && own.mono < c.waryUntil {
+	if !enough {
+		c.fewAt = own.mono
+	}
+	// One slow clock would set the time back by a whole outage, so a node that starts waits a while for the others.
+	tied := enough && now.Cluster == 0 && !c.othersTell && own.mono < c.fewAt+tieWait && c.split()
+	if !enough || tied || weak && own.mono < c.waryUntil {
 		if now.Sure() {
 			now.Stale, now.LeaseEnds, c.lostAt = true, 0, now.Mono
 		}
@@ -171,15 +192,21 @@ func (c *Clock) steer() {
 	c.steeredAt = own.uptime
 }
 
-// borneOut returns the guess if the rows allow for it, and otherwise their best time.
+// borneOut returns the nearest time to the guess that the rows allow for. If that is far off, it returns their best time.
 func (c *Clock) borneOut() int64 {
 	after := func(halvesOfTrips int64) int64 {
 		return c.reached(func(r *row) int64 { return r.guess + c.aged(r, halvesOfTrips) })
 	}
-	if guess := c.own.guess; after(0) <= guess && guess <= after(2) {
-		return guess
+	if near := min(max(c.own.guess, after(0)), after(2)); max(near-c.own.guess, c.own.guess-near) <= tolerance {
+		return near
 	}
-	return max(after(1), c.floor)
+	return after(1)
+}
+
+// split reports whether the rows that count disagree, so that more of them could raise the vote.
+func (c *Clock) split() bool {
+	high := -c.reached(func(r *row) int64 { return -(r.guess + c.held(r)) })
+	return high-c.reached(func(r *row) int64 { return r.guess + c.age(r) }) > tolerance
 }
 
 // Now returns the present moment.

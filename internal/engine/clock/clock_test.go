@@ -60,7 +60,7 @@ func TestOneFastClockOfTwoMovesNoTime(t *testing.T) {
 	f.stop(1)
 	f.run(10*time.Second, func(m *machine) { require.Zero(t, m.Now().Cluster) })
 	f.start(1, 0)
-	f.run(time.Second, nil)
+	f.run(5*time.Second, nil)
 	f.run(time.Second, f.tells(0, round))
 }
 
@@ -69,8 +69,8 @@ func TestExactlyHalfDecideOnlyIfNoMoreAreHeard(t *testing.T) {
 	f.start(0, time.Hour)
 	f.start(3, time.Hour)
 	f.way = regions(3 * round)
-	f.run(2*time.Second, nil)
-	f.run(time.Second, f.tells(0, round))
+	f.run(5*time.Second, nil)
+	f.run(time.Second, f.tells(0, 4*round))
 
 	f = newFleet(t, 4)
 	f.run(time.Second, nil)
@@ -121,6 +121,7 @@ func TestTheEndOfATieIsAJumpThatTheStopwatchLeavesOut(t *testing.T) {
 	f := newFleet(t, 3)
 	f.start(1, -time.Hour)
 	f.stop(2)
+	f.run(tieWait*time.Microsecond, func(m *machine) { require.False(t, m.Now().Sure(), "the third may yet come") })
 	f.run(time.Second, nil)
 	f.run(10*time.Second, f.tells(-time.Hour, 2*round))
 	_, err := f.nodes[0].Latest(nil)
@@ -194,7 +195,7 @@ func TestALargeClusterSendsTwoTablesAHeartbeat(t *testing.T) {
 		for _, node := range f.layout.Nodes {
 			if table := m.NoteFor(node.ID).Table; table != nil {
 				tables++
-				require.Less(t, len(table), 5<<10)
+				require.Less(t, len(table), 4<<10)
 			}
 		}
 		require.Equal(t, fanOut, tables)

@@ -8,7 +8,7 @@ import (
 // Cluster time stays ahead of mended wall clocks for a hundred times their error. A start of all then resumes from
 // a log, and does not count the time that this log's node was away. Nodes that are lost went on, and a fence must cover them.
 //
-// So a node that has restarted takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
+// So a node that has been away takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
 // That holds unless those clocks were stepped meanwhile. Where that shows, only an operator can say by how much.
 
 const (
@@ -31,6 +31,8 @@ type fence struct {
 	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
 	missed  int64
 	wasAway bool
+	// walls is the offset of most wall clocks when ahead was worked out.
+	walls int64
 }
 
 // tied reports whether the time may be behind, as the wall clocks disagree.
@@ -71,10 +73,11 @@ func (c *Clock) weighAhead() {
 	if c.tied() {
 		return
 	}
-	if f.wasAway {
+	// A machine that stood still sees the wall clocks leap.
+	if f.wasAway || c.wallsLow-f.walls > slack {
 		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
 			f.missed = anyTime
 		}
 	}
-	f.wasAway, f.ahead = false, unusual(max(c.offset, f.missed)-c.wallsHigh)
+	f.wasAway, f.walls, f.ahead = false, c.wallsHigh, unusual(max(c.offset, f.missed)-c.wallsHigh)
 }

@@ -22,7 +22,7 @@ func scaleOf(nodes int) int64 {
 
 // A reading is what one node's clocks showed at one moment. It is zero if none has been heard.
 type reading struct {
-	boot                      uint64
+	boot                      uint32
 	mono, uptime, wall, guess int64
 	// logged is the latest time that the node has told, or has in a log.
 	logged int64
@@ -126,43 +126,41 @@ func (t *table) covered(time int64) int64 {
 	return t.own.mono - oldest
 }
 
-// appendTable encodes the floor, the mark and the rows that count.
-func (c *Clock) appendTable(buf []byte) []byte {
-	buf = codec.AppendUint(codec.AppendUint(buf, c.floor), c.mark.At)
+// appendTable encodes whether the node tells the time, its floor and its mark, and the rows that count, but for the receiver's.
+// Times go as their differences from the node's guess, which are short.
+func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
+	base := c.own.guess
+	short := func(time int64) uint64 { return protowire.EncodeZigZag(time - base) }
+	buf = codec.AppendUints(codec.AppendBool(buf, c.now.Sure()), uint64(base), short(c.floor), short(int64(c.mark.At)))
 	for _, r := range c.rows {
-		if c.counts(r) {
-			buf = codec.AppendFixed(codec.AppendUint(buf, r.node), r.boot)
-			for _, n := range [...]int64{r.mono, r.mono - r.uptime, r.guess, fold(r.wall - r.guess), fold(r.logged - r.guess), c.held(r), r.travel} {
-				buf = codec.AppendUint(buf, n)
-			}
+		if r.node != to && c.counts(r) {
+			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime),
+				short(r.wall), short(r.guess), short(r.logged), uint64(c.held(r)), uint64(r.travel))
 		}
 	}
 	return buf
 }
 
-// fold keeps the encoding of a difference short, whatever its sign.
-func fold(n int64) int64    { return int64(protowire.EncodeZigZag(n)) }
-func unfold(n uint64) int64 { return protowire.DecodeZigZag(n) }
-
 // merge takes a peer's table, whose packet has completed a round trip.
 func (c *Clock) merge(data []byte, trip time.Duration) {
 	in := codec.NewReader(data)
-	floor, mark := int64(in.Uint()), in.Uint()
-	for in.More() {
-		var n [7]uint64
-		node, boot := cluster.NodeID(in.Uint()), in.Fixed()
-		if in.Uints(n[:]); in.Err() != nil {
-			return
+	tells, base := in.Bool(), int64(in.Uint())
+	number := func() int64 { return int64(in.Uint()) }
+	moment := func() int64 { return base + protowire.DecodeZigZag(in.Uint()) }
+	floor, mark := moment(), moment()
+	for in.Err() == nil && in.More() {
+		r := row{node: cluster.NodeID(number())}
+		r.boot, r.mono = uint32(number()), number()
+		r.uptime, r.wall, r.guess, r.logged = r.mono-number(), moment(), moment(), moment()
+		r.heldSince, r.travel = c.own.mono-number(), number()+trip.Microseconds()
+		if in.Err() == nil {
+			c.take(r)
 		}
-		guess := int64(n[2])
-		c.take(row{
-			node:      node,
-			reading:   reading{boot: boot, mono: int64(n[0]), uptime: int64(n[0] - n[1]), guess: guess, wall: guess + unfold(n[3]), logged: guess + unfold(n[4])},
-			heldSince: c.own.mono - int64(n[5]), travel: int64(n[6]) + trip.Microseconds(),
-		})
 	}
-	c.floor = max(c.floor, floor)
-	c.mark.Raise(mark)
+	if in.Err() == nil {
+		c.floor, c.othersTell = max(c.floor, floor), c.othersTell || tells
+		c.mark.Raise(uint64(mark))
+	}
 }
 
 // take keeps a row if it is newer than ours. Between two runs of a node, only their ages can tell.

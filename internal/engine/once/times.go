@@ -26,10 +26,10 @@ func (p Policy) grace() uint64 {
 	return uint64(p.Window.Microseconds()) / 15
 }
 
-// spans returns how far the horizon and KeptFrom trail the time, as a rule. The second allows for the stopwatch's drift.
+// spans returns how far the horizon and KeptFrom trail the time, as a rule. The second allows for all that the odometer may gain.
 func (p Policy) spans() (window, kept uint64) {
 	window, kept = uint64(p.Window.Microseconds()), uint64(p.KeepOutcomes.Microseconds())
-	return window + window/15, max(window, kept+kept/500) + window/15
+	return window + window/15, max(window, kept+kept/500+slack) + window/15
 }
 
 // A Step is what an owner's node has seen since it got the shard's last entry, in µs.

@@ -37,6 +37,18 @@ func (o *Owner) times() *entry.Times {
 // Counted returns the node's stopwatch as of the last entry.
 func (o *Owner) Counted() uint64 { return o.counted.Stopwatch }
 
+// AtStake returns for how long the shard has had no entry, if it has deadlines that the loss of that time would put off.
+func (o *Owner) AtStake() time.Duration {
+	if !o.applied.Expiring || !o.pending.empty() {
+		return 0
+	}
+	return o.idle()
+}
+
+func (o *Owner) idle() time.Duration {
+	return time.Duration(o.env.Now.Stopwatch-o.counted.Stopwatch) * time.Microsecond
+}
+
 // LogTime makes sure that an entry is proposed, if only to carry the time.
 func (o *Owner) LogTime() { o.open() }
 
@@ -59,7 +71,7 @@ func (o *Owner) owesTime() bool {
 	if now.Jumped != o.counted.Jumped || last.Unmetered || last.Time == 0 {
 		return true
 	}
-	idle := time.Duration(now.Stopwatch-o.counted.Stopwatch) * time.Microsecond
+	idle := o.idle()
 	if o.applied.Highest >= last.KeptFrom && idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) {
 		return true
 	}

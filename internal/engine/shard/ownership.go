@@ -123,12 +123,26 @@ func (o *ownership) applied() {
 // logTime has the owner add an entry, if only an empty one.
 func (o *ownership) logTime() { o.owner.LogTime() }
 
+// logTimeForReturned lets a member that may have restarted since the last entry take over with no loss to the odometer.
+func (o *ownership) logTimeForReturned() {
+	idle, peers := o.owner.AtStake(), o.env.Peers
+	if idle < timeout.Tick {
+		return
+	}
+	for _, m := range o.state.Group.Members {
+		if node := m.ID.Node(); peers.Live(node) && !peers.LiveFor(node, idle) {
+			o.logTime()
+		}
+	}
+}
+
 func (o *ownership) tick() {
 	const smoothing = 0.25
 	o.load += smoothing * (float64(o.requests)/timeout.Tick.Seconds() - o.load)
 	o.requests = 0
 	if o.owns() {
 		o.owner.Tick()
+		o.logTimeForReturned()
 		o.openIfRestored()
 	}
 }
