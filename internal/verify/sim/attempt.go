@@ -105,6 +105,7 @@ type attempt struct {
 	// times were the shard's by then, and spellFrom is when its spell had begun, or 0.
 	times     entry.Times
 	spellFrom time.Duration
+	skipShown uint64
 	// tooOld is set if the id was plainly past its window by then.
 	tooOld bool
 
@@ -129,7 +130,8 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 		return nil
 	}
 	a := &attempt{request: request, write: wr, process: p, arrived: w.now, floor: w.ledgerOf(request.Key()).shown, then: then}
-	a.times, a.spellFrom = w.ledgerOf(request.Key()).last.times, w.ledgerOf(request.Key()).spell.from
+	l := w.ledgerOf(request.Key())
+	a.times, a.spellFrom, a.skipShown = l.last.times, l.spell.from, l.skipShown
 	if wr != nil {
 		wr.cancelled = wr.cancelled || request.GetCancel() != nil
 		a.tooOld = w.tooOld(wr)

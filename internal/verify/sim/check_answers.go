@@ -94,7 +94,7 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 		w.violate(AnswersAgree, "the %v gets the answer to other content", a)
 	}
 	l := w.ledgerOf(a.request.Key())
-	l.shown = max(l.shown, record.position)
+	l.shown, l.skipShown = max(l.shown, record.position), max(l.skipShown, record.entry.times.Skipped)
 }
 
 // checkSynced looks for an acknowledged write's entry on the disks.

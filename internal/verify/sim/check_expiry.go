@@ -94,14 +94,14 @@ func (w *world) endedBefore(a *attempt, d deadline) bool {
 	return d.due != 0 && (d.due <= a.times.Odometer() || a.spellFrom != 0 && w.leastCounted(a.arrived-max(d.applied, a.spellFrom)) > d.life)
 }
 
-// asStored returns the response to a read with the deadline that a record has, if it shows that as it should: put off by all that the shard has skipped.
+// asStored returns the response to a read with the deadline that a record has, if it shows that as it should: put off by what the shard has skipped, up to the last acknowledged write at least.
 func (w *world) asStored(a *attempt, response *api.Response, d deadline) *api.Response {
 	shown, skipped := response.GetRecord().GetExpiresAt(), w.ledgerOf(a.request.Key()).last.times.Skipped
 	if shown == 0 {
 		return response
 	}
 	stored := response.CloneVT()
-	if stored.GetRecord().ExpiresAt = d.due; d.due == 0 || shown < d.due+a.times.Skipped || shown > d.due+skipped {
+	if stored.GetRecord().ExpiresAt = d.due; d.due == 0 || shown < d.due+a.skipShown || shown > d.due+skipped {
 		stored.GetRecord().ExpiresAt = 1 // It fits no record.
 	}
 	return stored

@@ -229,7 +229,7 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	}
 	for _, a := range w.attempts[w.overdueFrom:] {
 		if w.ledgerOf(a.request.Key()) == l {
-			a.floor, a.times, a.spellFrom, a.tooOld = 0, entry.Times{}, 0, false
+			a.floor, a.times, a.spellFrom, a.skipShown, a.tooOld = 0, entry.Times{}, 0, 0, false
 		}
 	}
 }

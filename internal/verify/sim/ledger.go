@@ -38,6 +38,8 @@ type ledger struct {
 
 	// written counts the completion records and erasures. The first shown of them are known to clients.
 	written, shown int
+	// skipShown is what the shard had skipped by the last of those writes.
+	skipShown uint64
 	records        map[string]*model
 	// latest is the highest recorded seq of each client.
 	latest map[string]uint64
