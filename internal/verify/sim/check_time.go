@@ -157,6 +157,11 @@ func (w *world) checkTime(p *process) {
 	if ahead := w.ahead(now); ahead > limit && !w.time.loose {
 		w.violate(TrueTime, "the time of %v is ahead by %v", m, ahead)
 	}
+	if mark := p.core.Witnessed(); mark < p.mark || w.ahead(mark) > limit+w.drifted() && !w.time.loose {
+		w.violate(TokensEnd, "%v ends tokens by a time that is ahead by %v, and was by %v", m, w.ahead(mark), w.ahead(p.mark))
+	} else {
+		p.mark = mark
+	}
 	if behind := -w.ahead(now); behind > w.mayBeBehind(p) {
 		w.violate(TrueTime, "the time of %v is behind by %v", m, behind)
 	}

@@ -15,7 +15,7 @@ func (s script) keepsTrueTime(d time.Duration) {
 		slowest, fastest := s.clusterTimes()
 		off := time.Duration(max(int64(fastest)-s.trueTime(), s.trueTime()-int64(slowest))) * time.Microsecond
 		if fastest != 0 && off > 200*time.Millisecond {
-			s.violate(FullWindow, "a minority of the clocks has put cluster time off by %v", off)
+			s.violate(TrueTime, "a minority of the clocks has put cluster time off by %v", off)
 		}
 	}
 }

@@ -27,7 +27,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "fence-not-in-the-summary", breaks: SameEntries, seeds: DisasterSeeds,
 		file: "engine/shard/summary.go",
-		old:  "codec.AppendUint(buf, s.Times.Fence)", new: "codec.AppendUint(buf, 0)",
+		old:  "s.Times.Read(&r)", new: "s.Times.Read(&r); s.Times.Fence = 0",
 	},
 	{
 		name: "restore-serves-early", breaks: TrueRefusals, seeds: DisasterSeeds,

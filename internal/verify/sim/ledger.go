@@ -40,7 +40,7 @@ type ledger struct {
 	written, shown int
 	// skipShown is what the shard had skipped by the last of those writes.
 	skipShown uint64
-	records        map[string]*model
+	records   map[string]*model
 	// latest is the highest recorded seq of each client.
 	latest map[string]uint64
 	// ids are those of all recorded writes.

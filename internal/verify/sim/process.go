@@ -34,8 +34,10 @@ type process struct {
 	contacts
 	// These are what the checkers saw of the last round, which was at roundWas. The last one that told the time was at toldAt.
 	roundWas, toldAt time.Duration
-	toldTime         bool
-	seen             []sighting
+	// mark is the time by which it ended tokens.
+	mark     uint64
+	toldTime bool
+	seen     []sighting
 }
 
 func newProcess(m *machine) *process {

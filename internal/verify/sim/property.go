@@ -21,6 +21,7 @@ const (
 	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
 	OnTime           Property = "a record lasts until its deadline, and is then erased"
 	TrueTime         Property = "a node tells the time of half of the nodes, while it hears them"
+	TokensEnd        Property = "tokens end on time, and for good"
 	FollowUpsOnce    Property = "each follow-up of an applied write is done once, and no other ever"
 	FollowUpOrder    Property = "follow-ups from one shard to another keep their order"
 	RefusedKept      Property = "a follow-up that cannot apply is listed until it is cleared"

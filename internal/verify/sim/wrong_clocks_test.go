@@ -150,7 +150,7 @@ func TestOwnersClockIsSlewed(t *testing.T) {
 		owner.slew(1 + 1./12)
 		s.keepsTimeUnderWrites(follower, 20*time.Second)
 		if ahead := int64(owner.process.clusterTime()) - s.trueTime(); ahead > 600_000 {
-			s.violate(FullWindow, "the owner has strayed by %d µs", ahead)
+			s.violate(TrueTime, "the owner has strayed by %d µs", ahead)
 		}
 	})
 }

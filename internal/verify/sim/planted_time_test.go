@@ -1,0 +1,170 @@
+package sim
+
+func init() { plantedBugs = append(plantedBugs, plantedTimeBugs...) }
+
+// There is at least one for each rule of package clock, and of a shard's times.
+var plantedTimeBugs = []plantedBug{
+	// Rows.
+	{
+		name: "two-nodes-are-a-vote", breaks: TrueTime,
+		file: "engine/clock/table.go",
+		old:  "max((len(t.rows)+1)/2, ", new: "max(1, ",
+	},
+	{
+		name: "rows-count-for-ever", breaks: TrueTime,
+		file: "engine/clock/table.go",
+		old:  "t.held(r) <= t.patience && t.age(r) <= t.lease", new: "true",
+	},
+	{
+		name: "rows-count-for-a-whole-lease", breaks: TrueTime, script: "TestFewerThanHalfServeNothing",
+		file: "engine/clock/table.go",
+		old:  "t.held(r) <= t.patience && ", new: "",
+	},
+	{
+		name: "relays-make-rows-young", breaks: TrueTime,
+		file: "engine/clock/table.go",
+		old:  "c.own.mono - int64(n[5]), travel: int64(n[6]) + trip.Microseconds()", new: "c.own.mono",
+	},
+	{
+		name: "half-are-no-vote", breaks: TrueTime, seeds: ClockSeeds,
+		file: "engine/clock/table.go",
+		old:  "max((len(t.rows)+1)/2, ", new: "max(len(t.rows)/2+1, ",
+	},
+
+	// The guess, the floor and the time that is told.
+	{
+		name: "guess-follows-steps", breaks: TrueTime,
+		file: "engine/clock/clock.go",
+		old:  "(own.uptime - c.steeredAt) / steering", new: "int64(1 << 60)",
+	},
+	{
+		name: "guess-is-never-steered", breaks: TrueTime, script: "TestSteppedClocksAreFollowedSlowly",
+		file: "engine/clock/clock.go",
+		old:  "(own.uptime - c.steeredAt) / steering", new: "int64(0)",
+	},
+	{
+		name: "floor-follows-one-guess", breaks: TrueTime,
+		file: "engine/clock/clock.go",
+		old:  "c.floor = max(c.floor, c.reached(", new: "c.floor = max(c.floor, own.guess, c.reached(",
+	},
+	{
+		name: "own-guess-is-told", breaks: TrueTime,
+		file: "engine/clock/clock.go",
+		old:  "c.borneOut() - own.mono", new: "own.guess - own.mono",
+	},
+	{
+		name: "floor-takes-a-logs-lead", breaks: TrueTime,
+		file: "engine/clock/clock.go",
+		old:  "int64(time)-Lead(len(c.rows)).Microseconds()", new: "int64(time)",
+	},
+	{
+		name: "floor-is-lost-in-a-restart", breaks: TrueTime, script: "TestStartOnSlowClocksResumesFromTheLog",
+		file: "engine/clock/clock.go",
+		old:  "floor: int64(saved.Floor), ", new: "",
+	},
+
+	// The stopwatch.
+	{
+		name: "stopwatch-counts-leaps", breaks: OnTime, script: "TestALeapOfAllErasesNothing",
+		file: "engine/clock/clock.go",
+		old:  "now.Stopwatch = c.stopwatch.run()", new: "now.Stopwatch = uint64(own.mono)",
+	},
+	{
+		name: "stopwatch-is-the-owners-alone", breaks: OnTime, script: "TestOneFastClockShortensNoLife",
+		file: "engine/clock/stopwatch.go",
+		old:  "min(s.voted, s.ran+s.step)", new: "s.ran+s.step",
+	},
+	{
+		name: "stopwatch-runs-slow", breaks: OnTime, seeds: ClockSeeds,
+		file: "engine/clock/stopwatch.go",
+		old:  "s.ran + s.ran/drift", new: "s.ran - s.ran/10",
+	},
+
+	// The odometer.
+	{
+		name: "nothing-is-skipped", breaks: OnTime, seeds: ExpiringSeeds,
+		file: "engine/once/times.go",
+		old:  "if excess > slack {", new: "if false {",
+	},
+	{
+		name: "small-gains-are-forgiven", breaks: OnTime, script: "TestOneFastClockShortensNoLife",
+		file: "engine/once/times.go",
+		old:  "uint64(t.Excess)+step", new: "step",
+	},
+	{
+		name: "expiry-by-cluster-time", breaks: OnTime, seeds: ExpiringSeeds,
+		file: "engine/owner/expiry.go",
+		old:  "record.Expired(head, o.times().Odometer())", new: "record.Expired(head, o.times().Time)",
+	},
+	{
+		name: "new-owner-counts-from-its-start", breaks: OnTime, seeds: ClockSeeds,
+		file: "engine/owner/owner.go",
+		old:  "Stopwatch: applied.Got, ", new: "",
+	},
+	{
+		name: "new-owner-counts-nothing", breaks: OnTime, script: "TestAFailoverPutsOffNoDeadline",
+		file: "engine/owner/owner.go",
+		old:  "Stopwatch: applied.Got, ", new: "Stopwatch: env.Now.Stopwatch, ",
+	},
+	{
+		name: "outcomes-go-by-cluster-time", breaks: FullWindow,
+		file: "engine/once/times.go",
+		old:  "minus(step, skip+owed), kept)", new: "step, kept)",
+	},
+	{
+		name: "new-gap-replaces-the-old", breaks: FullWindow, script: "TestOutcomesGoThoughOutagesKeepComing",
+		file: "engine/once/times.go",
+		old:  "next < due && gap.To == 0", new: "next < due",
+	},
+
+	// The window.
+	{
+		name: "retries-never-expire", breaks: FullWindow,
+		file: "engine/once/times.go",
+		old:  "return window + window/15, ", new: "return 2 * window, ",
+	},
+	{
+		name: "jumps-age-ids", breaks: FullWindow, seeds: ClockSeeds,
+		file: "engine/once/times.go",
+		old:  "minus(step, s.Jumped), window)", new: "step, window)",
+	},
+	{
+		name: "outages-age-no-id", breaks: FullWindow,
+		file: "engine/once/times.go",
+		old:  "minus(step, s.Jumped), window)", new: "minus(step, skip), window)",
+	},
+	{
+		name: "young-id-loses-its-result", breaks: FullWindow,
+		file: "engine/once/completion.go",
+		old:  "record != nil && IsRetry(record, fingerprint)", new: "false",
+	},
+
+	// Order in cuts.
+	{
+		name: "no-write-waits-for-its-seq", breaks: WholeCuts,
+		file: "engine/owner/early.go",
+		old:  "if brief.Seq <= now.Cluster || ", new: "if true || ",
+	},
+	{
+		name: "answer-is-before-its-entry", breaks: WholeCuts,
+		file: "engine/owner/early.go",
+		old:  "max(o.applied.Times.Time, o.env.Now.Cluster)", new: "o.env.Now.Cluster",
+	},
+
+	// Tokens.
+	{
+		name: "mark-is-not-logged", breaks: TokensEnd, script: "TestTokensEndForGood",
+		file: "engine/clock/clock.go",
+		old:  "Mark{At: saved.Mark}", new: "Mark{}",
+	},
+	{
+		name: "mark-is-not-passed-on", breaks: TokensEnd, script: "TestTokensEndForGood",
+		file: "engine/clock/table.go",
+		old:  "c.mark.Raise(mark)", new: "_ = mark",
+	},
+	{
+		name: "mark-believes-a-start", breaks: TokensEnd, script: "TestFastClocksThatAreMendedEndNoToken",
+		file: "engine/clock/mark.go",
+		old:  "m.waited >= markWait", new: "true",
+	},
+}
