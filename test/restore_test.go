@@ -20,8 +20,6 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
-	"github.com/parcelwise/waybill/internal/control/backup/archive"
-	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -200,40 +198,6 @@ func TestARestoredClusterServesWithFewerNodesThanReplicas(t *testing.T) {
 	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
 	begin(t, nil, "restore", "--from", archive, fresh.addr()).succeeds()
 	require.Equal(t, "4000", fresh.record(fresh.Node("n1"), "parcel/0").Counters["cod_cents"])
-}
-
-// These nodes' clocks are all right, so the lag is put into the manifest. It must come out in the next backup's.
-func TestARestoreKeepsWhatTheOldTimeWasBehind(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
-	old := start(t, config)
-	fresh, began := old.another(config), old.now(old.Node("n1"))
-	old.fill(1)
-	backUp := func(c cluster) (dir string, series archive.Series, m *archive.Manifest) {
-		dir = t.TempDir()
-		begin(t, nil, "backup", "--to", dir, c.addr()).succeeds()
-		from, err := bucket.Open(dir)
-		require.NoError(t, err)
-		all, err := archive.AllSeries(t.Context(), from, func(line string) { t.Log(line) })
-		require.NoError(t, err)
-		m, err = all[0].Latest(t.Context())
-		require.NoError(t, err)
-		return dir, all[0], m
-	}
-	dir, series, m := backUp(old)
-	cuts, err := series.Cuts(t.Context())
-	require.NoError(t, err)
-	for _, folder := range []string{"cuts", "saved"} {
-		require.NoError(t, os.Remove(filepath.Join(dir, series.String(), folder, cuts[0].Name)))
-	}
-	skip := &m.Lag.Skip
-	skip.Length, skip.Start, skip.End = time.Hour.Microseconds(), int64(began), int64(m.Cut)
-	_, err = series.Commit(t.Context(), *m, cuts[0].Needs)
-	require.NoError(t, err)
-
-	begin(t, nil, "restore", "--from", dir, fresh.addr()).succeeds()
-	_, _, next := backUp(fresh)
-	require.Equal(t, *skip, next.Lag.Skip)
 }
 
 func TestAnExportedRecordIsAsItIsRead(t *testing.T) {

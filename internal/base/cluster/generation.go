@@ -20,7 +20,7 @@ type Restore struct {
 	// Source is the cluster that was backed up, and Cut the shard time that its data is restored to.
 	Source string `json:"source"`
 	Cut    uint64 `json:"cut"`
-	// Skip is what the data's ids and deadlines have not aged by, as they were made from a time that was behind.
+	// Skip is that of a backup of format 4.
 	Skip Skip `json:"skip,omitzero"`
 	// The generations from First to Last were issued for this cut. Both are 0 before any was.
 	First uint64 `json:"first,omitempty"`

@@ -35,12 +35,9 @@ func latestClock(view *admin.Whereabouts, now time.Time) time.Time {
 
 // settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
 // word holds unless they have been stepped since. Where that shows, only the operator can say.
-func (r *restorer) settleAhead(now, cut time.Time, window time.Duration) error {
-	wait := r.wasAhead
-	// The new cluster's time jumps to a cut that is over half its window ahead, and to no other.
-	if jump := cut.Sub(now); jump > window/2+clocksDiffer {
-		wait -= jump
-	}
+func (r *restorer) settleAhead(now, cut time.Time) error {
+	// The new cluster's time jumps to a cut that is ahead of it.
+	wait := r.wasAhead - max(cut.Sub(now), 0)
 	switch toCut := time.UnixMicro(int64(r.lastCut)).Sub(now); {
 	case r.WasAhead != nil:
 		r.wasAhead = *r.WasAhead

@@ -8,7 +8,7 @@ import (
 )
 
 func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
-	const asks, day, window = -1, 24 * time.Hour, 6 * time.Hour
+	const asks, day = -1, 24 * time.Hour
 	now := time.UnixMicro(1_800_000_000_000_000)
 	for _, test := range []struct{ cut, ahead, want time.Duration }{
 		{-time.Minute, 0, 0},
@@ -16,12 +16,13 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		{-time.Minute, 10 * time.Minute, 10 * time.Minute},
 		{23 * time.Hour, day, day},
 		{-time.Minute, day, asks},
-		{2 * time.Hour, 2 * time.Hour, asks},
+		{2 * time.Hour, 2 * time.Hour, 2 * time.Hour},
+		{time.Hour, 3 * time.Hour, asks},
 		{time.Minute, 0, asks},
 		{time.Hour, time.Minute, asks},
 	} {
 		r := restorer{lastCut: uint64(now.Add(test.cut).UnixMicro()), wasAhead: test.ahead}
-		if err := r.settleAhead(now, now.Add(test.cut), window); test.want == asks {
+		if err := r.settleAhead(now, now.Add(test.cut)); test.want == asks {
 			require.ErrorContains(t, err, "--was-ahead")
 		} else {
 			require.NoError(t, err)
@@ -29,7 +30,7 @@ func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
 		}
 
 		r.WasAhead = new(2 * day)
-		require.NoError(t, r.settleAhead(now, now, window))
+		require.NoError(t, r.settleAhead(now, now))
 		require.Equal(t, 2*day, r.wasAhead)
 	}
 }
@@ -38,9 +39,9 @@ func TestARestoreToBeforeFastClocksDoesNotWaitForWeeks(t *testing.T) {
 	const month = 720 * time.Hour
 	now := time.UnixMicro(1_800_000_000_000_000)
 	r := restorer{lastCut: uint64(now.Add(month).UnixMicro()), wasAhead: month}
-	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute), "give --was-ahead 0s")
+	require.ErrorContains(t, r.settleAhead(now, now.Add(-time.Hour)), "give --was-ahead 0s")
 	r.WasAhead = new(time.Duration)
-	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour), time.Minute))
+	require.NoError(t, r.settleAhead(now, now.Add(-time.Hour)))
 	require.Zero(t, r.wasAhead)
 }
 
@@ -48,7 +49,7 @@ func TestARestoreToBeforeFastClocksDoesNotWaitForWeeks(t *testing.T) {
 func TestARestoreBesideTheOldClusterWaitsForItsTimeToo(t *testing.T) {
 	now := time.UnixMicro(1_800_000_000_000_000)
 	r := restorer{RestoreConfig: RestoreConfig{Replaces: false}, lastCut: uint64(now.UnixMicro()), wasAhead: time.Minute}
-	require.NoError(t, r.settleAhead(now, now, time.Minute))
+	require.NoError(t, r.settleAhead(now, now))
 	require.Equal(t, time.Minute, r.wasAhead)
-	require.ErrorContains(t, r.settleAhead(now.Add(-time.Hour), now, time.Minute), "the clocks have gone back")
+	require.ErrorContains(t, r.settleAhead(now.Add(-time.Hour), now), "the clocks have gone back")
 }

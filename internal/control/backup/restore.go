@@ -136,7 +136,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
 		return err
 	}
-	if err := r.settleAhead(latestClock(r.cluster.view(), r.now()), time.UnixMicro(int64(r.plan.Time)), r.cluster.view().Settings.Window); err != nil {
+	if err := r.settleAhead(latestClock(r.cluster.view(), r.now()), time.UnixMicro(int64(r.plan.Time))); err != nil {
 		return err
 	}
 	failure := r.check(ctx)

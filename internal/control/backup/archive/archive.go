@@ -58,8 +58,10 @@ type Manifest struct {
 	Parent string `json:"parent,omitempty"`
 	// Ahead is how far the cluster's time was ahead of its wall clocks, in µs. Backups of 1.0.0 don't say.
 	Ahead uint64 `json:"ahead,omitempty"`
-	// Lag is how far it had been behind, or still might be. They don't say that either.
-	Lag cluster.Lag `json:"lag,omitzero"`
+	// Lag is only in backups of format 4.
+	Lag struct {
+		Skip cluster.Skip `json:"skip"`
+	} `json:"lag,omitzero"`
 	// KeptFrom is the stamp before which objects may have been dropped.
 	KeptFrom uint64 `json:"kept_from,omitempty"`
 
