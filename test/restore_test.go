@@ -20,6 +20,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
