@@ -45,7 +45,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.Replicas, "replicas", 0, "replicas of each shard (default 3, or one a node if there are fewer)")
 	flags.IntVar(&config.Port, "port", 7400, "first port: each node takes ten, and 0 picks free ones")
 	flags.DurationVar(&config.Window, "window", 15*time.Minute, "how long a retry gets its original result")
-	flags.DurationVar(&config.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long an outcome can be looked up")
+	flags.DurationVar(&config.KeepOutcomes, "keep-outcomes", defaultKeepOutcomes, "how long an outcome can be looked up")
 	return cmd
 }
 

@@ -31,6 +31,9 @@ import (
 	"github.com/parcelwise/waybill/internal/transport/server"
 )
 
+// defaultKeepOutcomes outlasts a weekend offline, or a token that is replaced days after it was revoked.
+const defaultKeepOutcomes = 7 * 24 * time.Hour
+
 type serveCommand struct {
 	node                                 node.Config
 	founders, memory, retainedLog, certs string
@@ -53,6 +56,7 @@ func newServeCommand() *cobra.Command {
 			if err := s.parse(); err != nil {
 				return usageError(cmd, err)
 			}
+			s.node.Catalog.DefaultOutcomes = !cmd.Flags().Changed("keep-outcomes")
 			return s.log.lastWords(s.node.Logger, s.runOrRestart(cmd.Context()))
 		},
 	}
@@ -69,7 +73,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&who.Settings.Shards, "shards", 2000, "the number of shards of a new cluster, which can never change")
 	flags.IntVar(&who.Settings.Replicas, "replicas", 3, "the replicas of each shard of a new cluster")
 	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
-	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", 24*time.Hour, "how long a new cluster keeps outcomes for look-up")
+	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", defaultKeepOutcomes, "how long a new cluster keeps outcomes for look-up")
 	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")

@@ -25,7 +25,7 @@ func newTokenIssueCommand() *cobra.Command {
 		Use:   "issue NAME --role read|write|admin",
 		Short: "Print a new token. This needs the keys, and no cluster",
 		Long: "Issue prints a token. With the role write or admin, it may write, cancel and look up as the\n" +
-			"client NAME and as any client that begins with NAME and a slash, and as no other.\n" +
+			"client NAME and as any client that begins with NAME and a slash, and as no other but its former names.\n" +
 			"An admin may also look up the writes of any client.",
 		Args: exactArgs(1),
 	}
@@ -33,6 +33,7 @@ func newTokenIssueCommand() *cobra.Command {
 	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
+	formerly := flags.StringArray("formerly", nil, "a `name` that the holder once had, and may still write as, so that its outbox can send what it queued then; may be repeated")
 	// It is off so that no token escapes a revocation by accident: journal/bugs/token-dated-ahead.md.
 	replace := flags.Bool("replace", false, "let the name have tokens again after a revocation; the keys' directory remembers it for renewals")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
@@ -47,7 +48,7 @@ func newTokenIssueCommand() *cobra.Command {
 			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
 		}
 		now := time.Now()
-		claims := token.Claims{Name: args[0], Role: role, Issued: now, Clients: *clients}
+		claims := token.Claims{Name: args[0], Role: role, Issued: now, Clients: *clients, Formerly: *formerly}
 		if *replace {
 			claims.Issued = claims.Issued.Add(token.MaxAhead)
 			claims.Follows = claims.Issued

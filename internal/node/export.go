@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -42,7 +43,7 @@ func (t *transfer) sendRecords() error {
 		out := t.stream()
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
 			due := now.Due(record.DeadlineSetAt(head), summary.Times.Time)
-			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, due) {
+			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || api.IsClaim(key) || record.Expired(head, due) {
 				// An empty message for each keeps a search for a rare prefix paced, and its reader patient.
 				return out.Message(nil)
 			}

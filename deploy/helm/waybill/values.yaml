@@ -15,7 +15,8 @@ nodesPerZone: 1
 shards: 2000
 replicas: 3
 window: 15m
-keepOutcomes: 24h
+# If empty, a new cluster keeps them for 7 days.
+keepOutcomes: ""
 
 # A Secret with ca.pem, token.pub, and each node's node.pem as POD.pem.
 secret: waybill

@@ -167,7 +167,7 @@ func (g *Grant) ForbidsClient(client string) *api.Answer {
 	if refusal := g.Needs(Write); refusal != nil {
 		return refusal
 	}
-	if name, _, _ := strings.Cut(client, "/"); name != g.Name {
+	if name, _, _ := strings.Cut(client, "/"); name != g.Name && !slices.Contains(g.Formerly, name) {
 		return api.Refusal(api.Cause_FORBIDDEN,
 			fmt.Sprintf("the token is for the clients %q and %q, not for %.128q", g.Name, g.Name+"/...", client))
 	}

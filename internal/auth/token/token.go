@@ -28,6 +28,7 @@ const (
 	MaxClients = 100_000
 
 	maxNameSize = 64
+	maxFormer   = 8
 	audience    = "waybill"
 )
 
@@ -61,6 +62,8 @@ type Claims struct {
 	// Clients is how many clients share the name, as behind a gateway. A node's
 	// limits on one client are multiplied by it. Zero means one.
 	Clients int
+	// Formerly has names that the holder once had. It may write as those too, so that the ids and claims in its outbox stay its own.
+	Formerly []string
 	// Follows is when the name was last given a token in place of revoked ones, if ever. Renewals
 	// keep it, so no clock can carry them past a later revocation, as it can their time of issue.
 	Follows time.Time
@@ -71,10 +74,11 @@ type Claims struct {
 // payload is Claims as a JWT has them.
 type payload struct {
 	jwt.RegisteredClaims
-	Role    string           `json:"role"`
-	Clients int              `json:"clients,omitempty"`
-	Follows *jwt.NumericDate `json:"follows,omitempty"`
-	Made    *jwt.NumericDate `json:"made,omitempty"`
+	Role     string           `json:"role"`
+	Clients  int              `json:"clients,omitempty"`
+	Formerly []string         `json:"formerly,omitempty"`
+	Follows  *jwt.NumericDate `json:"follows,omitempty"`
+	Made     *jwt.NumericDate `json:"made,omitempty"`
 }
 
 // CheckName says why a token can't have a name, or returns nil.
@@ -94,6 +98,13 @@ func (c Claims) check() error {
 		return fmt.Errorf("a token must last for some time, and at most %.0f days", MaxLifetime.Hours()/24)
 	case c.Clients < 0 || c.Clients > MaxClients:
 		return fmt.Errorf("1 to %d clients may share a token", MaxClients)
+	case len(c.Formerly) > maxFormer:
+		return fmt.Errorf("a token may have %d former names", maxFormer)
+	}
+	for _, name := range c.Formerly {
+		if err := CheckName(name); err != nil {
+			return err
+		}
 	}
 	return CheckName(c.Name)
 }
@@ -110,8 +121,9 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 			IssuedAt:  jwt.NewNumericDate(c.Issued),
 			ExpiresAt: jwt.NewNumericDate(c.Expires),
 		},
-		Role:    c.Role.String(),
-		Clients: c.Clients,
+		Role:     c.Role.String(),
+		Clients:  c.Clients,
+		Formerly: c.Formerly,
 	}
 	if !c.Follows.IsZero() {
 		p.Follows = jwt.NewNumericDate(c.Follows)
@@ -130,7 +142,7 @@ func (p *payload) claims() (Claims, error) {
 	if err != nil {
 		return Claims{}, err
 	}
-	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1)}
+	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1), Formerly: p.Formerly}
 	if p.Follows != nil {
 		c.Follows = p.Follows.Time
 	}

@@ -174,6 +174,23 @@ func TestANameCoversItsOwnIDs(t *testing.T) {
 	}
 }
 
+func TestAFormerNameCoversItsIDsToo(t *testing.T) {
+	claims := Claims{Name: "new", Role: Write, Issued: time.Now(), Expires: time.Now().Add(time.Hour), Formerly: []string{"old", "older"}}
+	text, err := Issue(key, claims)
+	require.NoError(t, err)
+	var grant Grant
+	grant.Claims, err = Peek(text)
+	require.NoError(t, err)
+	for client, own := range map[string]bool{"new/A": true, "old": true, "older/A": true, "oldest": false, "": false} {
+		for _, request := range requestsOf(client) {
+			require.Equal(t, own, grant.Forbids(request) == nil, "%v", request)
+		}
+	}
+	claims.Formerly = []string{"old/A"}
+	_, err = Issue(key, claims)
+	require.ErrorContains(t, err, "without a slash")
+}
+
 // BenchmarkForbids is what a token costs each write on a stream.
 func BenchmarkForbids(b *testing.B) {
 	grant, write := Grant{Claims: Claims{Name: "scanner-17", Role: Write}}, requestsOf("scanner-17/2U55RO2SHRYW")[0]

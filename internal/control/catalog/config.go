@@ -32,6 +32,8 @@ type Config struct {
 	Join     string
 	// Settings must be the same on all founders. A node that joins ignores them.
 	Settings cluster.Settings
+	// DefaultOutcomes means that Settings.KeepOutcomes was not chosen. It then holds for a new cluster, and one that exists keeps its own.
+	DefaultOutcomes bool
 	// Trusted is closed once the node's peers have vouched for its disk. Until
 	// then no etcd member runs here. Nil means at once.
 	Trusted <-chan struct{}

@@ -89,8 +89,13 @@ func (c *Catalog) used() bool {
 	return c.State() != nil || c.lostMap || c.seat.used || c.cfg.Cluster != "" || c.cfg.SetAside
 }
 
+const theCluster = "the cluster"
+
 // checkSettings refuses to run a founder whose flags differ from those of whose.
 func (c *Catalog) checkSettings(theirs cluster.Settings, whose string) error {
+	if c.cfg.DefaultOutcomes && whose == theCluster {
+		theirs.KeepOutcomes = c.cfg.Settings.KeepOutcomes
+	}
 	if c.cfg.Join == "" && theirs != c.cfg.Settings {
 		return refusal{fmt.Errorf("%s has %s, but %s was given %s", whose, flags(theirs), c.cfg.Name, flags(c.cfg.Settings))}
 	}

@@ -46,6 +46,20 @@ func TestMismatchedFlagsAreRefused(t *testing.T) {
 	awaitStarted(nodes...)
 }
 
+func TestAClusterKeepsItsOwnOutcomesWhenTheDefaultChanges(t *testing.T) {
+	t.Parallel()
+	n := found(t, 1)[0]
+	n.stop()
+	n.cfg.Settings.KeepOutcomes *= 7
+	n.launch()
+	require.ErrorContains(t, <-n.started, "n1 was given")
+
+	n.stop()
+	n.cfg.DefaultOutcomes = true
+	start(n)
+	require.Equal(t, time.Hour, n.Map().KeepOutcomes)
+}
+
 func TestOnlyAnOperatorFoundsAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	nodes := newFounders(t, 3)

@@ -65,7 +65,9 @@ spec:
             - --shards={{ int .Values.shards }}
             - --replicas={{ .Values.replicas }}
             - --window={{ .Values.window }}
-            - --keep-outcomes={{ .Values.keepOutcomes }}
+            {{- with .Values.keepOutcomes }}
+            - --keep-outcomes={{ . }}
+            {{- end }}
             - --memory={{ .Values.memory }}
             - --log-format=json
             - {{ if .Values.insecure }}--insecure{{ else }}--certs=/etc/waybill/$(POD){{ end }}
