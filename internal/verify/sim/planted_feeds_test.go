@@ -75,8 +75,8 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "store-drops-a-stretch-too-many", breaks: TrueStore, seeds: FeedSeeds,
-		file: "storage/store/drop.go",
-		old:  "s.last() < drops[string(s.field)]", new: "s.first < drops[string(s.field)]",
+		file: "storage/store/cut.go",
+		old:  "s.last() < c.before", new: "s.first < c.before",
 	},
 	{
 		name: "end-of-a-history-not-noted", breaks: TrueCursors, seeds: FeedSeeds,
