@@ -40,6 +40,8 @@ const (
 	// A stream that is left unread is told so after FirstNotice, well before its client takes the silence for
 	// the node's death. Each notice says how far away the next is, as there may be thousands to send: see AfterNotice.
 	FirstNotice, NextNotice = 250 * time.Millisecond, time.Second
+	// RollCall is how long a client's machine may be silent, while it is asked each second, once its token has no connection to spare.
+	RollCall = 4 * time.Second
 	// LastWords is how long a stream that must end stays open, so that its client can read why.
 	LastWords = 500 * time.Millisecond
 	// Farewell is the most time over which a stopping node ends its streams. Another node can shake hands with thousands in it.

@@ -55,7 +55,7 @@ func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
 func (s *Server) farewell(conn net.Conn) {
 	s.connections.Add(-1)
 	if p, ok := s.passes.LoadAndDelete(conn); ok {
-		p.(*pass).end()
+		p.(*pass).end(&s.accounts)
 	}
 }
 
@@ -151,11 +151,13 @@ func (s *Server) authenticate(p *pass, header string) *api.Answer {
 	if refusal != nil {
 		return refusal
 	}
-	p.account.leave()
-	p.account = s.accounts.join(grant)
+	s.accounts.leave(p.account, p.conn)
+	p.account = s.accounts.join(grant, p.conn)
 	if p.account == nil {
 		p.grant = nil
-		return overloaded(fmt.Sprintf("%s has its %d connections to this node open", grant.Name, grant.Clients*connectionsPerClient))
+		s.callRoll(grant.Name)
+		return api.Refusal(api.Cause_OVERLOADED, fmt.Sprintf("%s has its %d connections to this node open, so nothing was read from this one: "+
+			"share one client, which takes many writes at once, or issue the token with more --clients", grant.Name, grant.Clients*connectionsPerClient))
 	}
 	p.grant, p.header = grant, header
 	handshake.Release(p.conn)

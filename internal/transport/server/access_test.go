@@ -33,6 +33,13 @@ type issuer struct {
 func (*issuer) Known() bool                 { return true }
 func (i *issuer) Revoked(token.Claims) bool { return i.revoked.Load() }
 
+func guarded(via transport) (transport, *issuer) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	i := &issuer{key: key}
+	via.tokens = &token.Checker{Keys: func() []ed25519.PublicKey { return []ed25519.PublicKey{public} }, Revocations: i}
+	return via, i
+}
+
 // eachGuarded runs a test on a server with TLS and tokens, both polled and pumped.
 func eachGuarded(t *testing.T, test func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer)) {
 	for _, via := range transports {
@@ -40,9 +47,7 @@ func eachGuarded(t *testing.T, test func(t *testing.T, start func(func(*call.Cal
 			continue
 		}
 		t.Run(via.name, func(t *testing.T) {
-			public, key, _ := ed25519.GenerateKey(nil)
-			i := &issuer{key: key}
-			via.tokens = &token.Checker{Keys: func() []ed25519.PublicKey { return []ed25519.PublicKey{public} }, Revocations: i}
+			via, i := guarded(via)
 			test(t, func(submit func(*call.Call)) *rig { return startRig(t, via, submit) }, i)
 		})
 	}

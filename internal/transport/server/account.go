@@ -1,6 +1,9 @@
 package server
 
 import (
+	"maps"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/turn"
 )
@@ -42,6 +46,10 @@ type account struct {
 	chores      *rate.Limiter
 	connections atomic.Int64
 	buffered    *buffers
+	// conns has those connections, and is guarded by the lock of accounts.
+	conns map[net.Conn]struct{}
+	// calling is set during a roll call of them.
+	calling atomic.Bool
 }
 
 type accounts struct {
@@ -52,18 +60,20 @@ type accounts struct {
 }
 
 // join counts one more connection, or returns nil if the name has all that it may.
-func (as *accounts) join(grant *token.Grant) *account {
+func (as *accounts) join(grant *token.Grant, conn net.Conn) *account {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
 	if a == nil {
 		a = &account{sender: call.SenderOf(grant.Name), chores: rate.NewLimiter(rate.Limit(chores), chores), buffered: as.buffered.part()}
+		a.conns = map[net.Conn]struct{}{}
 		as.byName[grant.Name] = a
 	}
 	if int(a.connections.Load()) >= grant.Clients*connectionsPerClient {
 		return nil
 	}
 	a.connections.Add(1)
+	a.conns[conn] = struct{}{}
 	if chores != a.chores.Burst() { // The name has a new token, for another number of clients.
 		a.chores.SetLimit(rate.Limit(chores))
 		a.chores.SetBurst(chores)
@@ -71,10 +81,31 @@ func (as *accounts) join(grant *token.Grant) *account {
 	return a
 }
 
-func (a *account) leave() {
+func (as *accounts) leave(a *account, conn net.Conn) {
 	if a != nil {
+		as.mu.Lock()
+		defer as.mu.Unlock()
 		a.connections.Add(-1)
+		delete(a.conns, conn)
 	}
+}
+
+// callRoll is for a name that has been refused a connection. Its others may have been lost in
+// silence, as when a device changes its network, and TCP would take minutes to notice.
+func (s *Server) callRoll(name string) {
+	s.accounts.mu.Lock()
+	defer s.accounts.mu.Unlock()
+	a := s.accounts.byName[name]
+	if a == nil || a.calling.Swap(true) {
+		return
+	}
+	conns := slices.Collect(maps.Keys(a.conns))
+	go func() {
+		defer a.calling.Store(false)
+		for range hangUpOnTheDead(conns, timeout.RollCall, s.stopped) {
+			s.metrics.dropped(droppedSilent)
+		}
+	}()
 }
 
 // sweep drops the accounts that owe nothing. Hanging up must not clear a debt.

@@ -7,7 +7,7 @@
 // The port:
 //
 //   - server.go, connections.go: listening, and the bound on connections.
-//   - access.go, account.go: who a client is, and what its connections share.
+//   - access.go, account.go: who a client is, and what its connections share. dead_linux.go finds those that are lost.
 //   - metrics.go, traffic.go: counts of what clients were told.
 //
 // HTTP/JSON is in http.go, decode.go, transcode.go, encode.go and openapi.go, and

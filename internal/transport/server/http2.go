@@ -97,11 +97,11 @@ func (s *Server) authenticateRequest(r *http.Request) (*http.Request, *api.Answe
 
 // end frees the connection's place in its account. A request of HTTP/2 can
 // outlive its connection, and must not take another.
-func (p *pass) end() {
+func (p *pass) end(in *accounts) {
 	p.shared.mu.Lock()
 	defer p.shared.mu.Unlock()
 	p.shared.closing = true
-	p.account.leave()
+	in.leave(p.account, p.conn)
 }
 
 // room is the memory that one call holds, counted for its connection and for the node.

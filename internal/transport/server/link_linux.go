@@ -6,8 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
@@ -145,6 +143,6 @@ func (l *link) close() {
 	l.poller.links[l.socket.fd] = nil
 	l.poller.epoll.remove(l.socket.fd)
 	_ = l.socket.dropPeeked() // Unread input would make this a reset.
-	unix.Close(l.socket.fd)
+	l.socket.closeDetached()
 	l.end()
 }

@@ -59,11 +59,12 @@ const (
 	droppedNoMemory   = "no_memory"
 	droppedStranger   = "too_many_strangers"
 	droppedFlooding   = "too_many_copies"
+	droppedSilent     = "silent"
 	droppedLapsed     = "token_lapsed"
 )
 
 var droppedReasons = []string{
-	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed, droppedFlooding,
+	droppedTooMany, droppedBadFrame, droppedNotReading, droppedUnfinished, droppedNoMemory, droppedStranger, droppedLapsed, droppedFlooding, droppedSilent,
 }
 
 // metrics holds each series that the hot path needs, so that it never looks up labels.

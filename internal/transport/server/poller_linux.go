@@ -105,7 +105,7 @@ func (p *poller) add(l *link) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err := p.epoll.add(l.socket.fd); err != nil {
-		unix.Close(l.socket.fd)
+		l.socket.closeDetached()
 		return fmt.Errorf("epoll_ctl: %w", err)
 	}
 	p.joined = append(p.joined, l)

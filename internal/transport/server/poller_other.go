@@ -2,7 +2,10 @@
 
 package server
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Only Linux has pollers. Elsewhere each stream gets a pump.
 type pollers struct{}
@@ -18,3 +21,6 @@ func (*Server) Receive() {}
 
 // Send does nothing without a poller.
 func (*Server) Send() (borrowed bool) { return false }
+
+// hangUpOnTheDead leaves them to TCP's keep-alive.
+func hangUpOnTheDead([]net.Conn, time.Duration, <-chan struct{}) int { return 0 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -42,6 +43,10 @@ type socket struct {
 	// Its bytes are dropped once a reply has carried the ACK, or before more are read.
 	unacked bool
 	peeked  int
+
+	// mu keeps fd open for control, and is taken by whoever opens or closes it.
+	mu     sync.Mutex
+	closed bool
 }
 
 // socketListener puts each TCP connection in a socket.
@@ -66,6 +71,8 @@ func socketUnder(conn net.Conn) *socket {
 // detach takes the connection from the runtime, whose own poller would
 // otherwise still wake a thread for every packet.
 func (s *socket) detach() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return err
@@ -78,6 +85,25 @@ func (s *socket) detach() error {
 	s.TCPConn.Close()
 	s.detached = true
 	return nil
+}
+
+// closeDetached is Close for the poller.
+func (s *socket) closeDetached() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	unix.Close(s.fd)
+}
+
+// control gives any goroutine the descriptor, unless it is closed.
+func (s *socket) control(use func(fd int)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.detached && !s.closed {
+		use(s.fd)
+	} else if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) }) // It fails only once the connection is closed.
+	}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
