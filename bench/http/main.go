@@ -1,37 +1,41 @@
-// Command http measures writes over HTTP/JSON, in a closed loop, on a cluster of its own.
-// Each writer has one connection to any node and adds to counters of its own,
-// so it knows the total that every answer must have.
+// Command http measures what a write costs the nodes by HTTP/JSON, gRPC and the stream, alone or in batches, in a closed loop
+// on a cluster of its own. Each writer has one connection to any node and adds to counters of its own, so it knows the total
+// that every answer must have.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 const (
-	warmup       = 3 * time.Second
+	warmup       = 2 * time.Second
 	countersEach = 64
 )
 
 var (
-	program  = flag.String("waybill", "bin/waybill", "the program")
-	cpus     = flag.String("server-cpus", "0-11", "pin the nodes to these CPUs")
-	writers  = flag.Int("writers", 1024, "clients, each with one write in flight")
-	shards   = flag.Int("shards", 2000, "number of shards")
-	duration = flag.Duration("duration", 15*time.Second, "how long to measure")
+	program   = flag.String("waybill", "bin/waybill", "the program")
+	cpus      = flag.String("server-cpus", "0-11", "pin the nodes to these CPUs")
+	port      = flag.Int("port", 0, "the nodes' first port; 0 picks free ones")
+	ways      = flag.String("ways", "stream,http,grpc", "the ways in to measure, in turn")
+	writers   = flag.Int("writers", 1024, "clients, each with one request in flight")
+	batch     = flag.Int("batch", 1, "writes in a request; 1 sends them alone")
+	eventSize = flag.Int("event", 100, "bytes in each write's event")
+	shards    = flag.Int("shards", 2000, "number of shards")
+	duration  = flag.Duration("duration", 15*time.Second, "how long to measure each way")
 )
 
 func main() {
@@ -42,82 +46,99 @@ func main() {
 }
 
 func run() error {
-	dir, err := os.MkdirTemp("/var/tmp", "waybill-http-")
+	dir, err := os.MkdirTemp("", "waybill-http-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	window := *duration / 2
-	cluster, err := devcluster.Start(context.Background(), devcluster.Config{
-		Dir: dir, Binary: *program, CPUs: *cpus, Shards: *shards, Window: window, KeepOutcomes: window * 3 / 2,
-	})
+	cluster, err := devcluster.Start(context.Background(), devcluster.Config{Dir: dir, Binary: *program, CPUs: *cpus, Shards: *shards, Port: *port})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	for way := range strings.SplitSeq(*ways, ",") {
+		if err := measure(cluster, way); err != nil {
+			return fmt.Errorf("%s: %w", way, err)
+		}
+	}
+	return nil
+}
 
+func measure(cluster *devcluster.Cluster, way string) error {
+	dial := dialers[way]
+	if dial == nil {
+		return errors.New("the ways are stream, http and grpc")
+	}
 	nodes, from := cluster.Addresses(), time.Now().Add(warmup)
 	waits, errs := make([][]time.Duration, *writers), make([]error, *writers)
 	var group sync.WaitGroup
 	for i := range *writers {
-		group.Go(func() { waits[i], errs[i] = write(nodes[i%len(nodes)], fmt.Sprint("writer-", i), from) })
+		group.Go(func() {
+			waits[i], errs[i] = write(dial, nodes[i%len(nodes)], fmt.Sprint("writer-", from.Unix(), "-", i), from)
+		})
 	}
+	time.Sleep(time.Until(from))
+	before, errBefore := cpuSeconds(cluster)
 	group.Wait()
+	after, errAfter := cpuSeconds(cluster)
 	all := slices.Concat(waits...)
-	if err := errors.Join(errs...); err != nil || len(all) == 0 {
-		return fmt.Errorf("failed after %d writes: %w", len(all), err)
+	if err := errors.Join(append(errs, errBefore, errAfter)...); err != nil || len(all) == 0 {
+		return fmt.Errorf("failed after %d requests: %w", len(all), err)
 	}
 	slices.Sort(all)
-	fmt.Printf("%d writers: %.0f writes/s, p50 %v, p99 %v, every total right\n", *writers, float64(len(all))/duration.Seconds(),
+	writes := float64(len(all) * *batch)
+	fmt.Printf("%-6s %d writers of %d: %.0f writes/s, %.1f µs of the nodes' CPU each, p50 %v, p99 %v, every total right\n",
+		way, *writers, *batch, writes/duration.Seconds(), (after-before)*1e6/writes,
 		all[len(all)/2].Round(100*time.Microsecond), all[len(all)*99/100].Round(100*time.Microsecond))
 	return nil
 }
 
-// write returns the waits of the writes that began in the measured time.
-func write(node, name string, from time.Time) (waits []time.Duration, err error) {
-	client := &http.Client{Transport: &http.Transport{}, Timeout: 10 * time.Second}
-	defer client.CloseIdleConnections()
-	for n := 0; time.Since(from) < *duration; n++ {
-		began := time.Now()
-		body := fmt.Sprintf(`{"client":%q,"seq":%d,"key":"%s/%d","ops":[{"add":{"field":"n","amount":1}}]}`,
-			name, began.UnixMicro(), name, n%countersEach)
-		total, err := post(client, node, body)
+func cpuSeconds(cluster *devcluster.Cluster) (sum float64, _ error) {
+	for _, node := range cluster.Nodes() {
+		process, err := procfs.NewProc(node.PID())
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		sum += stat.CPUTime()
+	}
+	return sum, nil
+}
+
+// write returns the waits of the requests that ended in the measured time.
+func write(dial dialer, node, name string, from time.Time) (waits []time.Duration, _ error) {
+	ctx, cancel := context.WithDeadline(context.Background(), from.Add(*duration+time.Minute))
+	defer cancel()
+	send, err := dial(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	ops := []*api.Op{api.NewAdd("n", 1), api.NewAppend("history", strings.Repeat("e", *eventSize))}
+	var seq uint64
+	for n := 0; time.Since(from) < *duration; n += *batch {
+		began, writes := time.Now(), make([]*api.WriteRequest, *batch)
+		for i := range writes {
+			seq = max(seq+1, uint64(began.UnixMicro())-uint64(*batch))
+			writes[i] = &api.WriteRequest{Client: name, Seq: seq, Key: fmt.Sprint(name, "/", (n+i)%countersEach), Ops: ops}
+		}
+		totals, err := send(writes)
+		for ; errors.Is(err, errUnknown) && ctx.Err() == nil; totals, err = send(writes) {
+			time.Sleep(20 * time.Millisecond)
+		}
 		if err != nil {
 			return waits, err
 		}
-		if want := n/countersEach + 1; total != want {
-			return waits, fmt.Errorf("WRONG: %s got the total %d, not %d", body, total, want)
+		for i, w := range writes {
+			if want := int64((n+i)/countersEach + 1); totals[i] != want {
+				return waits, fmt.Errorf("WRONG: %v got the total %d, not %d", w, totals[i], want)
+			}
 		}
-		if began.After(from) {
+		if time.Now().After(from) {
 			waits = append(waits, time.Since(began))
 		}
 	}
 	return waits, nil
-}
-
-// post sends a write again while its outcome is unknown.
-func post(client *http.Client, node, body string) (total int, err error) {
-	for giveUp := time.Now().Add(*duration); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
-		response, err := client.Post("http://"+node+"/v1/write", "application/json", strings.NewReader(body))
-		if err != nil {
-			return 0, err
-		}
-		text, err := io.ReadAll(response.Body)
-		var answer struct {
-			Outcome string
-			Results []struct {
-				Total int `json:",string"`
-			}
-		}
-		if err := errors.Join(err, response.Body.Close(), json.Unmarshal(text, &answer)); err != nil {
-			return 0, err
-		}
-		if answer.Outcome == "APPLIED" && len(answer.Results) == 1 {
-			return answer.Results[0].Total, nil
-		}
-		if answer.Outcome != "UNKNOWN" && answer.Outcome != "" {
-			return 0, fmt.Errorf("%s got %s", body, text)
-		}
-	}
-	return 0, fmt.Errorf("%s got no outcome", body)
 }
