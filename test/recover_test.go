@@ -96,9 +96,12 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	require.NoError(t, n2.Wipe())
 	require.NoError(t, os.Rename(oldDisk, n2.Dir))
 	require.NoError(t, n2.Restart())
+	c.decide("real", n2)
 	check()
 	require.NoError(t, c.WaitReady(t.Context()))
 	check()
+	// Other data that is set aside goes as soon as every shard is whole.
+	require.Never(t, func() bool { return len(setAsideIn(n2)) == 0 }, 5*time.Second, 50*time.Millisecond)
 
 	// The backup has the lost writes too, and must not join them to what came after.
 	awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))
@@ -142,6 +145,7 @@ func TestRecoveryKeepsTheWritesInDoubtUnlessToldNotTo(t *testing.T) {
 	listed := fmt.Sprintf(`in doubt: client "scanner", seq %d, key "parcel"`, id.Seq)
 	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds(), listed)
 	require.Equal(t, "8000", c.record(owner, "parcel").Counters["cod_cents"])
+	require.Equal(t, "LOST", c.settle(owner, outcomePath(id), nil).Cause)
 }
 
 func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
@@ -317,6 +321,16 @@ func TestOldDiskRejoinsAfterARecovery(t *testing.T) {
 	require.NoError(t, errors.Join(old.Wipe(), os.Rename(old.Dir+".copy", old.Dir), os.RemoveAll(memory(old))))
 	c.restart(old)
 	require.Equal(t, "8000", c.record(old, parcel).Counters["cod_cents"])
+}
+
+// requireKept wants a write's original results, or LOST if the recovery has said that it is in doubt.
+func (c cluster) requireKept(node *devcluster.Node, w write, original reply, recovered string) {
+	answer := c.settle(node, outcomePath(w), nil)
+	if strings.Contains(recovered, fmt.Sprintf("in doubt: client %q, seq %d,", w.Client, w.Seq)) {
+		require.Equal(c.t, "LOST", answer.Cause)
+	} else {
+		require.Equal(c.t, original.Results, answer.Results)
+	}
 }
 
 // loseDisks starts all nodes again, some of them on empty disks.

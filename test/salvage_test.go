@@ -96,6 +96,7 @@ func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
 				require.NoError(t, node.Restart())
 			}
 			c.awaitAnswering(n1)
+			var recovered string
 			if stale == "is left" {
 				c.awaitWait(n1, n2)
 				require.Equal(t, "UNKNOWN", try(n3, "/v1/record?key="+parcel, nil).Outcome)
@@ -104,10 +105,10 @@ func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
 					return strings.Contains(c.verb(n1, "node", "do-without", "n2", "--accept-loss"), "n1 goes on without n2")
 				}, patience, 100*time.Millisecond)
 			} else {
-				begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+				recovered = begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
 			}
+			c.requireKept(n2, w, original, recovered)
 			require.Equal(t, "4000", c.record(n3, parcel).Counters["cod_cents"])
-			require.Equal(t, original.Results, c.settle(n2, outcomePath(w), nil).Results)
 			require.NoError(t, c.WaitReady(t.Context()))
 		})
 	}
@@ -242,8 +243,8 @@ func TestRecoveryDoesNotWaitForASurvivorWhoseLogCountsAsCut(t *testing.T) {
 	c.awaitAnswering(n1)
 	recovery := begin(t, nil, "shard", "recover", "--accept-loss", c.addr())
 	recovery.says("all shards serve")
-	recovery.succeeds()
-	require.Equal(t, original.Results, c.settle(n2, outcomePath(w), nil).Results)
+	c.requireKept(n2, w, original, recovery.succeeds())
+	require.Equal(t, "4000", c.record(n3, parcel).Counters["cod_cents"])
 	require.NoError(t, c.WaitReady(t.Context()))
 }
 

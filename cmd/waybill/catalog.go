@@ -57,16 +57,16 @@ func newCatalogRebuildCommand() *cobra.Command {
 func newCatalogDecideCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "decide real|rehearsal",
-		Short: "Tell nodes that a rival map has stopped whether its recovery or retirement was real",
-		Long: "A node stops serving if a peer shows it a recovery or a retirement that it can't tell from a rehearsal on a copy.\n" +
-			"  real       The nodes take that map. Writes that only they have of the recovered shards are given up.\n" +
-			"  rehearsal  They keep their own, and serve again. Then start that peer on its real disk, or on an empty one.\n" +
+		Short: "Tell nodes that a rival map has stopped whether its recovery was real",
+		Long: "A node stops serving if a peer shows it a recovery or a restore that its disk had no part in. Give --addr of such a node.\n" +
+			"  real       The nodes set their data aside, keep it, and join the other side as empty nodes.\n" +
+			"  rehearsal  They keep their own map, and serve again. Then start that peer on its real disk, or on an empty one.\n" +
 			"Neither can be taken back. It holds for the nodes that wait at that moment: see `waybill status`.",
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		then, known := map[string]string{"real": "took the other map", "rehearsal": "kept their own map"}[args[0]]
+		then, known := map[string]string{"real": "set their data aside, and take the other map", "rehearsal": "kept their own map"}[args[0]]
 		if !known {
 			return usageError(cmd, fmt.Errorf("%q is neither real nor rehearsal", args[0]))
 		}

@@ -133,6 +133,6 @@ func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
 	case inDoubt == backup.Drop:
 		fmt.Fprintf(w, "%d writes are in doubt. They are given up as lost, though they may have been acknowledged\n", count)
 	default:
-		fmt.Fprintf(w, "%d writes are in doubt. They are kept, though one may since have been refused, or have got other results; --drop-in-doubt gives them up\n", count)
+		fmt.Fprintf(w, "%d writes are in doubt. They are kept, though one may since have been refused, and their ids get LOST; --drop-in-doubt gives their effects up too\n", count)
 	}
 }

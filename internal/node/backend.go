@@ -58,7 +58,7 @@ func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 var (
 	errMending = errors.New("this node's catalog member is rejoining")
 	errGrowing = errors.New("this node has moved the catalog, and the other members are rejoining")
-	errHalted  = errors.New("this node has halted, as another has a map with a recovery or a restore that is not confirmed")
+	errHalted  = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
 	errStuck   = errors.New("this node is stuck, and takes no part")
 )
 
@@ -84,8 +84,8 @@ func (n *Node) Ready() error {
 	return err
 }
 
-// Halted reports whether the node disputes another's map, or can't confirm it.
-func (n *Node) Halted() bool { return n.catalog.Halted() }
+// Halted reports whether the node disputes another's map.
+func (n *Node) Halted() bool { return n.catalog.Disputed() != nil }
 
 // Map returns the cluster's nodes and, if asked, this node's best guess at each shard's owner.
 func (n *Node) Map(owners bool) *api.ShardMap {

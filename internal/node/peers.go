@@ -18,7 +18,7 @@ func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
 		Self:       self.ID,
 		At:         self.PeerAddr,
 		Address:    n.peerAddress,
-		Recoveries: func() uint64 { return n.catalog.State().SumGenerations() },
+		Recoveries: func() uint64 { return n.catalog.Map().LineageName().Recovery },
 		Differs:    n.catalog.NoteRecovery,
 		LocalIP:    listenIP(n.config.Catalog.Listen),
 		TLS:        n.peerTLS(),
@@ -46,9 +46,7 @@ func listenIP(address string) net.IP {
 type peerHandler struct{ node *Node }
 
 func (h peerHandler) Received(from cluster.NodeID, packet []byte) {
-	if !h.node.catalog.Confusable() {
-		h.node.inbox.addPacket(from, packet)
-	}
+	h.node.inbox.addPacket(from, packet)
 }
 
 func (h peerHandler) Gone(node cluster.NodeID) {
@@ -60,9 +58,6 @@ func (h peerHandler) Silent(node cluster.NodeID) {
 }
 
 func (h peerHandler) Stream(from cluster.NodeID, conn net.Conn) {
-	if h.node.catalog.Confusable() {
-		return
-	}
 	if err := h.node.host.receiveSnapshot(conn); err != nil {
 		h.node.config.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
 	}

@@ -21,7 +21,7 @@ import (
 func (t *transfer) sendRemains() error {
 	var held feed.Held
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
-		held.Revision = c.Map().Revision
+		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		held.Replicas, known = c.Remains()
 		return known
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
@@ -98,7 +99,7 @@ func (n *Node) publishStatus() {
 		// Whoever waits for this node may take another away next.
 		is.ready = errChecking
 	} else if is.ready == cluster.ErrRetired && !n.catalog.Map().Retired {
-		// The core can't tell the two apart, but a restore takes those words for proof that this node will serve no more.
+		// The core can't tell the two apart, but a restore takes that for proof that this node will serve no more.
 		is.ready = errHalted
 	}
 	if now := n.core.Now(); now.Sure() {
@@ -134,10 +135,10 @@ func (n *Node) logChanges(was, is status) {
 	}
 }
 
-// layout returns the map for the core. A node that disputes or can't confirm another's acts as a retired one: it serves nobody, and makes up no majority.
+// layout returns the map for the core. A node that disputes another's acts as a retired one: it serves nobody, and makes up no majority.
 func (n *Node) layout() *cluster.Map {
 	// In this order, a dispute that a new map ends can't open the old one.
-	halted := n.catalog.Halted()
+	halted := n.Halted()
 	layout := n.catalog.Map()
 	if halted {
 		closed := *layout
@@ -147,7 +148,7 @@ func (n *Node) layout() *cluster.Map {
 	return layout
 }
 
-// followCatalog passes new maps to the core, and calls stop if one lacks this node.
+// followCatalog passes new maps to the core, and calls stop if one lacks this node, or its history is given up.
 func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 	self, _ := opened.NodeNamed(n.config.Catalog.Name)
 	for last := opened; ; {
@@ -156,6 +157,9 @@ func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 			layout := n.layout()
 			named, listed := layout.NodeNamed(self.Name)
 			switch {
+			case n.catalog.Disputed() == catalog.ErrGivenUp:
+				stop()
+				return
 			case !listed || named.ID != self.ID && named.ClientAddr != self.ClientAddr:
 				n.config.Logger.Warn("this node was removed from the cluster, and stops")
 				stop()

@@ -40,6 +40,7 @@ const Revision = len(revisions)
 
 var revisions = [...]string{
 	"the map has its lineage, and a completion record may say LOST",
+	"packets carry their lineage, and a replica of an earlier generation is removed as any other",
 	"a write says which deadline it moved, and stores and snapshots have cuts",
 	"nodes speak only waybill-peer/2",
 }

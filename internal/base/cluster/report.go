@@ -5,8 +5,11 @@ import "errors"
 // ErrMostSearch is the one reason not to be ready that a load balancer should pass over, as it would be left with no node.
 var ErrMostSearch = errors.New("checking the store for damage, as most nodes are")
 
-// ErrRetired is why a node of a retired cluster is not ready. A restore knows it by these words, so they must not change.
+// ErrRetired is why a node of a retired cluster is not ready.
 var ErrRetired = errors.New("the cluster is retired")
+
+// RetiredHeader comes with ErrRetired from /readyz, so that a restore which lacks the node's keys knows it for retired.
+const RetiredHeader = "Waybill-Retired"
 
 // DiskError is what a node that can't open its directory says in place of a report.
 type DiskError string
@@ -19,6 +22,7 @@ type Report struct {
 	Cluster string `json:"cluster,omitempty"`
 	Node    NodeID `json:"node"`
 	Disk    DiskID `json:"disk"`
+	Run     RunID  `json:"run,omitempty"`
 	// Version is its program's, and Reads the newest format of that. Formats are those that it acts on.
 	Version string  `json:"version"`
 	Reads   Format  `json:"reads"`

@@ -10,6 +10,7 @@ import (
 // Whereabouts tells the verbs that copy data whom to ask for each shard.
 type Whereabouts struct {
 	Cluster  string           `json:"cluster"`
+	Lineage  string           `json:"lineage"`
 	Revision uint64           `json:"revision"`
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
@@ -47,7 +48,7 @@ type ShardWhereabouts struct {
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
-		Cluster: state.ID, Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse, Seats: state.Seats,
+		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Lag: seen.Lag(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {

@@ -199,7 +199,7 @@ func (h *handler) decide(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusConflict, "%v", why)
 	}
 	if len(nodes) == 0 {
-		return nil, refuse(http.StatusConflict, "no node that this one reaches waits for a decision: give --addr of one that does")
+		return nil, refuse(http.StatusConflict, "this node waits for no decision: give --addr of one that does")
 	}
 	return Decided{nodes}, nil
 }

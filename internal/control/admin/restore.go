@@ -114,8 +114,9 @@ func checkBlank(s *catalog.State, seen *survey.Survey, revision uint64) error {
 	return nil
 }
 
-// closeBlank closes the cluster first and looks second, so that no write slips in between.
-func (h *handler) closeBlank(r *http.Request, o *Origin) error {
+// closeBlank closes the cluster first and looks second, so that no write slips in between. It returns
+// the runs that answered, unless the restore has issued a generation already.
+func (h *handler) closeBlank(r *http.Request, o *Origin) (map[cluster.NodeID]cluster.RunID, error) {
 	state := h.catalog.State()
 	if state.Restore == nil {
 		var err error
@@ -126,15 +127,19 @@ func (h *handler) closeBlank(r *http.Request, o *Origin) error {
 			return o.fits(s)
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if state.Restore.Last != 0 {
-		return nil
+		return nil, nil
 	}
-	refusal := checkBlank(state, survey.Take(r.Context(), h.catalog, &state.Map), state.Revision)
+	seen, runs := survey.Take(r.Context(), h.catalog, &state.Map), map[cluster.NodeID]cluster.RunID{}
+	for node, report := range seen.Reports {
+		runs[node] = report.Run
+	}
+	refusal := checkBlank(state, seen, state.Revision)
 	if statusOf(refusal) != http.StatusConflict {
-		return refusal
+		return runs, refusal
 	}
 	_, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
 		if s.Restore != nil && s.Restore.Last == 0 {
@@ -142,19 +147,17 @@ func (h *handler) closeBlank(r *http.Request, o *Origin) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return refusal
+	return nil, cmp.Or(err, refusal)
 }
 
 func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
 	o := &req.Origin
-	if err := h.closeBlank(r, o); err != nil {
+	runs, err := h.closeBlank(r, o)
+	if err != nil {
 		return nil, err
 	}
 	var issued Issued
-	_, err := h.catalog.Edit(r.Context(), func(s *catalog.State) error {
+	_, err = h.catalog.Edit(r.Context(), func(s *catalog.State) error {
 		if !s.Restoring() {
 			return refuse(http.StatusConflict, "another restore has ended meanwhile")
 		}
@@ -172,6 +175,10 @@ func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
 			}
 		}
 		issued.Generation = s.NewGeneration(shards, o.Generation)
+		// The empty cluster may have been copied too, so its first generation extends the lineage as a recovery does.
+		if restore.Last == 0 && !s.Recover(runs) {
+			return refuse(http.StatusServiceUnavailable, "a restore needs every node, and one has joined meanwhile")
+		}
 		if restore.Last = issued.Generation; anew {
 			restore.Source, restore.Cut, restore.Skip, restore.First = o.Cluster, o.Cut, o.Skip, issued.Generation
 		}

@@ -5,11 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,7 +64,7 @@ func mayBeANode(err error) bool {
 		errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError))
 }
 
-// saysRetired asks a node whose keys we lack why it is not ready, which it tells anyone. Its certificate
+// saysRetired asks a node whose keys we lack whether it is ready, which it tells anyone. Its certificate
 // goes unchecked: no token is sent, and whoever could forge the answer could as well keep silent.
 func saysRetired(ctx context.Context, base string) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
@@ -81,6 +79,5 @@ func saysRetired(ctx context.Context, base string) bool {
 		return false
 	}
 	defer response.Body.Close()
-	why, err := io.ReadAll(io.LimitReader(response.Body, 256))
-	return err == nil && strings.TrimSpace(string(why)) == cluster.ErrRetired.Error()
+	return response.Header.Get(cluster.RetiredHeader) != ""
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
@@ -32,7 +33,10 @@ func TestARetiredNodeIsKnownWithoutItsKeys(t *testing.T) {
 		for _, why := range []string{"the cluster is retired", "stopping"} {
 			old := serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.URL.Path == "/readyz" && r.Header.Get("Authorization") == "" {
-					http.Error(w, why, http.StatusServiceUnavailable)
+					if why != "stopping" {
+						w.Header().Set(cluster.RetiredHeader, "true")
+					}
+					http.Error(w, "not ready", http.StatusServiceUnavailable)
 				} else {
 					w.WriteHeader(http.StatusUnauthorized)
 				}

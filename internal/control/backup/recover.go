@@ -37,13 +37,15 @@ type Loss struct {
 	generation uint64
 	// committed is the last index that is not in doubt.
 	committed uint64
+	// by is the same for all the losses of one look.
+	by *admin.Answers
 }
 
 // InDoubt is what a recovery does with the writes in doubt. Nothing that is left can tell which is right.
 type InDoubt bool
 
 const (
-	// Keep applies them, though one may since have been refused, or have got other results. Refusals in doubt are never kept.
+	// Keep applies them, though one may since have been refused. Their ids get LOST.
 	Keep InDoubt = false
 	// Drop gives them up as lost, though most have been acknowledged.
 	Drop InDoubt = true
@@ -120,12 +122,12 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: if its disk is gone, start it on an empty directory, "+
 			"also on another machine. If it runs, see its log", strings.Join(silent, ", "))
 	}
-	remains, err := r.gatherRemains(ctx, view)
+	remains, by, err := r.gatherRemains(ctx, view)
 	if err != nil {
 		return nil, err
 	}
 	for i, all := range remains {
-		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation}
+		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation, by: by}
 		best, lost := shard.Survivor(all, loss.generation)
 		if best >= 0 {
 			surest, committed := shard.Surest(all, best)
@@ -145,7 +147,8 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 }
 
 // gatherRemains returns each shard's, from nodes that all act on the view's map.
-func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, error) {
+func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, *admin.Answers, error) {
+	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
 	remains := make([][]shard.Remains, len(view.Shards))
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -156,18 +159,19 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 			if err := r.stream(ctx, req, func(in io.Reader) error { return feed.NewReader(in).JSON(&held) }); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			if held.Revision < view.Revision {
+			if held.Revision < view.Revision || held.Lineage != view.Lineage {
 				return fmt.Errorf("%s %w", name, errOldMap)
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			by.Runs[node] = held.Run
 			for _, replica := range held.Replicas {
 				remains[replica.Shard] = append(remains[replica.Shard], replica)
 			}
 			return nil
 		})
 	}
-	return remains, group.Wait()
+	return remains, by, group.Wait()
 }
 
 // Gone has the shards with no replica left, in order. Recover fails with it once all others serve.
@@ -238,10 +242,9 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
 func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, wasAhead *time.Duration, say func(string), left *atomic.Int64) error {
 	if rebuilt, err := r.mendCatalog(ctx, say); rebuilt || err != nil {
-		// All nodes must follow the new catalog first. One that heard of it and of the recovery at once might dispute that.
-		return err
+		return err // All nodes answer again, under the new catalog's map.
 	}
-	req := admin.RecoverRequest{Cluster: r.view().Cluster, Generations: map[uint32]uint64{}}
+	req := admin.RecoverRequest{Answers: *losses[0].by, Generations: map[uint32]uint64{}}
 	for _, loss := range losses {
 		req.Generations[loss.Shard] = loss.generation
 	}

@@ -9,7 +9,7 @@
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
-//	rival.go   maps that others pass on            choice.go  which of two catalogs to follow
+//	rival.go   maps that others pass on            choice.go  which of two maps to follow
 //	poll.go    which of them the others follow     vet.go     whose word counts
 //	dispute.go when only an operator can tell
 package catalog
@@ -78,10 +78,8 @@ type Catalog struct {
 	// weighing is held while a rival map is considered. It guards refused, the last charter that was warned of.
 	weighing sync.Mutex
 	refused  string
-	// dispute is changed only under weighing.
+	// dispute is changed only under mu.
 	dispute atomic.Pointer[dispute]
-	// unconfirmed is a map with a recovery, while the catalog is slow to say whether it has made that.
-	unconfirmed atomic.Pointer[State]
 
 	mu struct {
 		sync.Mutex
@@ -115,8 +113,13 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.mu.newer = make(chan struct{})
 	c.loadState()
-	c.loadDispute()
-	var err error
+	d, err := readDispute(cfg.Dir)
+	if err != nil {
+		c.log.Warn("this node's note of a rival map is damaged, and is passed over", "error", err)
+	}
+	if c.dispute.Store(d); c.Disputed() != nil {
+		c.log.Error("this node does not serve", "because", c.Disputed())
+	}
 	if c.seat, err = newSeat(c); err != nil {
 		return nil, err
 	}
@@ -245,12 +248,17 @@ func (c *Catalog) Watch() (*State, <-chan struct{}) {
 }
 
 // adopt takes s if it is a later state of the node's own charter. What other nodes pass on goes through consider.
-func (c *Catalog) adopt(s *State) {
+// A copy at the same addresses keeps the charter, so even etcd may give another lineage. It fails unless that is taken.
+func (c *Catalog) adopt(s *State) error {
+	if ours := c.State(); ours != nil && !s.isKinOf(ours) && (s.Charter.ID != ours.Charter.ID || s.Revision >= ours.Revision) {
+		return c.meet(s)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old := c.State(); old != nil && s.Charter.ID == old.Charter.ID && s.Revision > old.Revision {
+	if old := c.State(); old != nil && s.isKinOf(old) && s.Charter.ID == old.Charter.ID && s.Revision > old.Revision {
 		c.saveLocked(s)
 	}
+	return nil
 }
 
 func (c *Catalog) saveLocked(s *State) {

@@ -1,9 +1,9 @@
 package catalog
 
-// Which catalog to follow. One charter's etcd puts its maps in order, but a revision says nothing across
-// charters: any node can make a new one, also on an old map or on a copy of the cluster. So a node goes by
-// who runs on the other map, and counts nobody whose disk it knows to be of another history (vet.go).
-// Where what it sees fits a real recovery and a rehearsed one alike, it does not choose (dispute.go).
+// Which map to follow. Between two lineages, the runs that a recovery lists decide, or else an operator (dispute.go).
+// Within one, a charter's etcd puts its maps in order, but a revision says nothing across charters: any node can make
+// a new one, also on an old map or on a copy of the cluster. So a node goes by who runs on the other map, and counts
+// nobody whose disk it knows to be of another history (vet.go).
 //
 // All here is a function of what the node has seen. rival.go and poll.go do the looking.
 
@@ -22,8 +22,10 @@ type sight struct {
 	name, addr   string
 	hints        []string
 	ours, theirs *State
-	// from is the address of the node that passed the other on.
-	from string
+	// ran reports whether a run was one of this node's disk, and rehearsals is as in dispute.
+	ran        func(cluster.RunID) bool
+	rehearsals []uint64
+	// The rest is needed only within one lineage.
 	// These say whether each map's catalog could take an edit.
 	oursWorks, theirsWorks bool
 	// answers has an entry for each address that was asked.
@@ -37,24 +39,29 @@ type answer struct {
 	fellow, refuted bool
 }
 
-// judge returns nil if the node is to give up its map for the other, and disputed if it is to stop serving.
+// judge returns nil if the node is to give up its map for that of another lineage or charter, and errDisputed if it is to stop serving.
+// The first row that fits decides.
 func (s sight) judge() error {
 	ours, theirs := s.ours, s.theirs
-	whole := theirs.includes(ours)
 	was, _ := ours.NodeNamed(s.name)
 	is, listed := theirs.NodeNamed(s.name)
+	whole := theirs.includes(ours)
 	_, descends := ours.forkFrom(theirs)
-	shown, isShown := s.shownBy()
-	switch {
-	case ours.clashesWith(theirs) && isShown && was.ClientAddr == s.addr:
-		// It can't be taken, whatever the proof. But if both sides refused, both would serve.
-		return disputed(shown)
-	case !whole && theirs.undoes(ours):
-		return errors.New("it is from before a rebuild, a recovery, a restore, a retirement or an upgrade")
-	case theirs.overrules(ours) && s.isProven():
+	switch meeting := ours.Meet(&theirs.Map, was.ID, s.ran); {
+	case meeting == cluster.Ancestor:
+		return errors.New("it is from before a recovery or a restore")
+	case slices.Contains(s.rehearsals, ours.partsAt(theirs)):
+		return errors.New("an operator has called it a rehearsal's")
+	case meeting == cluster.Heir && !theirs.undoes(ours):
 		return nil
-	case theirs.overrules(ours) && isShown && was.ClientAddr == s.addr:
-		return disputed(shown)
+	case meeting != cluster.SameLineage:
+		return errDisputed
+
+	case theirs.undoes(ours):
+		return errors.New("it is from before a rebuild, a retirement or an upgrade")
+	case theirs.retires(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks }):
+		// A retirement costs no data, and can be undone.
+		return nil
 	case !whole && !s.theirsWorks:
 		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
 		return errors.New("it lacks edits that ours has, and its catalog is down")
@@ -84,16 +91,6 @@ func (s sight) judge() error {
 		return errors.New("it does not have more nodes than ours")
 	}
 	return nil
-}
-
-// isProven reports whether the other map's recovery or retirement may be taken for real.
-func (s sight) isProven() bool {
-	if s.ours.hasEarlierGeneration(s.theirs) {
-		// No one disk will do, nor fewer than run on our map, as they may be a rehearsal's.
-		return s.theirsWorks && s.followers(s.theirs) > max(1, s.followers(s.ours)) && s.runsOnTheirs(func(answer) bool { return true })
-	}
-	// A retirement costs no data, and can be undone.
-	return s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks })
 }
 
 // checkEnrolment returns nil if a displaced node may have its catalog record its address. The disk may be from a copy
@@ -140,20 +137,6 @@ func (s sight) others(m *State) []cluster.Node {
 func (s sight) runsOn(node cluster.Node, m *State) bool {
 	a := s.answers[node.ClientAddr]
 	return a.name == node.Name && a.charter == m.Charter.ID && !a.refuted
-}
-
-// shownBy returns a node of our own map that has the other at the address that we know, on whatever disk. A survivor's may be a copy.
-// It may also have moved since, so for a recovery the node that passed the map on will do, wherever it runs.
-func (s sight) shownBy() (name string, found bool) {
-	if a := s.answers[s.from]; a.charter == s.theirs.Charter.ID && s.ours.hasEarlierGeneration(s.theirs) {
-		return a.name, true
-	}
-	for _, n := range s.others(s.ours) {
-		if a := s.answers[n.ClientAddr]; a.name == n.Name && a.charter == s.theirs.Charter.ID {
-			return n.Name, true
-		}
-	}
-	return "", false
 }
 
 // runsOnTheirs reports whether a node of our own map, at the address that we know, runs on the other and passes the test.

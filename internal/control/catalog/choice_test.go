@@ -76,7 +76,7 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.recover(n3, "'", n1, n2)
 			n3.id = -1
 			w.start(n1, n2)
-			w.settle()
+			w.decide(n1, n2)
 			w.require(n1.replaced && n2.replaced, "old machines serve")
 		},
 		"a retirement on a node that holds no shard": func(w *world, n1, n2, n3 *machine) {
@@ -170,32 +170,41 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.requireOn(n3.charter(), n1, n2, n3)
 		},
 		"two-recoveries-both-serve": func(w *world, n1, n2, n3 *machine) {
-			n1.state.Shards, n1.state.Placements = 2, append(n1.state.Placements, cluster.Placement{}) // All have this one map.
 			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
 			w.start(n1)
 			w.recharter(n1)
-			w.edit(n1, "recover another shard", func(s *State) { s.NewGeneration([]uint32{1}, 0) })
+			w.extend(n1)
 			w.start(n3)
 			w.settle()
 			w.require(n1.disputes() && n3.disputes(), "both sides serve")
 		},
 		"two-recoveries-in-one-minute": func(w *world, n1, n2, n3 *machine) {
-			w.stop(append(w.recover(n3, "", n1, n2), n3)...)
+			// Both are on one catalog, which a copy at the same addresses keeps.
+			founded := w.latest["first"]
+			w.stop(n2)
+			w.extend(n1)
+			w.stop(n1, n3)
+			w.latest["first"], n3.state = founded, founded
+			w.start(n2, n3)
+			w.extend(n2)
 			w.start(n1)
-			w.recharter(n1)
-			w.edit(n1, "recover the same shard", func(s *State) { s.NewGeneration([]uint32{0}, n3.state.Generation(0)-1) })
-			w.require(n1.state.SumGenerations() != n3.state.SumGenerations(), "a handshake tells of nothing")
-			w.start(n3)
 			w.settle()
-			w.require(n1.disputes() && n3.disputes(), "both sides serve")
+			w.require(n1.disputes() && n2.disputes() && n3.disputes(), "a side serves")
+		},
+		"a node that answered, and then missed the map": func(w *world, n1, n2, n3 *machine) {
+			w.stop(w.recover(n3, "", n1)...)
+			w.stop(n2)
+			w.start(n2)
+			w.requireOn("first", n2, n3)
+			w.require(n2.state.isKinOf(n3.state), "it does not follow")
 		},
 		"repeated-recovery-overrules-a-later-one": func(w *world, n1, n2, n3 *machine) {
 			first := append(w.recover(n3, "", n1, n2), n3)
-			w.edit(n3, "try again", func(s *State) { s.NewRecovery([]uint32{0}, 0, 1) })
+			w.extend(n3)
 			w.stop(first...)
 			w.start(n1)
 			w.recharter(n1)
-			w.edit(n1, "recover the same shard", func(s *State) { s.NewRecovery([]uint32{0}, 0, 2) })
+			w.extend(n1)
 			w.start(first[1:]...)
 			w.settle()
 			w.require(n1.disputes() && n3.disputes(), "a side serves")
@@ -216,14 +225,14 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.decide(n1, n2)
 			w.require(n1.replaced && n2.replaced, "old machines serve")
 		},
-		"a dispute ends when the recovery's catalog works": func(w *world, n1, n2, n3 *machine) {
+		"a working catalog proves no recovery": func(w *world, n1, n2, n3 *machine) {
 			successors := w.recover(n3, "'", n1, n2)
 			w.stop(successors...)
 			w.start(n1, n2)
 			w.settle()
 			w.require(n1.disputes() && n2.disputes(), "old machines serve")
 			w.start(successors...)
-			w.settle()
+			w.decide(n1, n2)
 			w.require(n1.replaced && n2.replaced, "old machines wait on")
 		},
 		"old-disks-condemn-restored-survivor": func(w *world, n1, n2, n3 *machine) {
@@ -274,7 +283,8 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 		"a rehearsal's disk that is a whole catalog": func(w *world, n1, n2, n3 *machine) {
 			copies := w.rehearse("")
 			copies[0].copied = false
-			w.edit(copies[0], "recover", func(s *State) { s.NewGeneration([]uint32{0}, 0); s.Seats = s.Seats[:1] })
+			w.extend(copies[0])
+			w.edit(copies[0], "unseat", func(s *State) { s.Seats = s.Seats[:1] })
 			w.stop(copies...)
 			w.start(n2, n3)
 			w.putIn(n1, copies[0])
@@ -379,7 +389,7 @@ func TestGeneratedRecoveriesStopAllThatReachTheSurvivor(t *testing.T) {
 		w.start(old...)
 		w.settle()
 		for _, m := range old {
-			w.require(!m.runs() || m.disputes() || !m.state.hasEarlierGeneration(survivor.state), fmt.Sprint(m, " serves the old generation"))
+			w.require(!m.runs() || m.disputes() || !m.state.lacksRecoveryOf(survivor.state), fmt.Sprint(m, " serves the old generation"))
 		}
 	})
 }

@@ -55,7 +55,7 @@ func (d *testDisks) Vet(_ context.Context, other *identity.Identity) (fellow, re
 // acquaint has nodes take each other for fellows, from their next start.
 func acquaint(nodes ...*testNode) {
 	for _, n := range nodes {
-		disks := &testDisks{own: n.cfg.Disk}
+		disks := &testDisks{own: n.cfg.Disk, runs: []identity.Run{{Boot: identity.Boot{Nonce: identity.Random()}, Proven: true}}}
 		for _, other := range nodes {
 			disks.refuted.Store(other.cfg.Disk, false)
 		}

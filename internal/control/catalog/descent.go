@@ -1,6 +1,6 @@
 package catalog
 
-// How the maps of two charters stand to each other.
+// How two maps of one cluster stand to each other.
 
 import (
 	"slices"
@@ -35,53 +35,25 @@ func (s *State) forkFrom(other *State) (revision uint64, forked bool) {
 	return revision, forked
 }
 
-// undoes reports whether s is from before something that can't be taken back.
+// undoes reports whether s is from before a rebuild, a retirement or an upgrade, which can't be taken back.
 func (s *State) undoes(ours *State) bool {
 	at, forked := ours.forkFrom(s)
-	return s.hasEarlierGeneration(ours) || forked && s.Revision < at ||
-		ours.Retired && !s.Retired || s.Formats.Required < ours.Formats.Required
+	return !s.includes(ours) && (forked && s.Revision < at || ours.Retired && !s.Retired || s.Formats.Required < ours.Formats.Required)
 }
 
-// hasEarlierGeneration reports whether s is from before a recovery or a restore that another map has.
-// If two charters have given a shard the same number, each is from before the other's. So too if the later recovery has the lower number.
-func (s *State) hasEarlierGeneration(other *State) bool {
-	for shard := range uint32(other.Shards) {
-		ours, theirs := s.Generation(shard), other.Generation(shard)
-		by, alsoBy := s.Issuers[ours], other.Issuers[theirs]
-		switch {
-		case ours < theirs:
-			return true
-		case ours == theirs && by.Charter != "" && alsoBy.Charter != "" && by.Charter != alsoBy.Charter:
-			return true
-		case ours > theirs && by.Time != 0 && by.Time < alsoBy.Time && s.forkedWithout(alsoBy):
-			// Each try of a recovery takes a number, so ours has outrun the minutes.
-			return true
-		}
+// retires reports whether s has a retirement that another map lacks.
+func (s *State) retires(other *State) bool { return s.Retired && !other.Retired && !other.includes(s) }
+
+// lacksRecoveryOf reports whether another map's lineage is neither that of s nor an ancestor.
+func (s *State) lacksRecoveryOf(other *State) bool { return s.partsAt(other) != 0 }
+
+// partsAt returns the id of the first recovery of another map that s lacks, or 0.
+func (s *State) partsAt(other *State) uint64 {
+	if shared := s.SharedRecoveries(&other.Map); shared < len(other.Recoveries) {
+		return other.Recoveries[shared].ID
 	}
-	return false
+	return 0
 }
 
-// forkedWithout reports whether an edit is of another charter, and no part of the history of s.
-func (s *State) forkedWithout(edit Issuer) bool {
-	return edit.Charter != s.Charter.ID && s.Charter.Earlier[edit.Charter] < edit.Revision
-}
-
-// sharesNumberWith reports whether another map has one of our generations from another charter.
-func (s *State) sharesNumberWith(other *State) bool {
-	for generation, by := range s.Issuers {
-		if alsoBy, known := other.Issuers[generation]; known && alsoBy.Charter != by.Charter {
-			return true
-		}
-	}
-	return false
-}
-
-// overrules reports whether s has a recovery or a retirement that another map lacks. To serve on that one then gives an id two outcomes.
-func (s *State) overrules(other *State) bool {
-	return other.hasEarlierGeneration(s) || s.Retired && !other.Retired && !other.includes(s)
-}
-
-// clashesWith reports whether another catalog's map has a recovery that s lacks, and yet may not be taken in its place.
-func (s *State) clashesWith(other *State) bool {
-	return s.Charter.ID != other.Charter.ID && s.hasEarlierGeneration(other) && !other.includes(s) && other.undoes(s)
-}
+// isKinOf reports whether two maps have the same lineage.
+func (s *State) isKinOf(other *State) bool { return s.LineageName() == other.LineageName() }

@@ -61,8 +61,7 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 			err = conn.put(ctx, draft.seal(), fence)
 			conn.Close()
 			if err == nil {
-				c.adopt(draft)
-				return draft, nil
+				return draft, c.adopt(draft)
 			}
 		}
 		if errors.Is(err, ErrDeposed) {
@@ -121,7 +120,10 @@ func (c *Catalog) connect(ctx context.Context, known *State, except cluster.Node
 	if winner == nil {
 		return nil, fmt.Errorf("%w: %v", ErrDown, err)
 	}
-	c.adopt(winner.state)
+	if err := c.adopt(winner.state); err != nil {
+		winner.Close()
+		return nil, fmt.Errorf("%w: it has a map of another lineage: %v", ErrDown, err)
+	}
 	return winner, nil
 }
 

@@ -129,7 +129,9 @@ func (c *Catalog) Health(ctx context.Context) Health {
 				return
 			}
 			defer conn.Close()
-			c.adopt(conn.state)
+			if c.adopt(conn.state) != nil {
+				return
+			}
 			first, err := conn.Get(ctx, electionPrefix, clientv3.WithFirstCreate()...)
 			mu.Lock()
 			defer mu.Unlock()

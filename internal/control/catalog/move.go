@@ -37,6 +37,8 @@ func (c *Catalog) Displaced() bool {
 func (c *Catalog) tryMoving(ctx context.Context) error {
 	if !c.Displaced() {
 		return nil
+	} else if c.Disputed() == ErrGivenUp {
+		return refusal{ErrGivenUp}
 	}
 	if err := c.checkNotReplaced(); err != nil {
 		return err
@@ -48,6 +50,9 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 	}
 	offers, err := c.refresh(ctx)
 	if err != nil || !c.Displaced() {
+		return err
+	}
+	if err := c.Disputed(); err != nil {
 		return err
 	}
 	if c.Check(ctx) == nil {
@@ -64,7 +69,7 @@ func (c *Catalog) tryMoving(ctx context.Context) error {
 }
 
 func (c *Catalog) enrolDisplaced(ctx context.Context) error {
-	seen, err := c.poll(ctx, offer{State: c.State()})
+	seen, err := c.poll(ctx, c.State())
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 
 func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 	t.Parallel()
-	c, node := unstarted(t, "first"), cluster.Node{ClientAddr: freeAddr(t)}
+	c, node := recoveredAlone(t), cluster.Node{ClientAddr: freeAddr(t)}
 	node.PeerAddr = withPort(node.ClientAddr, peerPort)
 	require.NoError(t, c.CheckGone(t.Context(), node))
 

@@ -15,7 +15,7 @@ import (
 const witnesses = 15
 
 // poll asks the nodes of our map, of another and of the flags which charter they run on.
-func (c *Catalog) poll(ctx context.Context, theirs offer) (sight, error) {
+func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
 	seen := c.newSight(theirs)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -31,10 +31,10 @@ func (c *Catalog) poll(ctx context.Context, theirs offer) (sight, error) {
 	return seen, ctx.Err()
 }
 
-func (c *Catalog) newSight(theirs offer) sight {
+func (c *Catalog) newSight(theirs *State) sight {
 	return sight{
-		name: c.cfg.Name, addr: c.cfg.Advertise, hints: c.cfg.hints(),
-		ours: c.State(), theirs: theirs.State, from: theirs.addr, answers: map[string]answer{},
+		name: c.cfg.Name, addr: c.cfg.Advertise, hints: c.cfg.hints(), ours: c.State(), theirs: theirs,
+		ran: c.ran, rehearsals: c.dispute.Load().Rehearsals, answers: map[string]answer{},
 	}
 }
 
@@ -63,9 +63,6 @@ func (s sight) toAsk() []string {
 	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
 		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }),
 		sampleOf(s.theirs, func(n cluster.Node) bool { return s.theirs.Seated(n.ID) }))
-	if s.from != "" && s.ours.hasEarlierGeneration(s.theirs) {
-		addrs = append(addrs, s.from)
-	}
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
 }

@@ -51,7 +51,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 		return err
 	}
 	if c.Displaced() {
-		seen, err := c.poll(ctx, offer{State: c.State()})
+		seen, err := c.poll(ctx, c.State())
 		if err := cmp.Or(err, seen.checkRebuild()); err != nil {
 			return err
 		}
@@ -85,9 +85,9 @@ func (c *Catalog) refresh(ctx context.Context) ([]offer, error) {
 	slices.SortFunc(offers, func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.Charter.ID, b.Charter.ID), cmp.Compare(b.Revision, a.Revision))
 	})
-	offers = slices.CompactFunc(offers, func(a, b offer) bool { return a.Charter.ID == b.Charter.ID })
+	offers = slices.CompactFunc(offers, func(a, b offer) bool { return a.Charter.ID == b.Charter.ID && a.isKinOf(b.State) })
 	for _, o := range offers {
-		_ = c.consider(ctx, o) // The caller goes by the map that the node then has.
+		_ = c.consider(ctx, o.State) // The caller goes by the map that the node then has.
 	}
 	return offers, ctx.Err()
 }

@@ -16,7 +16,9 @@ import (
 // ErrReplaced means that another machine has taken this node's name.
 var ErrReplaced = errors.New("another machine has taken this node's name")
 
-func (c *Catalog) replacedPath() string { return filepath.Join(c.cfg.Dir, "replaced") }
+const replacedName = "replaced"
+
+func (c *Catalog) replacedPath() string { return filepath.Join(c.cfg.Dir, replacedName) }
 
 // noteSuccessor is for before the next map is saved.
 func (c *Catalog) noteSuccessor(next *State) error {

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -25,11 +26,34 @@ func (n *testNode) change(change func(*State)) {
 	})
 }
 
+// recoverWith adds a recovery that the nodes have answered, and strangers in the place of all others.
+func recoverWith(s *State, nodes ...*testNode) {
+	answered := map[cluster.NodeID]cluster.RunID{}
+	for _, n := range s.Nodes {
+		answered[n.ID] = cluster.RunID(identity.Random())
+	}
+	for _, n := range nodes {
+		me, _ := n.self(s)
+		answered[me.ID] = cluster.RunID(n.cfg.Disks.Own().Runs[0].Nonce)
+	}
+	s.NewGeneration([]uint32{0}, 0)
+	s.Recover(answered)
+}
+
 // putBack stops the node, and gives it a stopped copy's directory.
 func (n *testNode) putBack(from *testNode) {
 	n.stop()
 	require.NoError(n.t, os.RemoveAll(n.cfg.Dir))
 	require.NoError(n.t, os.CopyFS(n.cfg.Dir, os.DirFS(from.cfg.Dir)))
+}
+
+// setAsideIfGivenUp does what package node does before a start.
+func (n *testNode) setAsideIfGivenUp() bool {
+	inherit := GivenUp(n.cfg.Dir)
+	if inherit != nil {
+		require.NoError(n.t, errors.Join(os.RemoveAll(n.cfg.Dir), inherit()))
+	}
+	return inherit != nil
 }
 
 func awaitCharter(id string, nodes ...*testNode) {
@@ -86,12 +110,10 @@ func TestCopyThatRanAtTheSameAddressesThrowsNobodyOut(t *testing.T) {
 	awaitRevision(n4.Map().Revision, nodes...)
 	late := n4.State().draft()
 	late.Nodes = late.Nodes[:3]
-	recovered := n4.State().draft()
-	recovered.NewGeneration([]uint32{0}, 0)
-	for _, s := range []*State{early, late, recovered} {
+	for _, s := range []*State{early, late} {
 		s.Revision += 100
-		require.Error(t, n4.consider(t.Context(), offer{State: s.seal()}))
-		require.Error(t, nodes[1].consider(t.Context(), offer{State: s}))
+		require.Error(t, n4.consider(t.Context(), s.seal()))
+		require.Error(t, nodes[1].consider(t.Context(), s))
 	}
 	requireListed(append(nodes, n4)...)
 
@@ -209,7 +231,7 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 				old, survivor := rebuiltWithout(t)
 				charter := old[0].State().Charter.ID
 				start(survivor)
-				survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+				survivor.change(func(s *State) { recoverWith(s, survivor) })
 				recovered := survivor.State()
 				// Its catalog is down, as the other members were on the disks that took the place of the old ones.
 				survivor.cfg.Trusted = make(chan struct{})
@@ -222,7 +244,7 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 				}
 				meet(old, survivor)
 				for _, n := range old {
-					eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n.Disputed(), "n3 has a map") })
+					eventually(t, func(t *assert.CollectT) { require.Equal(t, errDisputed, n.Disputed()) })
 				}
 				stop(append(old, survivor)...)
 				start(old...)
@@ -233,12 +255,15 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 
 				require.Equal(t, []string{"n1", "n2"}, old[0].Decide(t.Context(), isReal))
 				stop(old...)
+				for _, n := range old {
+					require.Equal(t, isReal, n.setAsideIfGivenUp())
+				}
 				start(append(old, survivor)...)
 				if isReal {
 					charter = recovered.Charter.ID
 				}
 				for _, n := range old {
-					_ = n.consider(t.Context(), offer{recovered, survivor.cfg.Listen})
+					_ = n.consider(t.Context(), recovered)
 					require.NoError(t, n.Disputed())
 					require.Equal(t, charter, n.State().Charter.ID)
 				}
@@ -248,24 +273,18 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 	}
 }
 
-func TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof(t *testing.T) {
+func TestSurvivorAtAnUnknownAddressStopsANode(t *testing.T) {
 	for _, by := range []string{"a call", "a handshake"} {
 		t.Run(by, func(t *testing.T) {
 			t.Parallel()
 			old, addr := found(t, 1)[0], freeAddr(t)
 			recovered := old.State().draft()
 			recovered.Charter.ID, recovered.Seats = "rebuilt", nil
-			recovered.NewGeneration([]uint32{0}, 0)
+			recoverWith(recovered)
 			recovered.seal()
 
-			// Each greeting notes whether the old node had stopped by then.
-			stopped := make(chan bool, 100)
 			mux := http.NewServeMux()
 			mux.HandleFunc("/catalog/state", func(w http.ResponseWriter, _ *http.Request) { w.Write(recovered.encoded) })
-			mux.HandleFunc("/catalog/hello", func(w http.ResponseWriter, _ *http.Request) {
-				stopped <- old.Disputed() != nil
-				json.NewEncoder(w).Encode(hello{Name: "n2", Cluster: recovered.ID, Charter: recovered.Charter.ID})
-			})
 			l, err := net.Listen("tcp", withPort(addr, peerPort))
 			require.NoError(t, err)
 			survivor := &http.Server{Handler: mux}
@@ -277,12 +296,11 @@ func TestSurvivorAtAnUnknownAddressStopsANodeBeforeItLooksForProof(t *testing.T)
 			} else {
 				old.NoteRecovery(withPort(addr, peerPort))
 			}
-			eventually(t, func(t *assert.CollectT) { require.Len(t, stopped, 2) })
-			require.Equal(t, []bool{false, true}, []bool{<-stopped, <-stopped})
+			eventually(t, func(t *assert.CollectT) { require.Error(t, old.Disputed()) })
 
 			// A node that follows this one must ask elsewhere. One that is about to act still gets the map.
 			_, err = old.fetch(t.Context(), old.cfg.Listen, old.State(), holdFor)
-			require.ErrorContains(t, err, "n2 has a map")
+			require.ErrorContains(t, err, "had no part in")
 			_, err = old.fetch(t.Context(), old.cfg.Listen, nil, 0)
 			require.NoError(t, err)
 		})
@@ -420,16 +438,19 @@ func TestOldMachinesGiveWayToTheirSuccessorsAfterARecovery(t *testing.T) {
 	t.Parallel()
 	old, survivor := rebuiltWithout(t)
 	start(survivor)
+	survivor.change(func(s *State) { recoverWith(s, survivor) })
 	successors := []*testNode{join(survivor, "n1"), join(survivor, "n2")}
-	survivor.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
 	recovered := survivor.State()
 	meet(old, append(successors, survivor)...)
-	awaitCharter(recovered.Charter.ID, old...)
-	require.True(t, old[0].Displaced())
+	for _, n := range old {
+		eventually(t, func(t *assert.CollectT) { require.Error(t, n.Disputed()) })
+		require.True(t, n.settle(recovered.LineageName().String()))
+	}
 
 	// They are most of the founders, and would move the catalog to themselves.
 	stop(append(successors, old...)...)
 	for _, n := range old {
+		require.True(t, n.setAsideIfGivenUp())
 		n.launch()
 	}
 	for _, n := range old {
@@ -445,11 +466,12 @@ func TestRecoveryOnACopyThatHasMovedOffDisplacesNobody(t *testing.T) {
 	stop(nodes...)
 	copies := []*testNode{copyOf(nodes[0]), copyOf(nodes[1]), copyOf(nodes[2])}
 	refound(copies...)
+	acquaint(copies...)
 	start(copies...)
-	copies[0].change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+	copies[0].change(func(s *State) { recoverWith(s, copies...) })
 	start(nodes...)
 	for _, n := range nodes {
-		require.Error(t, n.consider(t.Context(), offer{copies[0].State(), copies[0].cfg.Listen}))
+		require.Error(t, n.consider(t.Context(), copies[0].State()))
 	}
 }
 
@@ -490,7 +512,7 @@ func TestNodeLeavesNobodyBehindWhileItsCatalogStarts(t *testing.T) {
 	n4, n5 := join(survivor, "n4"), join(survivor, "n5")
 	survivor.cfg.Trusted = make(chan struct{})
 	meet(old, n4, n5, survivor)
-	require.Error(t, survivor.consider(t.Context(), offer{old[0].State(), old[0].cfg.Listen}))
+	require.Error(t, survivor.consider(t.Context(), old[0].State()))
 }
 
 func TestNodeOfADeadCatalogFollowsARebuildThatMissedAnEdit(t *testing.T) {
@@ -519,121 +541,89 @@ func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {
 		retired := rebuilt.draft()
 		retired.Retired = true
 		require.True(t, at(6).undoes(retired))
-		rebuilt.NewGeneration([]uint32{0}, 0)
-		require.True(t, at(6).undoes(rebuilt))
 	}
 }
 
-func TestOneRecoveryIsNotTakenForTwo(t *testing.T) {
-	first := &State{Charter: Charter{ID: "a"}}
-	first.Shards = 2
-	first.NewGeneration([]uint32{0}, 0)
-	rebuilt, byOldProgram := first.draft(), first.draft()
-	rebuilt.Charter.ID, byOldProgram.Issuers = "b", nil
-	for _, same := range []*State{rebuilt, byOldProgram} {
-		require.False(t, same.overrules(first) || first.overrules(same))
+func TestMapFromBeforeLineagesHasOneStepForAllItsRecoveries(t *testing.T) {
+	lineage := func(stored string) []cluster.Recovery {
+		var s State
+		require.NoError(t, json.Unmarshal([]byte(stored), &s))
+		// Once edited, it keeps that step, though its issuers are gone.
+		saved, err := json.Marshal(s.draft())
+		require.NoError(t, err)
+		var again State
+		require.NoError(t, json.Unmarshal(saved, &again))
+		require.Equal(t, s.Recoveries, again.Recoveries)
+		return s.Recoveries
 	}
-	for range 2 {
-		rebuilt.NewGeneration([]uint32{1}, 0)
-	}
-	require.False(t, first.overrules(rebuilt))
-	require.Equal(t, map[uint64]Issuer{1: {Charter: "a", Revision: 1}, 3: {Charter: "b", Revision: 1}}, rebuilt.Issuers)
-	require.Len(t, first.Issuers, 1)
+	require.Empty(t, lineage(`{"id":"a"}`))
+	require.Empty(t, lineage(`{"generations":[2,1],"restore":{"first":1,"last":2}}`))
+	recovered := lineage(`{"revision":5,"generations":[0,7],"issuers":{"7":{"charter":"a","revision":4}}}`)
+	require.Len(t, recovered, 1)
+	require.EqualValues(t, 7, recovered[0].Generation)
+	require.Equal(t, recovered, lineage(`{"revision":9,"generations":[0,7],"issuers":{"7":{"charter":"a","revision":4}}}`))
+	require.NotEqual(t, recovered, lineage(`{"generations":[0,7],"issuers":{"7":{"charter":"b","revision":4}}}`))
+	require.NotEqual(t, recovered, lineage(`{"generations":[7,0]}`))
 }
 
-func TestHigherGenerationOverrulesNoLaterRecoveryThatItLacks(t *testing.T) {
-	const at = 100
-	lower := &State{Charter: Charter{ID: "a"}}
-	lower.Shards, lower.Revision = 1, 5
-	lower.NewRecovery([]uint32{0}, 0, at)
-	lower.Revision = 9
-	for name, test := range map[string]struct {
-		forked, time uint64
-		clash        bool
-	}{
-		"an earlier recovery":                {5, at - 1, true},
-		"a later recovery":                   {5, at + 1, false},
-		"a restore":                          {5, 0, false},
-		"the next, on clocks that went back": {6, at - 1, false},
-	} {
-		higher := &State{Charter: Charter{ID: "b", Earlier: map[string]uint64{"a": test.forked}}}
-		higher.Shards = 1
-		higher.NewRecovery([]uint32{0}, 7, test.time)
-		require.True(t, higher.overrules(lower), name)
-		require.Equal(t, test.clash, lower.clashesWith(higher), name)
-		require.Equal(t, test.clash, higher.clashesWith(lower), name)
-	}
-}
-
-func TestRecoveryIsDisputedUntilOurOwnCatalogConfirmsIt(t *testing.T) {
-	for _, refuted := range []bool{false, true} {
-		t.Run(fmt.Sprint("refuted ", refuted), func(t *testing.T) {
-			effort.SkipUnlessThorough(t)
+// A copy at the same addresses keeps the charter, so the word of etcd proves nothing.
+func TestOwnCatalogsRecoveryIsTakenOnlyByADiskThatAnswered(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		t.Run(fmt.Sprint("answered ", answered), func(t *testing.T) {
 			t.Parallel()
 			n1 := found(t, 1)[0]
 			n2 := join(n1, "n2")
-			n2.stop()
-			n1.change(func(s *State) { s.NewGeneration([]uint32{0}, 0) })
+			stop(n1, n2)
 			acquaint(n1, n2)
-			if refuted {
-				refute(n1, n2)
-			}
-			require.NoError(t, n1.Suspend(t.Context(), MaxSuspension))
-			eventually(t, func(t *assert.CollectT) { require.Error(t, n1.Check(n1.ctx)) })
+			refute(n1, n2) // As a survivor from a copy is.
+			start(n1)
+			n1.change(func(s *State) { recoverWith(s, map[bool][]*testNode{false: {n1}, true: {n1, n2}}[answered]...) })
 			start(n2)
-			eventually(t, func(t *assert.CollectT) { require.Error(t, n2.Disputed()) })
-			require.Zero(t, n2.State().Generation(0))
-			require.NoError(t, n1.Suspend(t.Context(), 0))
-			eventually(t, func(t *assert.CollectT) { require.NoError(t, n2.Disputed()) })
-			require.NotZero(t, n2.State().Generation(0))
+			eventually(t, func(t *assert.CollectT) {
+				require.Equal(t, answered, n2.Check(n2.ctx) == nil)
+				require.Equal(t, answered, n2.Disputed() == nil)
+			})
+			require.Equal(t, answered, n2.State().isKinOf(n1.State()))
 		})
 	}
 }
 
-// unstarted returns a catalog that has a map of two shards, whose one seat is at an address where nothing answers.
-func unstarted(t *testing.T, charter string, recovered ...uint32) *Catalog {
+// recoveredAlone returns a catalog that has not started, with a recovery that no other has.
+func recoveredAlone(t *testing.T) *Catalog {
 	c, err := New(newFounders(t, 1)[0].cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
-	s := &State{Seats: []cluster.NodeID{1}, Charter: Charter{ID: charter, Revision: 1}}
+	s := &State{Seats: []cluster.NodeID{1}, Charter: Charter{ID: "first", Revision: 1}}
 	s.Revision, s.Shards, s.Placements = 1, 2, make([]cluster.Placement, 2)
 	s.Nodes = []cluster.Node{{ID: 1, Name: "away", ClientAddr: freeAddr(t)}}
-	s.NewGeneration(recovered, 0)
+	recoverWith(s)
 	c.state.Store(s.seal())
 	return c
 }
 
 func TestOnlyOneOfTwoRecoveredSidesGoesOn(t *testing.T) {
 	t.Parallel()
-	kept, other := unstarted(t, "kept", 0), unstarted(t, "other", 1)
-	kept.openDispute(other.State(), "n3")
-	other.openDispute(kept.State(), "n1")
+	kept, other := recoveredAlone(t), recoveredAlone(t)
+	require.Equal(t, errDisputed, kept.consider(t.Context(), other.State()))
+	require.Equal(t, errDisputed, other.consider(t.Context(), kept.State()))
 	for _, c := range []*Catalog{kept, other} {
-		require.False(t, c.settle(true, "kept"), "a recovery is undone")
-		require.Equal(t, c == kept, c.settle(false, "kept"))
+		require.False(t, c.settle(recoveredAlone(t).State().LineageName().String()), "the word is about a third side")
+		require.True(t, c.settle(kept.State().LineageName().String()))
 	}
-	require.NoError(t, kept.Disputed())
-	require.ErrorContains(t, other.Disputed(), "Only one side can be kept")
+	require.Equal(t, ErrGivenUp, other.Disputed())
+
+	later := other.State().draft()
+	recoverWith(later)
+	require.Error(t, kept.consider(t.Context(), later))
+	require.NoError(t, kept.Disputed(), "nor does a later recovery on that side stop it")
 }
 
-func TestNodeHaltsWhileItWaitsForARecoveryToBeConfirmed(t *testing.T) {
-	t.Parallel()
-	c := unstarted(t, "first")
-	recovered := c.State().draft()
-	recovered.NewGeneration([]uint32{0}, 0)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	// The lock keeps the wait from ending in a dispute.
-	c.weighing.Lock()
-	ended := make(chan error, 1)
-	go func() { ended <- c.confirm(ctx, recovered.seal()) }()
-	eventually(t, func(t *assert.CollectT) { require.Len(t, c.Changed(), 1) })
-	require.True(t, c.Halted())
-
-	<-c.Changed()
-	cancel()
-	c.weighing.Unlock()
-	require.ErrorIs(t, <-ended, ErrDown)
-	require.False(t, c.Halted())
-	require.Len(t, c.Changed(), 1)
+func TestDisplacedNodeShowsNoMapToAnotherLineage(t *testing.T) {
+	c := recoveredAlone(t)
+	c.State().Nodes[0].Name = c.cfg.Name
+	for lineage, status := range map[string]int{c.State().LineageName().String(): http.StatusOK, "other": http.StatusConflict} {
+		answer := httptest.NewRecorder()
+		c.serveState(answer, httptest.NewRequest("GET", "/catalog/state?lineage="+lineage, nil))
+		require.Equal(t, status, answer.Code)
+	}
 }

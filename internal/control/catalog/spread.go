@@ -28,17 +28,23 @@ const (
 
 var errNothingNewer = errors.New("no map there yet")
 
-// serveState answers with a state newer than ?after=, or of another ?charter=, waiting up to ?wait=.
+// serveState answers with a state newer than ?after=, or of another ?charter= or ?lineage=, waiting up to ?wait=.
 func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
 	wait, _ := time.ParseDuration(r.FormValue("wait"))
-	charter := r.FormValue("charter")
+	charter, lineage := r.FormValue("charter"), r.FormValue("lineage")
 	c.NoteCaller(r)
 	timeout := time.After(min(wait, holdFor))
 	for {
 		s, newer := c.Watch()
+		foreign := s != nil && lineage != "" && lineage != s.LineageName().String()
+		if foreign && c.Displaced() {
+			// It serves nobody, so there is no need to halt the caller. Its disk is most likely from a copy at other addresses.
+			http.Error(w, "this node is not at its address in its own map", http.StatusConflict)
+			return
+		}
 		// A caller that waits is only following. One that does not is about to act, and must hear of every map.
-		if s != nil && (charter != "" && charter != s.Charter.ID || s.Revision > after && (wait == 0 || !c.withholds(s))) {
+		if s != nil && (foreign || charter != "" && charter != s.Charter.ID || s.Revision > after && (wait == 0 || !c.withholds(s))) {
 			c.showDisk(w)
 			_, _ = w.Write(s.encoded)
 			return
@@ -112,20 +118,19 @@ func (c *Catalog) callersOffer(ctx context.Context) offer {
 	if err != nil || s.ID != ours.ID {
 		return offer{}
 	}
-	if _, forked := ours.forkFrom(s); s.Charter.ID != ours.Charter.ID && !forked && !ours.hasEarlierGeneration(s) {
+	if _, forked := ours.forkFrom(s); s.Charter.ID != ours.Charter.ID && !forked && s.isKinOf(ours) {
 		return offer{}
 	}
 	return offer{s, caller}
 }
 
-// fetch asks the node at addr for a state that is newer than known, or of another charter.
-// With errRefuted it returns the state too.
+// fetch asks the node at addr for a state that is newer than known, or of another charter or lineage.
 func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
 	calling, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
 	path := fmt.Sprintf("/catalog/state?wait=%v", wait)
 	if known != nil {
-		path += fmt.Sprintf("&after=%d&charter=%s", known.Revision, known.Charter.ID)
+		path += fmt.Sprintf("&after=%d&charter=%s&lineage=%s", known.Revision, known.Charter.ID, known.LineageName())
 	}
 	data, header, err := c.exchange(calling, http.MethodGet, addr, path)
 	if err != nil {
@@ -138,8 +143,11 @@ func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait tim
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.vet(ctx, header, 0); err != nil {
-		return s, fmt.Errorf("%s: %w", addr, err)
+	// Marks are of one lineage. A survivor that was put back from a copy fails those of the machines that it gave up.
+	if ours := c.State(); ours != nil && s.isKinOf(ours) {
+		if _, err := c.vet(ctx, header, 0); err != nil {
+			return nil, fmt.Errorf("%s: %w", addr, err)
+		}
 	}
 	return s, nil
 }
@@ -150,13 +158,10 @@ func (c *Catalog) pull(addr string) error {
 	switch {
 	case errors.Is(err, errNothingNewer):
 		return nil
-	case errors.Is(err, errRefuted):
-		c.considerRefuted(c.ctx, offer{s, addr})
-		return err
 	case err != nil:
 		return err
 	}
-	return c.consider(c.ctx, offer{s, addr})
+	return c.consider(c.ctx, s)
 }
 
 // follow keeps this node's state fresh. When its parent fails it asks any
@@ -166,7 +171,7 @@ func (c *Catalog) follow() {
 	hints := c.cfg.hints()
 	for turn := 1; c.ctx.Err() == nil; turn++ {
 		if o := c.callersOffer(c.ctx); o.State != nil {
-			_ = c.consider(c.ctx, o)
+			_ = c.consider(c.ctx, o.State)
 		}
 		s := c.State()
 		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return n.Name == c.cfg.Name })

@@ -1,12 +1,13 @@
 package catalog
 
 import (
-	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"maps"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
@@ -27,18 +28,8 @@ type State struct {
 	Charter Charter           `json:"charter"`
 	// LastCut is the cluster time of the latest backup that has said so.
 	LastCut uint64 `json:"last_cut,omitempty"`
-	// Issuers has the edit that issued each generation in use, as numbers alone don't order those of two charters. An edit by 1.0.0 empties it.
-	Issuers map[uint64]Issuer `json:"issuers,omitempty"`
 
 	encoded []byte
-}
-
-// Issuer is an edit that issued a generation.
-type Issuer struct {
-	Charter  string `json:"charter"`
-	Revision uint64 `json:"revision"`
-	// Time is the cluster time of a recovery, and 0 for a restore.
-	Time uint64 `json:"time,omitempty"`
 }
 
 // Charter is how the etcd cluster began.
@@ -69,35 +60,30 @@ func (s *State) NewGeneration(shards []uint32, floor uint64) uint64 {
 	for _, shard := range shards {
 		generations[shard] = next
 	}
-	issuers := map[uint64]Issuer{next: {Charter: s.Charter.ID, Revision: s.Revision + 1}}
-	for generation, issuer := range s.Issuers {
-		if slices.Contains(generations, generation) {
-			issuers[generation] = issuer
+	s.Generations = generations
+	return next
+}
+
+// Recover extends the lineage by the generation that was just issued, if every node has answered. It is for use inside an edit.
+func (s *State) Recover(answered map[cluster.NodeID]cluster.RunID) bool {
+	return s.Extend(cluster.Recovery{ID: identity.Random(), Generation: slices.Max(s.Generations)}, answered)
+}
+
+// UnmarshalJSON gives a lineage to a map from before format 5. One step stands for all its recoveries, and every node works out the same.
+func (s *State) UnmarshalJSON(data []byte) error {
+	type fields State
+	stored := struct {
+		*fields
+		Issuers json.RawMessage `json:"issuers"`
+	}{fields: (*fields)(s)}
+	err := json.Unmarshal(data, &stored)
+	for shard := range uint32(len(s.Generations)) {
+		if len(s.Recoveries) == 0 && s.IsRecovered(shard) {
+			sum := xxhash.Sum64String(fmt.Sprint(s.Generations, string(stored.Issuers)))
+			s.Recoveries = []cluster.Recovery{{ID: sum | 1, Generation: slices.Max(s.Generations)}}
 		}
 	}
-	s.Generations, s.Issuers = generations, issuers
-	return next
-}
-
-// NewRecovery is NewGeneration for a recovery, which is made at the cluster time now.
-func (s *State) NewRecovery(shards []uint32, floor, now uint64) uint64 {
-	next := s.NewGeneration(shards, floor)
-	issuer := s.Issuers[next]
-	issuer.Time = now
-	s.Recoveries = append(slices.Clone(s.Recoveries), cluster.Recovery{ID: identity.Random(), Generation: next})
-	s.Issuers[next] = issuer
-	return next
-}
-
-// SumGenerations returns a digest of all shards' generations and their issuers, or 0 if none was ever recovered or restored.
-func (s *State) SumGenerations() uint64 {
-	if len(s.Generations) == 0 {
-		return 0
-	}
-	sum := fnv.New64a()
-	_ = binary.Write(sum, binary.LittleEndian, s.Generations) // A hash takes all.
-	fmt.Fprint(sum, s.Issuers)
-	return sum.Sum64()
+	return err
 }
 
 // Seated reports whether a node should run an etcd member.

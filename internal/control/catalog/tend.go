@@ -103,7 +103,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		s.brokenSince.Store(nil)
 		s.empty.Store(false)
 		s.readAt.Store(new(time.Now()))
-		s.c.adopt(own.state)
+		_ = s.c.adopt(own.state) // The node then halts, or goes without a catalog.
 		if !slices.Equal(seats, own.state.Seats) {
 			seats = own.state.Seats
 			s.keepHouse(ctx, own)

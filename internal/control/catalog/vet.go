@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -33,6 +34,10 @@ func (c *Catalog) showDisk(w http.ResponseWriter) {
 		history, _ := json.Marshal(c.cfg.Disks.Own()) // It is plain numbers.
 		w.Header().Set(diskHeader, string(history))
 	}
+}
+
+func (c *Catalog) ran(run cluster.RunID) bool {
+	return c.cfg.Disks != nil && slices.ContainsFunc(c.cfg.Disks.Own().Runs, func(r identity.Run) bool { return r.Nonce == uint64(run) })
 }
 
 // vet weighs the disk that an answer came from, which is taken to be disk if the answer does not say.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +17,7 @@ import (
 //  2. No node takes back a recovery or a retirement.
 //  3. A node gives up its place only to a recovery or a retirement.
 //
-// An operator who decides a dispute knows which charters were rehearsed.
+// An operator who decides a dispute knows which recoveries were rehearsed.
 type world struct {
 	t        *testing.T
 	machines []*machine
@@ -26,6 +25,9 @@ type world struct {
 	latest    map[string]*State
 	rehearsed map[string]bool
 	story     []string
+	// drawn counts the ids of runs and recoveries, and inLab has the recoveries that copies made.
+	drawn uint64
+	inLab map[uint64]bool
 }
 
 type machine struct {
@@ -40,6 +42,7 @@ type machine struct {
 type disk struct {
 	id    int
 	state *State
+	lives []cluster.RunID
 	// member is the charter whose etcd has files here.
 	member  string
 	fellows []int
@@ -51,7 +54,7 @@ type disk struct {
 }
 
 func newWorld(t *testing.T, count int) *world {
-	w := &world{t: t, latest: map[string]*State{}, rehearsed: map[string]bool{}}
+	w := &world{t: t, latest: map[string]*State{}, rehearsed: map[string]bool{}, inLab: map[uint64]bool{}}
 	s := &State{Seats: []cluster.NodeID{1, 2, 3}, Charter: Charter{ID: "first", Revision: 1}}
 	s.Revision, s.Shards, s.Placements = 1, 1, []cluster.Placement{{}}
 	var hints []string
@@ -76,7 +79,13 @@ func newWorld(t *testing.T, count int) *world {
 func (w *world) add(name, addr string, hints []string, s *State) *machine {
 	m := &machine{name: name, addr: addr, hints: hints, up: true, disk: disk{id: len(w.machines), state: s}}
 	w.machines = append(w.machines, m)
+	w.beginRun(m)
 	return m
+}
+
+func (w *world) beginRun(m *machine) {
+	w.drawn++
+	m.lives = append(slices.Clone(m.lives), cluster.RunID(w.drawn))
 }
 
 func (w *world) note(format string, args ...any) {
@@ -102,7 +111,7 @@ func (m *machine) placedIn(s *State) bool {
 
 func (m *machine) runs() bool { return m.up && m.placedIn(m.state) }
 
-func (m *machine) disputes() bool { return m.Rival != nil && m.Rival.overrules(m.state) }
+func (m *machine) disputes() bool { return m.Rival != nil && m.state.lacksRecoveryOf(m.Rival) }
 
 func (w *world) at(addr string) *machine {
 	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.up && m.addr == addr }); i >= 0 {
@@ -123,6 +132,7 @@ func (w *world) start(machines ...*machine) {
 		if w.at(m.addr) == nil && !m.replaced {
 			w.note("start %s", m)
 			m.up = true
+			w.beginRun(m)
 		}
 	}
 }
@@ -138,8 +148,13 @@ func (w *world) works(s *State) bool {
 	return 2*votes > len(s.Seats)
 }
 
+// worksFor reports whether a node's catalog works, and holds a map of its lineage.
+func (w *world) worksFor(m *machine) bool {
+	return w.works(m.state) && w.latest[m.charter()].isKinOf(m.state)
+}
+
 func (w *world) edit(m *machine, what string, change func(*State)) bool {
-	if !m.up || !w.works(m.state) {
+	if !m.up || !w.worksFor(m) {
 		return false
 	}
 	w.note("%s at %s", what, m)
@@ -156,7 +171,7 @@ func (w *world) retire(m *machine) { w.edit(m, "retire", func(s *State) { s.Reti
 
 // seat has a node's member rejoin, or gives it a free seat.
 func (w *world) seat(m *machine) {
-	if !m.runs() || !w.works(m.state) || m.member == m.charter() {
+	if !m.runs() || !w.worksFor(m) || m.member == m.charter() {
 		return
 	}
 	s := w.latest[m.charter()]
@@ -185,7 +200,7 @@ func (w *world) rebuild(m *machine) bool {
 			offers = append(offers, offer{State: other.state})
 		}
 	}
-	if !m.up || w.works(m.state) || checkBasis(m.state, offers) != nil || w.poll(m, m.state, "").checkRebuild() != nil {
+	if !m.up || w.worksFor(m) || checkBasis(m.state, offers) != nil || w.poll(m, m.state).checkRebuild() != nil {
 		return false
 	}
 	w.recharter(m, m)
@@ -213,19 +228,38 @@ func (w *world) recover(survivor *machine, suffix string, lost ...*machine) (suc
 	if !w.works(survivor.state) {
 		w.recharter(survivor)
 	}
-	w.edit(survivor, "recover", func(s *State) {
-		s.NewGeneration([]uint32{0}, uint64(len(w.story)))
-		for _, m := range lost {
-			s.Nodes[slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == m.name })].ClientAddr = m.addr + suffix
+	for _, m := range lost {
+		next := w.add(m.name, m.addr+suffix, []string{survivor.addr}, nil)
+		next.lab, next.rehearsal, next.fellows = m.lab, m.rehearsal, []int{survivor.id}
+		next.state, successors = survivor.state, append(successors, next)
+	}
+	w.edit(survivor, "enrol", func(s *State) {
+		for _, m := range successors {
+			s.Nodes[slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Name == m.name })].ClientAddr = m.addr
 		}
 	})
-	for _, m := range lost {
-		next := w.add(m.name, m.addr+suffix, []string{survivor.addr}, survivor.state)
-		next.lab, next.rehearsal, next.fellows = m.lab, m.rehearsal, []int{survivor.id}
+	w.extend(survivor)
+	for _, next := range successors {
+		next.state = survivor.state
 		w.seat(next)
-		successors = append(successors, next)
 	}
 	return successors
+}
+
+// extend has a node's catalog record a recovery. For a node that does not run on that side, a machine that the story leaves out answers.
+func (w *world) extend(by *machine) {
+	w.edit(by, "recover", func(s *State) {
+		answered := map[cluster.NodeID]cluster.RunID{}
+		for _, n := range s.Nodes {
+			w.drawn++
+			answered[n.ID] = cluster.RunID(w.drawn)
+			if m := w.at(n.ClientAddr); m != nil && m.lab == by.lab {
+				answered[n.ID] = m.lives[len(m.lives)-1]
+			}
+		}
+		s.Extend(cluster.Recovery{ID: w.drawn}, answered)
+		w.inLab[w.drawn] = by.rehearsal
+	})
 }
 
 // rehearse stops all, and runs copies of them. At the same addresses, the caller must stop those before it starts the originals.
@@ -240,6 +274,7 @@ func (w *world) rehearse(suffix string) (copies []*machine) {
 		twin := w.add(m.name, m.addr+suffix, hints, nil)
 		twin.disk, twin.lab = m.disk, true
 		twin.rehearsal, twin.copied = true, true
+		w.beginRun(twin)
 		copies = append(copies, twin)
 	}
 	w.recharter(copies[0], copies...)
@@ -262,12 +297,12 @@ func (m *machine) knows(other *machine) bool {
 }
 
 func (m *machine) refutes(other *machine) bool {
-	return m.runs() && (other.copied && !m.rehearsal || m.copied && !other.rehearsal || other.restored && m.state.hasEarlierGeneration(other.state))
+	return m.runs() && (other.copied && !m.rehearsal || m.copied && !other.rehearsal || other.restored && m.state.lacksRecoveryOf(other.state))
 }
 
 // hears reports whether a node would read another's map.
 func (w *world) hears(m, other *machine) bool {
-	return other != m && other.up && (!m.refutes(other) || other.state.overrules(m.state))
+	return other != m && other.up && (other.state.isKinOf(m.state) && !m.refutes(other) || !other.state.isKinOf(m.state) && other.runs())
 }
 
 // empty starts a machine on a new disk, and has another call it before any that its flags name is up.
@@ -295,16 +330,20 @@ func (w *world) decideAny() {
 	for _, m := range w.machines {
 		switch {
 		case !m.up || !m.disputes():
-		case w.rehearsed[m.Rival.Charter.ID]:
-			m.dispute = dispute{Rehearsed: append(m.Rehearsed, m.Rival.Charter.ID)}
+		case w.inLab[m.state.partsAt(m.Rival)]:
+			m.dispute = dispute{Rehearsals: append(m.Rehearsals, m.state.partsAt(m.Rival))}
 		default:
-			w.take(m, m.Rival)
+			rival := m.Rival
+			m.up, m.replaced = m.placedIn(rival), !m.placedIn(rival)
+			m.disk = disk{id: -1, state: rival, rehearsal: m.lab}
+			w.beginRun(m)
 		}
 	}
 }
 
-func (w *world) poll(m *machine, theirs *State, from string) sight {
-	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, from: from, answers: map[string]answer{}}
+func (w *world) poll(m *machine, theirs *State) sight {
+	seen := sight{name: m.name, addr: m.addr, hints: m.hints, ours: m.state, theirs: theirs, answers: map[string]answer{}}
+	seen.ran, seen.rehearsals = func(run cluster.RunID) bool { return slices.Contains(m.lives, run) }, m.Rehearsals
 	for _, addr := range seen.toAsk() {
 		seen.answers[addr] = answer{}
 		if other := w.at(addr); other != nil && other.runs() && other.name != m.name {
@@ -318,27 +357,27 @@ func (w *world) poll(m *machine, theirs *State, from string) sight {
 // meet has a node consider the map of one that it would ask, or that would call it. It reports whether anything changed.
 func (w *world) meet(m, other *machine) bool {
 	_, descends := m.state.forkFrom(other.state)
-	calls := other.knows(m) && (descends || m.charter() == other.charter() || m.state.hasEarlierGeneration(other.state))
-	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls || slices.Contains(m.Rehearsed, other.charter()) {
+	calls := other.knows(m) && (descends || m.charter() == other.charter() || !m.state.isKinOf(other.state))
+	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls {
 		return false
 	}
 	before, theirs := m.state, other.state
-	if w.works(m.state) {
+	if w.worksFor(m) {
 		w.take(m, w.latest[m.charter()])
 	}
-	if w.works(theirs) {
+	if w.works(theirs) && theirs.isKinOf(m.state) {
 		theirs = w.latest[theirs.Charter.ID]
 	}
-	seen := w.poll(m, theirs, other.addr)
-	seen.oursWorks, seen.theirsWorks = w.works(m.state), w.works(theirs)
-	_, isDisputed := errors.AsType[disputed](seen.judge())
+	seen := w.poll(m, theirs)
+	seen.oursWorks, seen.theirsWorks = w.worksFor(m), w.works(theirs)
+	ownCatalog := m.charter() == theirs.Charter.ID && m.state.isKinOf(theirs)
 	switch {
 	case !m.up:
-	case m.charter() != theirs.Charter.ID && isDisputed, m.charter() == theirs.Charter.ID && (m.refutes(other) || m.runs() && m.state.hasEarlierGeneration(theirs)):
+	case !ownCatalog && seen.judge() == errDisputed:
 		m.Rival = theirs
-	case m.charter() == theirs.Charter.ID && theirs.Revision > m.state.Revision, m.charter() != theirs.Charter.ID && seen.judge() == nil:
+	case ownCatalog && theirs.Revision > m.state.Revision, !ownCatalog && seen.judge() == nil:
 		w.take(m, theirs)
-	case !m.runs() && w.works(m.state) && w.poll(m, m.state, "").checkEnrolment() == nil:
+	case !m.runs() && !m.disputes() && w.worksFor(m) && w.poll(m, m.state).checkEnrolment() == nil:
 		w.require(!w.rehearsed[m.charter()] || m.lab, "a real machine enrols with a rehearsal")
 	}
 	return m.state != before
@@ -349,9 +388,10 @@ func (w *world) take(m *machine, s *State) {
 		w.note("%s takes %s", m, s.Charter.ID)
 	}
 	w.require(!w.rehearsed[s.Charter.ID] || m.rehearsal, "a real disk takes a rehearsal's map")
-	w.require(!s.hasEarlierGeneration(m.state) && (s.Retired || !m.state.Retired), "a recovery or a retirement is undone")
+	w.require(!w.inLab[m.state.partsAt(s)] || m.rehearsal, "a real disk takes a rehearsed recovery")
+	w.require(!s.lacksRecoveryOf(m.state) && (s.Retired || !m.state.Retired), "a recovery or a retirement is undone")
 	if m.runs() && !m.placedIn(s) {
-		w.require(s.overrules(m.state), "a sound node is thrown out")
+		w.require(s.retires(m.state) || !s.isKinOf(m.state), "a sound node is thrown out")
 		m.up, m.replaced = false, true
 	}
 	m.state = s

@@ -25,6 +25,9 @@ func (c *Core) Restore(summary shard.Summary, generation uint64, data state.Stag
 	c.refound(c.layout.Restore.Source, summary, generation, data, reply)
 }
 
+// Run names this life of the node's process.
+func (c *Core) Run() cluster.RunID { return cluster.RunID(c.config.Nonce) }
+
 // Remains describes all the node's replicas. It returns false while one may be left out, or may be on a disk that is about to be given up.
 func (c *Core) Remains() (all []shard.Remains, known bool) {
 	for _, s := range c.slots {

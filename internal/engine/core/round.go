@@ -113,9 +113,6 @@ func (c *Core) takeMap(next *cluster.Map) {
 			s.touch()
 		}
 	}
-	if lastRecovery(next) > lastRecovery(c.layout) && (c.layout.Retired || c.doubt.open) {
-		c.peers.ForgetAbsent()
-	}
 	c.layout, c.standing.rewatch = next, true
 	c.retireSuperseded()
 }
@@ -183,6 +180,7 @@ func (c *Core) sendPackets() {
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock, heartbeat.Roll = c.clock.Read(), c.clock.RollFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
+		heartbeat.Lineage = c.layout.Greet(node)
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))
 		c.host.Send(node, packet)

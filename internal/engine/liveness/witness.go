@@ -31,7 +31,7 @@ func (w *witness) against(boot identity.Mark) identity.Mark {
 	return w.witnessed
 }
 
-// see takes a later mark. An empty one stands for ForgetAbsent.
+// see takes a later mark. An empty one, which format 4 logged, forgets all.
 func (w *witness) see(mark identity.Mark) {
 	if mark == (identity.Mark{}) {
 		*w = witness{}
@@ -128,17 +128,6 @@ func (t *Table) Refutes(other *identity.Identity) bool {
 	return len(other.Runs) > 0 && slices.ContainsFunc(t.peers, func(p *peer) bool {
 		return fails(p.witnessed) || slices.ContainsFunc(p.former, fails)
 	})
-}
-
-// ForgetAbsent drops our marks of the nodes that we have no contact with. It is for a node that has
-// missed a recovery: the survivor may have come from a copy, and would never live up to them.
-func (t *Table) ForgetAbsent() {
-	for _, p := range t.peers {
-		if !p.inContact {
-			p.see(identity.Mark{})
-			p.unlogged = true
-		}
-	}
 }
 
 // AppendMarks appends the marks that changed since the last call, or all of them.

@@ -160,12 +160,8 @@ func (m *move) tellDeparted() {
 		m.ownership.logTime()
 	case m.state.Applied.Index >= m.settledAt:
 		for _, id := range m.departed {
-			kind := wire.Removed
-			if id.Generation() < m.state.Replica.Generation() {
-				kind = wire.Supplanted
-			}
 			if id.Node() != m.state.Replica.Node() {
-				m.tell(id.Node(), wire.Message{Kind: kind, ID: uint64(id)})
+				m.tell(id.Node(), wire.Message{Kind: wire.Removed, ID: uint64(id)})
 			}
 		}
 		m.departed, m.unannounced = nil, false

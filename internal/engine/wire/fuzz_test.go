@@ -50,7 +50,6 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Owner, Node: 3, Term: 4},
 		{Kind: wire.IsMember, ID: 6},
 		{Kind: wire.Removed, ID: 6},
-		{Kind: wire.Supplanted, ID: 6},
 		{Kind: wire.HowFar, ID: 7},
 		{Kind: wire.Word, ID: 7, Term: 3, Last: raftlog.EntryID{Index: 9, Term: 2}, Body: []byte("word")},
 		{Kind: wire.StillLeads, ID: 6, Term: 3},

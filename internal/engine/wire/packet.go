@@ -23,6 +23,7 @@ const (
 	suspectNote
 	clockNote
 	retiredNote
+	lineageNote
 	rollNote
 	linkNote
 	strayedNote
@@ -140,6 +141,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Since != 0 {
 		buf = codec.AppendUint(append(buf, sinceNote), h.Since)
 	}
+	if g := h.Lineage; g.Last != 0 {
+		buf = codec.AppendFixed(codec.AppendFixed(append(buf, lineageNote), g.Last), g.Welcome)
+	}
 	if h.Retired {
 		buf = append(buf, retiredNote)
 	}
@@ -197,6 +201,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Strayed = r.Uint()
 		case part == sinceNote:
 			h.Since = r.Uint()
+		case part == lineageNote:
+			h.Lineage = cluster.Greeting{Last: r.Fixed(), Welcome: r.Fixed()}
 		case part == retiredNote:
 			h.Retired = true
 		case part == clockNote:

@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -27,6 +28,18 @@ func Distrusts(err error) bool {
 func (d *Directory) Disown() error {
 	path := d.path(dataName, identityName)
 	return errors.Join(d.fs.Rename(path, path+disowned), d.sync(dataName))
+}
+
+// givenUpName is an empty file in data whose history an operator has given up.
+const givenUpName = "given-up"
+
+// GiveUp sets the data aside now, before anything uses it. It may have writes that no other disk ever had, so only an operator deletes it.
+func (d *Directory) GiveUp() error {
+	if err := errors.Join(d.write(d.path(dataName, givenUpName), nil), d.Disown()); err != nil {
+		return err
+	}
+	d.Cluster, d.node, d.Reopened, d.NotMissed = "", "", false, false
+	return d.openData()
 }
 
 // shortName is an empty file in disowned data.
@@ -75,13 +88,14 @@ func (d *Directory) SetAside() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) }), err
 }
 
-// Droppable returns the paths of the data set aside that is of the present cluster.
+// Droppable returns the paths of the data set aside that is of the present cluster, and was not given up.
 // Of any other data, this cluster's health says nothing, so only an operator deletes it.
 func (d *Directory) Droppable() ([]string, error) {
 	names, err := d.SetAside()
 	var paths []string
 	for _, name := range names {
-		if d.Cluster != "" && strings.HasSuffix(name, "-of-"+d.Cluster) {
+		_, unmarked := d.fs.Stat(d.path(name, givenUpName))
+		if d.Cluster != "" && strings.HasSuffix(name, "-of-"+d.Cluster) && errors.Is(unmarked, fs.ErrNotExist) {
 			paths = append(paths, d.path(name))
 		}
 	}

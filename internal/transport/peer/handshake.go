@@ -90,6 +90,8 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 		return 0, fmt.Errorf("this node speaks %q, not %.40q", protocol, spoken)
 	case query.Get("cluster") != l.config.Cluster:
 		return 0, fmt.Errorf("this node belongs to cluster %q, not %.80q", l.config.Cluster, query.Get("cluster"))
+	case r.Header.Get(recoveriesHeader) != strconv.FormatUint(l.recoveries(), 10):
+		return 0, errors.New("this node's map has other recoveries")
 	case query.Get("to") != strconv.Itoa(int(l.config.Self)):
 		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
 	case err != nil || from == 0:

@@ -73,7 +73,7 @@ func TestHandshakeTellsOfOtherRecoveries(t *testing.T) {
 		old, survivor, stranger := start(1, "test", 0), start(2, "test", 7), start(3, "other", 9)
 
 		_, err := old.OpenStream(t.Context(), 2)
-		require.Equal(t, refused, err != nil)
+		require.ErrorContains(t, err, "other recoveries")
 		require.Equal(t, "1 asks "+survivor.server.Listener.Addr().String(), await(t, told))
 		survivor.OpenStream(t.Context(), 1)
 		require.Equal(t, "1 asks "+survivor.config.At, await(t, told))

@@ -53,8 +53,8 @@ type Config struct {
 	// Address returns the host and port of a node's peer port. It is asked
 	// before every dial, from many goroutines.
 	Address func(cluster.NodeID) (string, bool)
-	// Recoveries, if set, returns a digest of those in this node's map, or 0 for none. Differs is then given the address of any
-	// node that shows others in a handshake, whether or not that ends in a link. It must not block.
+	// Recoveries, if set, returns the id of the last in this node's lineage, or 0 for none. A handshake that shows another is refused,
+	// and Differs is given the address of any node that may have a recovery which this one lacks. It must not block.
 	Recoveries func() uint64
 	Differs    func(address string)
 	// LocalIP, if set, is the address to dial from.

@@ -211,6 +211,9 @@ func serveLive(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	if err := s.ready(); err != nil && (err != cluster.ErrMostSearch || !r.URL.Query().Has("traffic")) {
+		if err == cluster.ErrRetired {
+			w.Header().Set(cluster.RetiredHeader, "true")
+		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		io.WriteString(w, "ready\n")

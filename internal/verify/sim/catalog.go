@@ -76,13 +76,6 @@ func (w *world) edit(change func(*cluster.Map)) {
 
 func (m *machine) refreshLayout() { m.learn(m.world.layout()) }
 
-func (m *machine) learn(layout *cluster.Map) {
-	if p := m.process; p != nil && layout.Revision > m.layout.Revision {
-		m.layout, p.input.Map = layout, layout
-		p.wake()
-	}
-}
-
 func (w *world) place(shard uint32, nodes ...cluster.NodeID) {
 	w.logf("shard %d is placed on %v", shard, nodes)
 	w.edit(func(layout *cluster.Map) {

@@ -141,7 +141,7 @@ func (w *world) logMessage(from, to *machine, m *wire.Message) {
 		w.logf("  %v>%v forwards #%d", from, to, forwarded(m).Tag)
 	case wire.IsMember:
 		w.logf("  %v>%v shard %d asks if %v is a member", from, to, m.Shard, membership.ReplicaID(m.ID))
-	case wire.Removed, wire.Supplanted:
+	case wire.Removed:
 		w.logf("  %v>%v shard %d says that %v is removed", from, to, m.Shard, membership.ReplicaID(m.ID))
 	}
 }

@@ -24,7 +24,7 @@ const DisasterSeeds = 9 * ExpiringSeeds
 const RestoredFollowUpSeeds = DisasterSeeds + ExpiringSeeds/10
 
 // DisasterMarks are what those seeds must reach.
-var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, AnswerLost, Fenced, SaidLost, OldDiskReturned}
+var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, AnswerLost, Fenced, SaidLost, OldDiskReturned, OldDiskGivenUp}
 
 const (
 	WriteUndone     Mark = "a disaster undid an acknowledged write"
@@ -34,6 +34,7 @@ const (
 	Fenced          Mark = "an id was refused by a restore's fence"
 	SaidLost        Mark = "an id was said to be lost"
 	OldDiskReturned Mark = "a disk turned up after a recovery"
+	OldDiskGivenUp  Mark = "a node halted for a recovery that its disk had no part in"
 )
 
 // mildFaults harm no disk and step no clock. A disaster is all the harm that one run can stand, and a fence trusts clocks to a second.
@@ -97,6 +98,11 @@ func (w *world) awaitThat(what string, done func() bool) {
 
 // newGeneration does what the catalog does, and returns once all nodes know.
 func (w *world) newGeneration(shards []uint32, also func(layout *cluster.Map, generation uint64)) (generation uint64) {
+	w.awaitMap()
+	answered := map[cluster.NodeID]cluster.RunID{}
+	for _, m := range w.machines {
+		answered[m.id] = m.process.core.Run()
+	}
 	w.edit(func(layout *cluster.Map) {
 		generations := make([]uint64, layout.Shards)
 		copy(generations, layout.Generations)
@@ -105,7 +111,7 @@ func (w *world) newGeneration(shards []uint32, also func(layout *cluster.Map, ge
 			generations[shard] = generation
 		}
 		layout.Generations = generations
-		layout.Recoveries = append(slices.Clone(layout.Recoveries), cluster.Recovery{ID: w.dice.Uint64() | 1, Generation: generation})
+		layout.Extend(cluster.Recovery{ID: w.dice.Uint64() | 1, Generation: generation}, answered)
 		also(layout, generation)
 	})
 	w.awaitMap()

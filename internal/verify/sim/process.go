@@ -19,6 +19,8 @@ type process struct {
 	// origin is what the machine's crystal showed then.
 	origin time.Duration
 	ended  bool
+	// halted is set once it has met a rival lineage.
+	halted bool
 	// savedTime is set if its disk had a time on it.
 	savedTime bool
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -541,20 +540,14 @@ func TestOwnerOfAGenerationThatTheMapLacksDeletesNothing(t *testing.T) {
 		s.rest()
 
 		away.stop(powerCut)
-		deaf := *layout
-		deaf.Revision = math.MaxUint64
 		away.disk.gone, disk.gone = true, false
-		away.disk = disk
-		for away.layout != &deaf { // Most starts fetch the latest map.
-			away.stop(killed)
-			away.layout = &deaf
-			away.start()
-		}
+		away.disk, away.layout, away.astray = disk, layout, true
+		away.start()
 		s.runFor(5 * timeout.Longest)
 		s.NotNil(away.process.core.Replica(0))
-		away.stop(killed)
-		away.layout = s.layout()
-		away.start()
+		away.astray = false
+		away.refreshLayout()
+		s.until("its history is given up", func() bool { return disk.gone })
 	})
 }
 

@@ -38,6 +38,9 @@ const AskWasAhead = "Set all clocks right, and run this again with --was-ahead: 
 
 // Held is all of a node's replicas, as of a revision of the map.
 type Held struct {
+	// Run is the one that answers, and Lineage and Revision are of the map that it acts on.
+	Run      cluster.RunID   `json:"run"`
+	Lineage  string          `json:"lineage"`
 	Revision uint64          `json:"revision"`
 	Replicas []shard.Remains `json:"replicas"`
 }
