@@ -173,11 +173,12 @@ func writesIn(t *testing.T, dir string) (writes []*trace.Exchange) {
 // auditRestored retries every write of the old cluster. Those acknowledged before kept must be there, and
 // none that was sent after gone. The records must then be the sum of the writes that are said to be there.
 func (c cluster) auditRestored(writes []*trace.Exchange, kept, gone time.Time) {
-	c.auditRecovered(writes, kept, gone, time.Time{})
+	c.auditRecovered(writes, kept, gone, time.Time{}, "")
 }
 
 // auditRecovered also lets a write that was sent before a forced recovery ended be called lost, if it need not be there.
-func (c cluster) auditRecovered(writes []*trace.Exchange, kept, gone, recovered time.Time) {
+// So may one that the recovery has listed as in doubt, whose effect must be there.
+func (c cluster) auditRecovered(writes []*trace.Exchange, kept, gone, recovered time.Time, listed string) {
 	t := c.t
 	library, err := client.Dial(t.Context(), client.Config{Name: "auditor", Addrs: c.Addresses()})
 	require.NoError(t, err)
@@ -199,6 +200,11 @@ func (c cluster) auditRecovered(writes []*trace.Exchange, kept, gone, recovered 
 			refusal, refused := errors.AsType[*client.RefusedError](err)
 			calledLost := refused && refusal.Cause == api.Cause_LOST && x.Sent.Before(recovered)
 			switch {
+			case calledLost && isInDoubt(listed, w.Client, w.Seq) && acknowledged:
+				results[i] = original.Results
+			case calledLost && isInDoubt(listed, w.Client, w.Seq):
+				results[i], err = findPositions(t.Context(), library, w)
+				return err
 			case err != nil && !errors.Is(err, client.ErrNotApplied) && !calledLost:
 				return fmt.Errorf("%v: %w", x, err)
 			case err != nil && acknowledged && x.Received.Before(kept):
@@ -263,6 +269,26 @@ func (c cluster) auditRecovered(writes []*trace.Exchange, kept, gone, recovered 
 	t.Logf("%d of %d writes are in the restored cluster", there, len(writes))
 	require.Positive(t, there)
 	require.Less(t, there, len(writes))
+}
+
+// findPositions stands in for the results of a write that nobody was told of.
+func findPositions(ctx context.Context, library *client.Client, w *api.WriteRequest) ([]*api.Result, error) {
+	results := make([]*api.Result, len(w.Ops))
+	for i, op := range w.Ops {
+		if op.GetAppend() == nil {
+			continue
+		}
+		page, err := library.History(ctx, w.Key, op.GetAppend().Field, 1, 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Events {
+			if e.Client == w.Client && e.Seq == w.Seq {
+				results[i] = &api.Result{Result: &api.Result_Position{Position: e.Position}}
+			}
+		}
+	}
+	return results, nil
 }
 
 func (c cluster) destroy() {

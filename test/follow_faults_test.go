@@ -303,7 +303,8 @@ func TestFollowingThroughFaultsRestoresWhatClientsWereTold(t *testing.T) {
 		require.NoError(t, node.Restart())
 	}
 	require.Eventually(t, func() bool { return len(old.whereabouts().Addrs) == 4 }, patience, 50*time.Millisecond)
-	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", old.addr()).succeeds(), "survives")
+	listed := begin(t, nil, "shard", "recover", "--accept-loss", old.addr()).succeeds()
+	require.Contains(t, listed, "survives")
 	recovered := time.Now()
 	mark()
 	awaitCut(t, nil, archive, time.Now().Add(2*clocksDiffer))
@@ -337,7 +338,7 @@ func TestFollowingThroughFaultsRestoresWhatClientsWereTold(t *testing.T) {
 		if moment.After(recovered) {
 			lostUntil = recovered
 		}
-		fresh.auditRecovered(writes, moment.Add(-clocksDiffer), moment.Add(clocksDiffer), lostUntil)
+		fresh.auditRecovered(writes, moment.Add(-clocksDiffer), moment.Add(clocksDiffer), lostUntil, listed)
 		fresh.destroy()
 	}
 }

@@ -326,11 +326,15 @@ func TestOldDiskRejoinsAfterARecovery(t *testing.T) {
 // requireKept wants a write's original results, or LOST if the recovery has said that it is in doubt.
 func (c cluster) requireKept(node *devcluster.Node, w write, original reply, recovered string) {
 	answer := c.settle(node, outcomePath(w), nil)
-	if strings.Contains(recovered, fmt.Sprintf("in doubt: client %q, seq %d,", w.Client, w.Seq)) {
+	if isInDoubt(recovered, w.Client, w.Seq) {
 		require.Equal(c.t, "LOST", answer.Cause)
 	} else {
 		require.Equal(c.t, original.Results, answer.Results)
 	}
+}
+
+func isInDoubt(recovered, client string, seq uint64) bool {
+	return strings.Contains(recovered, fmt.Sprintf("in doubt: client %q, seq %d,", client, seq))
 }
 
 // loseDisks starts all nodes again, some of them on empty disks.

@@ -309,8 +309,12 @@ func TestBackupPage(t *testing.T) {
 	ports, err := devcluster.ReservePorts(7)
 	require.NoError(t, err)
 	defer ports.Release()
-	page, err := os.ReadFile("../docs/operators/backup.md")
-	require.NoError(t, err)
+	var page []byte
+	for _, name := range []string{"backup", "restore", "recovery"} {
+		part, err := os.ReadFile("../docs/operators/" + name + ".md")
+		require.NoError(t, err)
+		page = append(page, part...)
+	}
 	text := strings.NewReplacer("7400", fmt.Sprint(ports.First), "7500", fmt.Sprint(ports.First+30)).Replace(string(page))
 	runPage(t, "", codeBlock.FindAllStringSubmatch(text, -1))
 }

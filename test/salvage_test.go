@@ -15,7 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-// These follow "Bring back data that was set aside" in docs/operators/backup.md.
+// These follow docs/operators/salvage.md.
 
 func (c cluster) salvage(node *devcluster.Node, flags ...string) *verb {
 	folder := filepath.Dir(setAsideIn(node)[0])
