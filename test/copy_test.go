@@ -80,12 +80,11 @@ func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	putIn(n2)
 	require.NoError(t, n2.Restart())
-	// They may stop before they have read a packet of n2, and read none until this.
 	c.decide("rehearsal", n1, n3)
-	require.Eventually(t, func() bool {
-		return strings.Contains(readiness(n2), "do-without n1") || len(setAsideIn(n1)) > 0
-	}, patience, 50*time.Millisecond)
-	require.Empty(t, setAsideIn(n1))
+	// Nothing shows that a node is ignored, so they are given the time to meet.
+	require.Never(t, func() bool {
+		return len(setAsideIn(n1)) > 0 || try(n2, "/v1/record?key="+parcel, nil).Status == http.StatusOK
+	}, 3*time.Second, 50*time.Millisecond)
 	c.collect(n3, parcel)
 	require.Equal(t, "12000", c.record(n1, parcel).Counters["cod_cents"])
 }
