@@ -73,9 +73,14 @@ func (l *Links) recoveries() uint64 {
 }
 
 func (l *Links) compareRecoveries(theirs http.Header, address string) {
-	if shown, err := strconv.ParseUint(theirs.Get(recoveriesHeader), 10, 64); err == nil && l.config.Differs != nil && shown != 0 && shown != l.recoveries() {
+	if shown := recoveriesIn(theirs); l.config.Differs != nil && shown != 0 && shown != l.recoveries() {
 		l.config.Differs(address)
 	}
+}
+
+func recoveriesIn(header http.Header) uint64 {
+	last, _ := strconv.ParseUint(header.Get(recoveriesHeader), 10, 64)
+	return last
 }
 
 // identify returns the node that made a request, or why it is not welcome.
@@ -90,7 +95,7 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 		return 0, fmt.Errorf("this node speaks %q, not %.40q", protocol, spoken)
 	case query.Get("cluster") != l.config.Cluster:
 		return 0, fmt.Errorf("this node belongs to cluster %q, not %.80q", l.config.Cluster, query.Get("cluster"))
-	case r.Header.Get(recoveriesHeader) != strconv.FormatUint(l.recoveries(), 10):
+	case recoveriesIn(r.Header) != l.recoveries():
 		return 0, errors.New("this node's map has other recoveries")
 	case query.Get("to") != strconv.Itoa(int(l.config.Self)):
 		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
