@@ -95,18 +95,6 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !answer.Whole || len(answer.ByDates) > 0 {
-			byDates := "that node runs 1.0.0, and has revoked by dates alone"
-			if answer.Whole {
-				byDates = strings.Join(answer.ByDates, ", ") + " may run 1.0.0, which revokes by dates alone"
-			}
-			const later = "once every node is upgraded and answers"
-			if !until.IsZero() {
-				return fmt.Errorf("%s: a token from --replace, and its renewals, may still work.\n"+
-					"Run this again without --issued-until, or %s", byDates, later)
-			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "%s: a token from an issuer whose clock was fast may come to work. Run this again %s\n", byDates, later)
-		}
 		if len(answer.Missed) == 0 {
 			fmt.Fprintln(cmd.OutOrStdout(), "revoked on every node")
 		} else {

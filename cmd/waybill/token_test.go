@@ -82,47 +82,6 @@ func TestIssuedUntilFailsThroughANodeThatGoesByDatesAlone(t *testing.T) {
 	require.ErrorContains(t, revoke.Execute(), "by dates alone")
 }
 
-func TestIssuedUntilFailsWhileAnotherNodeMayGoByDatesAlone(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	t.Parallel()
-	newList := func() *revocation.List {
-		return revocation.Open(filepath.Join(t.TempDir(), "revocations"), slog.Default())
-	}
-	upgraded := http.NewServeMux()
-	(&revocation.Spreader{List: newList()}).Register(upgraded)
-	old := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-	silent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
-	for name, c := range map[string]struct {
-		peer             http.Handler
-		finalized, fails bool
-	}{
-		"upgraded":             {peer: upgraded},
-		"old":                  {peer: old, fails: true},
-		"silent":               {peer: silent, fails: true},
-		"silent and finalized": {peer: silent, finalized: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			peer := httptest.NewTLSServer(c.peer)
-			defer peer.Close()
-			node := httptest.NewServer(admin.Revocations(&revocation.Spreader{
-				List: newList(), Client: peer.Client(), Finalized: func() bool { return c.finalized },
-				Others: func() []cluster.Node { return []cluster.Node{{Name: "n2", PeerAddr: peer.Listener.Addr().String()}} },
-			}, new(token.Checker)))
-			defer node.Close()
-			revoke := newTokenRevokeCommand()
-			revoke.SetOut(t.Output())
-			revoke.SetErr(t.Output())
-			revoke.SetArgs([]string{"van", "--addr", node.URL, "--issued-until", time.Now().Format(time.RFC3339)})
-			if err := revoke.Execute(); c.fails {
-				require.ErrorContains(t, err, "n2 may run 1.0.0")
-			} else {
-				require.NoError(t, err)
-			}
-		})
-	}
-}
-
 func TestRenewalsFollowTheLastReplacement(t *testing.T) {
 	keys := t.TempDir()
 	_, err := pki.OpenAuthority(keys)

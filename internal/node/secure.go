@@ -27,7 +27,6 @@ func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
 		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
 		ClusterTime: n.Witnessed,
-		Finalized:   func() bool { return n.catalog.Map().Formats.InUse >= cluster.AuditedFormat },
 		Others: func() []cluster.Node {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)

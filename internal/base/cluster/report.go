@@ -19,7 +19,7 @@ func (e DiskError) Error() string { return string(e) }
 // Report is what one node says of itself, to operators and to the balancer.
 type Report struct {
 	// Cluster tells it from a stranger that has the same number, and has been given its address.
-	Cluster string `json:"cluster,omitempty"`
+	Cluster string `json:"cluster"`
 	Node    NodeID `json:"node"`
 	Disk    DiskID `json:"disk"`
 	Run     RunID  `json:"run,omitempty"`

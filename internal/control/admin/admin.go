@@ -74,7 +74,6 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "restore/issue", h.restoreStep(h.issue))
 	route("POST", "restore/fence", h.restoreStep(h.proposeFence))
 	route("POST", "restore/open", h.restoreStep(h.open))
-	route("POST", "restore/report", h.restoreStep(h.open)) // The verb of 1.0.0 ends with this.
 	return mux
 }
 

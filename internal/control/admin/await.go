@@ -4,7 +4,6 @@ package admin
 // caller gives up, the cluster carries on, and calling again resumes the watch.
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -68,8 +67,8 @@ func (c *Client) Move(ctx context.Context, shard int, to []string) error {
 		if !slices.Equal(s.Placement, to) {
 			return "", false, refuse(http.StatusConflict, "shard %d has since been sent to %s%s", shard, strings.Join(s.Placement, ","), describeRoom(s))
 		}
-		// A search of a whole store may take hours, and is no part of a move. A node of 1.0.0 tells only of Settled.
-		there := s.Settled || s.Placed && len(s.Missing) == 0
+		// A search of a whole store may take hours, and is no part of a move.
+		there := s.Placed && len(s.Missing) == 0
 		if there && settledAt.IsZero() {
 			settledAt = time.Now()
 		}
@@ -109,10 +108,7 @@ func (c *Client) Drain(ctx context.Context, names ...string) error {
 		var left []string
 		for _, name := range names {
 			switch i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name }); {
-			case i < 0:
-				if err := c.confirmRemoved(ctx, name); err != nil {
-					return "", false, err
-				}
+			case i < 0: // It has been removed since.
 			case !nodes[i].Draining:
 				return "", false, refuse(http.StatusConflict, "the drain of %s was called off", name)
 			case !nodes[i].Empty:
@@ -121,16 +117,6 @@ func (c *Client) Drain(ctx context.Context, names ...string) error {
 		}
 		return strings.Join(left, "; "), len(left) == 0, nil
 	})
-}
-
-// confirmRemoved is for a draining node that some map lacks. A node of 1.0.0 answers from its map however
-// old that is, and only an edit is sure to see the latest.
-func (c *Client) confirmRemoved(ctx context.Context, name string) error {
-	err := c.call(ctx, "POST", "nodes/drain", DrainRequest{Nodes: []string{name}}, new(Edited))
-	if statusOf(err) == http.StatusNotFound {
-		return nil
-	}
-	return cmp.Or(err, errLags)
 }
 
 func describeDrain(n Node) string {
@@ -151,11 +137,10 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 		return err
 	}
 	for _, name := range c.askedLast(ctx, names) {
-		addrs := c.addrs()
 		err := c.await(ctx, func() (string, bool, error) {
-			asked, err := c.callAny(ctx, addrs, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
+			err := c.call(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
 			if statusOf(err) == http.StatusNotFound { // An earlier try may have got through, and its answer been lost.
-				addrs, err = startAt(addrs, asked+1), c.confirmRemoved(ctx, name)
+				err = nil
 			}
 			return "", true, err
 		})

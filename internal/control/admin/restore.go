@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"net/http"
 	"time"
 
@@ -26,7 +25,7 @@ type Origin struct {
 	Settings cluster.Settings `json:"settings"`
 	// Generation is the highest of any shard in it.
 	Generation uint64 `json:"generation"`
-	// Skip is for the catalog's record. It needs format 4.
+	// Skip is for the catalog's record.
 	Skip cluster.Skip `json:"skip,omitzero"`
 }
 
@@ -40,7 +39,7 @@ type RestoreRequest struct {
 	Origin Origin `json:"origin"`
 	// Shards are those to issue a generation for. The first time, all get one.
 	Shards []uint32 `json:"shards,omitempty"`
-	// Fence is the one to open with. The verb of 1.0.0 gives none, and waits afterwards.
+	// Fence is the one to open with.
 	Fence uint64 `json:"fence,omitempty"`
 }
 
@@ -220,6 +219,9 @@ func (o *Origin) fence(s *catalog.State, seen *survey.Survey) (uint64, error) {
 }
 
 func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
+	if req.Fence == 0 {
+		return nil, refuse(http.StatusBadRequest, "the request has no fence: restore with the program that the nodes run")
+	}
 	o := &req.Origin
 	_, seen := h.look()
 	return h.edit(r, func(s *catalog.State) error {
@@ -230,11 +232,10 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if restore.Fence != 0 {
 			return nil
 		}
-		fence, err := o.fence(s, seen)
-		if err != nil {
+		if _, err := o.fence(s, seen); err != nil {
 			return err
 		}
-		restore.Fence = cmp.Or(req.Fence, fence)
+		restore.Fence = req.Fence
 		s.Restore = &restore
 		return nil
 	})

@@ -32,11 +32,8 @@ func (h *handler) retire(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return h.edit(r, func(s *catalog.State) error {
-		switch {
-		case req.Cluster != s.ID:
+		if req.Cluster != s.ID {
 			return refuse(http.StatusConflict, "this is cluster %s, and not %s", s.ID, req.Cluster)
-		case s.Formats.InUse < cluster.AuditedFormat:
-			return refuse(http.StatusConflict, "nodes of 1.0.0 would go on serving: run `waybill upgrade finalize` first, or stop the cluster")
 		}
 		s.Retired = req.Retired
 		return nil

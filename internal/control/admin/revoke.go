@@ -26,10 +26,6 @@ type Revoked struct {
 	Until time.Time `json:"until"`
 	// Missed lists the nodes that did not confirm. They learn it from the others.
 	Missed []string `json:"missed,omitempty"`
-	// Whole means that the node has heeded AnyDate and Made. One of 1.0.0 drops them.
-	Whole bool `json:"whole,omitempty"`
-	// ByDates lists the other nodes that run 1.0.0, or that did not answer and may run it.
-	ByDates []string `json:"by_dates,omitempty"`
 }
 
 // Revocations serves the list of revoked tokens, which is nil on a node without TLS.
@@ -70,8 +66,8 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	if request.Until.IsZero() {
 		request.Until = latest
 	} else if request.Made.IsZero() && !request.AnyDate && !request.DatesOnly {
-		request.Made = request.Until // That is the --issued-until of 1.0.0.
-		// That command does not wait, and a replacement must fall in a later second. A restore's old dates need no wait.
+		request.Made = request.Until
+		// A replacement must fall in a later second. A restore's old dates need no wait.
 		if latest.Sub(request.Until) < 2*token.MaxAhead {
 			defer time.Sleep(time.Second)
 		}
@@ -82,11 +78,11 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	}
 	// A replacement must work at once.
 	request.Made = slices.MinFunc([]time.Time{request.Made, request.Until, latest.Add(-token.MaxAhead)}, time.Time.Compare)
-	missed, byDates, err := spreader.Revoke(r.Context(), request)
+	missed, err := spreader.Revoke(r.Context(), request)
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}
-	return Revoked{Until: request.Until, Missed: missed, Whole: true, ByDates: byDates}, err
+	return Revoked{Until: request.Until, Missed: missed}, err
 }
 
 // Revoke revokes tokens on every node. It does not need the catalog.

@@ -46,10 +46,6 @@ func clientOf(t *testing.T, nodes ...answers) (context.Context, *admin.Client) {
 
 func TestRemoveGoesRoundANodeThatIsCutOff(t *testing.T) {
 	for name, cutOff := range map[string]answers{
-		"before the node joined, and on 1.0.0": {
-			"GET nodes":       always([]admin.Node{{Name: "n1"}}),
-			"DELETE nodes/n4": func(*http.Request) (any, error) { return nil, &admin.Error{Status: http.StatusNotFound} },
-		},
 		"before the drain": {"GET nodes": func(r *http.Request) (any, error) {
 			if r.FormValue("revision") == "7" {
 				return nil, errNoCatalog

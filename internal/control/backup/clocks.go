@@ -60,9 +60,6 @@ func (r *restorer) settleAhead(now, cut time.Time, window time.Duration) error {
 // skip returns what the ids and deadlines of a cut have not aged by.
 func (r *restorer) skip(m *archive.Manifest) cluster.Skip {
 	view := r.cluster.view()
-	if view.Format < cluster.AuditedFormat {
-		return cluster.Skip{}
-	}
 	return clock.SkipOf(m.Settings, m.Lag, max(latestClock(view, r.now()).UnixMicro(), int64(m.Cut)))
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -32,9 +31,6 @@ func Reconcile(ctx context.Context, client *admin.Client, gone Gone, say func(st
 	}
 	defer r.close()
 	view := r.view()
-	if view.Format < cluster.FollowUpFormat {
-		return lost, nil
-	}
 	if view.Retired {
 		return lost, ErrRetired
 	}

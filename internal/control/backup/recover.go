@@ -105,9 +105,6 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 	if view.Restore != nil && view.Restore.Fence == 0 {
 		return nil, final{errors.New("the cluster is being restored: run `waybill restore` again")}
 	}
-	if inDoubt == Drop && view.Format < cluster.AuditedFormat {
-		return nil, final{errors.New("the writes in doubt can be dropped only after `waybill upgrade finalize`, as nodes of 1.0.0 would keep them")}
-	}
 	var silent []string
 	for _, node := range slices.Sorted(maps.Keys(view.Names)) {
 		if view.Addrs[node] == "" {

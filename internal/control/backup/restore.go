@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -241,10 +240,7 @@ func (r *restorer) awaitFence(ctx context.Context) error {
 		return err
 	}
 	var proposed admin.Proposed
-	err := r.step(ctx, "fence", nil, &proposed)
-	if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusNotFound {
-		return nil // A node of 1.0.0 has no such step, and sets a fence as it opens.
-	} else if err != nil {
+	if err := r.step(ctx, "fence", nil, &proposed); err != nil {
 		return err
 	}
 	r.fence = proposed.Fence
@@ -259,7 +255,7 @@ func (r *restorer) showWait(fence uint64, view *admin.Whereabouts) time.Duration
 	return wait
 }
 
-// awaitService goes by the catalog's fence, which is later than ours if another run or a node of 1.0.0 has set it.
+// awaitService goes by the catalog's fence, which is later than ours if another run has set it.
 func (r *restorer) awaitService(ctx context.Context) error {
 	return r.cluster.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
 		if view.Restore == nil || view.Restore.Fence == 0 {

@@ -26,12 +26,9 @@ func (r *remote) revocations(ctx context.Context) (entries revocation.Entries, _
 	return entries.With(nil), err
 }
 
-// tokenKeys returns the keys that the cluster takes tokens of, or none if the node is of 1.0.0.
+// tokenKeys returns the keys that the cluster takes tokens of.
 func (r *remote) tokenKeys(ctx context.Context) (keys []string, _ error) {
 	_, err := r.callAny(ctx, "GET", "token-keys", timeout.Longest, nil, &keys)
-	if refusedWith(err, http.StatusNotFound) {
-		return nil, nil
-	}
 	return keys, err
 }
 

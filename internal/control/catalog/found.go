@@ -38,7 +38,7 @@ const foundingPause = 3 * reminderEvery
 // hello is what a node says of itself before it takes part in a cluster.
 type hello struct {
 	Name, Zone string
-	// Addr is its --advertise. 1.0.0 tells neither that nor Charter.
+	// Addr is its --advertise.
 	Addr     string
 	Disk     cluster.DiskID
 	Process  string
@@ -115,7 +115,7 @@ func (c *Catalog) checkFounder(f Founder, h hello) error {
 
 // checkSpelling is for before a founder's address goes into the map. A node that is listed under another one takes itself for moved.
 func checkSpelling(f Founder, h hello) error {
-	if h.Addr != "" && h.Addr != f.Addr {
+	if h.Addr != f.Addr {
 		return fmt.Errorf("--founders puts %s at %s, but it calls itself %s: give it --advertise %[2]s, or spell --founders as it does", f.Name, f.Addr, h.Addr)
 	}
 	return nil

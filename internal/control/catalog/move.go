@@ -101,7 +101,7 @@ func (c *Catalog) moveCatalog(ctx context.Context) error {
 		case h.Cluster != s.ID:
 		case h.Revision > s.Revision:
 			return fmt.Errorf("%s has a newer map", f.Name)
-		case !h.Displaced && h.Charter != "" && h.Charter != s.Charter.ID:
+		case !h.Displaced && h.Charter != s.Charter.ID:
 			return fmt.Errorf("%s runs on the map of another catalog", f.Name)
 		case h.Displaced && !h.Vacated:
 			return fmt.Errorf("%s may still run at its old address", f.Name)

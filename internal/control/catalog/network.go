@@ -186,14 +186,6 @@ func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report
 	if report.Node != node.ID {
 		return cluster.Report{}, fmt.Errorf("%w: %s answered as node %d, not %d", errStranger, node.PeerAddr, report.Node, node.ID)
 	}
-	if report.Cluster == "" {
-		// 1.0.0 names its cluster only when it is greeted.
-		var h hello
-		if err := c.callJSON(ctx, http.MethodGet, node.ClientAddr, "/catalog/hello", &h); err != nil {
-			return cluster.Report{}, err
-		}
-		report.Cluster = h.Cluster
-	}
 	if report.Cluster != c.State().ID {
 		return cluster.Report{}, fmt.Errorf("%w: %s answered for another cluster", errStranger, node.PeerAddr)
 	}

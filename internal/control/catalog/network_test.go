@@ -40,28 +40,23 @@ func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	for _, saysCluster := range []bool{true, false} { // 1.0.0 does not.
-		ours, stranger := found(t, 1)[0], found(t, 1)[0]
-		for _, n := range []*testNode{ours, stranger} {
-			report := cluster.Report{Node: 1}
-			if saysCluster {
-				report.Cluster = n.Map().ID
-			}
-			n.server.Handler.(*http.ServeMux).HandleFunc("GET /report", func(w http.ResponseWriter, _ *http.Request) {
-				_ = json.NewEncoder(w).Encode(report)
-			})
-		}
-		_, err := ours.Report(t.Context(), ours.Map().Nodes[0])
-		require.NoError(t, err)
-		_, err = ours.Report(t.Context(), stranger.Map().Nodes[0])
-		require.ErrorContains(t, err, "another cluster")
-		require.NoError(t, ours.CheckGone(t.Context(), stranger.Map().Nodes[0]))
-
-		mistaken := &Catalog{net: ours.net}
-		s := ours.State().draft()
-		s.Nodes = stranger.Map().Nodes
-		mistaken.state.Store(s)
-		require.Error(t, mistaken.Suspend(t.Context(), time.Hour))
-		require.False(t, stranger.Suspended())
+	ours, stranger := found(t, 1)[0], found(t, 1)[0]
+	for _, n := range []*testNode{ours, stranger} {
+		report := cluster.Report{Node: 1, Cluster: n.Map().ID}
+		n.server.Handler.(*http.ServeMux).HandleFunc("GET /report", func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(report)
+		})
 	}
+	_, err := ours.Report(t.Context(), ours.Map().Nodes[0])
+	require.NoError(t, err)
+	_, err = ours.Report(t.Context(), stranger.Map().Nodes[0])
+	require.ErrorContains(t, err, "another cluster")
+	require.NoError(t, ours.CheckGone(t.Context(), stranger.Map().Nodes[0]))
+
+	mistaken := &Catalog{net: ours.net}
+	s := ours.State().draft()
+	s.Nodes = stranger.Map().Nodes
+	mistaken.state.Store(s)
+	require.Error(t, mistaken.Suspend(t.Context(), time.Hour))
+	require.False(t, stranger.Suspended())
 }

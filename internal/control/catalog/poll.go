@@ -88,13 +88,5 @@ func (c *Catalog) ask(ctx context.Context, addr string) answer {
 	if err != nil && !refuted {
 		return answer{}
 	}
-	if h.Charter == "" {
-		// 1.0.0 tells it only with its map.
-		s, err := c.fetch(ctx, addr, nil, 0)
-		if err != nil {
-			return answer{}
-		}
-		h.Charter = s.Charter.ID
-	}
 	return answer{name: h.Name, charter: h.Charter, fellow: fellow, refuted: refuted}
 }

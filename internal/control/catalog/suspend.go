@@ -25,8 +25,7 @@ func (s *seat) serveSuspend(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("for: want a duration from 0 to %v", MaxSuspension), http.StatusBadRequest)
 		return
 	}
-	// 1.0.0 names no cluster.
-	if id, state := r.FormValue("cluster"), s.c.State(); id != "" && (state == nil || state.ID != id) {
+	if state := s.c.State(); state == nil || state.ID != r.FormValue("cluster") {
 		http.Error(w, "this node is not of that cluster", http.StatusConflict)
 		return
 	}

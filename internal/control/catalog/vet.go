@@ -24,7 +24,7 @@ type Disks interface {
 	Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error)
 }
 
-// diskHeader carries the history of the disk that an answer comes from. 1.0.0 sends none.
+// diskHeader carries the history of the disk that an answer comes from.
 const diskHeader = "Waybill-Disk"
 
 var errRefuted = errors.New("its disk is an old one, or has run in a copy of the cluster")

@@ -13,7 +13,7 @@ import (
 //
 // A token's time of issue is only its issuer's word. So a name may have a second entry, under the name and
 // anyDate, which ends each token that does not follow that second. A third, under the name and made, ends those that were
-// made up to that second and dated ahead on purpose. Nodes of 1.0.0 pass these on as more names.
+// made up to that second and dated ahead on purpose.
 type Entries map[string]int64
 
 // These are in no token's name.

@@ -94,13 +94,13 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
 	}}
 
-	_, _, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
+	_, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
 	require.NoError(t, err)
 	require.False(t, left.List.Known())
 	left.CatchUp(t.Context())
 	require.True(t, left.List.Known())
 
-	_, _, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
+	_, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan struct{})
@@ -117,7 +117,7 @@ func TestAFastClockForgetsNoRevocation(t *testing.T) {
 	then := time.Now().Add(-2 * token.MaxLifetime)
 	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
 		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
-		_, _, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
+		_, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
 		require.NoError(t, err)
 		require.True(t, s.List.Revoked(token.Claims{Name: "stolen", Issued: then}))
 	}

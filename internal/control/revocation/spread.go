@@ -19,8 +19,6 @@ import (
 
 const (
 	peerPath = "/revocations"
-	// A node sets this in its answer to a push. One of 1.0.0 does not: it keeps all entries, and heeds only those for dates.
-	heedsHeader = "Waybill-Heeds-All"
 
 	pullEvery   = time.Second
 	callTimeout = 3 * time.Second
@@ -40,8 +38,6 @@ type Spreader struct {
 	Client *http.Client
 	// ClusterTime, if set, returns one that has surely passed, in microseconds since 1970, or 0.
 	ClusterTime func() uint64
-	// Finalized, if set, reports whether no node can run 1.0.0 any more.
-	Finalized func() bool
 }
 
 // now returns a time that has surely come. By a fast clock alone, the node would forget revocations that still matter.
@@ -62,7 +58,6 @@ func (s *Spreader) Register(mux *http.ServeMux) {
 		}
 	})
 	mux.HandleFunc("POST "+peerPath, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(heedsHeader, "true")
 		if err := s.take(r.Body); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
@@ -115,60 +110,52 @@ func (s *Spreader) pull(ctx context.Context, count int) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	var calls sync.WaitGroup
 	for _, node := range others[:min(count, len(others))] {
-		calls.Go(func() { _, _ = s.call(ctx, http.MethodGet, node, nil) })
+		calls.Go(func() { _ = s.call(ctx, http.MethodGet, node, nil) })
 	}
 	calls.Wait()
 }
 
-// Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk,
-// and those that may go by dates alone.
-func (s *Spreader) Revoke(ctx context.Context, r Revocation) (missed, byDates []string, err error) {
+// Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
+func (s *Spreader) Revoke(ctx context.Context, r Revocation) (missed []string, err error) {
 	news := r.Entries()
 	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	others, body := s.Others(), sealed.Encode(news)
-	finalized := s.Finalized != nil && s.Finalized()
-	missed, byDates = make([]string, len(others)), make([]string, len(others))
+	missed = make([]string, len(others))
 	var calls errgroup.Group
 	calls.SetLimit(maxPushes)
 	for i, node := range others {
 		calls.Go(func() error {
-			heeds, err := s.call(ctx, http.MethodPost, node, body)
-			if err != nil {
+			if s.call(ctx, http.MethodPost, node, body) != nil {
 				missed[i] = node.Name
-			}
-			if !heeds && !finalized {
-				byDates[i] = node.Name
 			}
 			return nil
 		})
 	}
 	err = calls.Wait()
-	unset := func(name string) bool { return name == "" }
-	return slices.DeleteFunc(missed, unset), slices.DeleteFunc(byDates, unset), err
+	return slices.DeleteFunc(missed, func(name string) bool { return name == "" }), err
 }
 
-func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, body []byte) (heeds bool, err error) {
+func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+node.PeerAddr+peerPath, bytes.NewReader(body))
 	if err != nil {
-		return false, err
+		return err
 	}
 	request.Header.Set("If-None-Match", s.List.current.Load().digest)
 	response, err := s.Client.Do(request)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer response.Body.Close()
-	heeds = response.Header.Get(heedsHeader) != ""
 	switch {
 	case response.StatusCode == http.StatusOK && method == http.MethodGet:
-		return heeds, s.take(response.Body)
+		return s.take(response.Body)
 	case response.StatusCode == http.StatusOK, response.StatusCode == http.StatusNotModified:
-		return heeds, nil
+		return nil
 	default:
-		return heeds, fmt.Errorf("%s answered %s", node.Name, response.Status)
+		return fmt.Errorf("%s answered %s", node.Name, response.Status)
 	}
 }

@@ -22,9 +22,7 @@ const (
 	packetsPath = "/peer/packets"
 	streamPath  = "/peer/stream"
 	maxAnswer   = 4 << 10
-	// sharedKey, in the query, says that the dialer also takes packets on its link. Older programs do not.
-	sharedKey = "shared"
-	// recoveriesHeader, in both directions, has the sender's Config.Recoveries. Older programs send none.
+	// recoveriesHeader, in both directions, has the sender's Config.Recoveries.
 	recoveriesHeader = "Waybill-Recoveries"
 )
 
@@ -38,7 +36,6 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		"from":    {strconv.Itoa(int(l.config.Self))},
 		"at":      {l.config.At},
 		"to":      {strconv.Itoa(int(to))},
-		sharedKey: {"1"},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
 		path, query.Encode(), address, protocol, recoveriesHeader, l.recoveries())

@@ -28,7 +28,6 @@ func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
 	// so can't displace the one in use.
 	k := l.newLink(trust, from, &idleConn{Conn: conn, in: conn, limit: timeout.Stuck}, false)
 	_, listed := l.config.Address(from)
-	shared := listed && r.URL.Query().Has(sharedKey)
 
 	// A goroutine of our own lets the HTTP server free its buffers.
 	l.spawn(func() {
@@ -36,7 +35,7 @@ func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
 			k.end(err)
 			return
 		}
-		if shared {
+		if listed {
 			l.outboundTo(from).offer(k)
 		}
 		l.receive(k)

@@ -244,18 +244,6 @@ func TestNodesThatBothDialLoseNothingOnTheirWayToOneLink(t *testing.T) {
 	}
 }
 
-func TestADialerThatTakesNoPacketsIsDialed(t *testing.T) {
-	var w network
-	a, b := w.start(t, 1), w.start(t, 2)
-	old, err := net.Dial("tcp", b.server.Listener.Addr().String())
-	require.NoError(t, err)
-	defer old.Close()
-	_, err = io.WriteString(old, "GET "+packetsPath+"?cluster=test&from=1&to=2 HTTP/1.1\r\nHost: b\r\nUpgrade: "+protocol+"\r\n\r\n")
-	require.NoError(t, err)
-	eventually(t, func() bool { return b.hearsOn(1) != nil })
-	connect(t, b, a)
-}
-
 func (n *node) hearsOn(from cluster.NodeID) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
