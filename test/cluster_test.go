@@ -64,6 +64,7 @@ type reply struct {
 
 	Counters, States, Histories map[string]string
 	Events                      []struct{ Position, Event, Client, Seq string }
+	ExpiresAt                   uint64 `json:",string"`
 	Next, Cursor                string
 	Cause, Position             string
 	Stuck                       bool
@@ -77,11 +78,12 @@ type reply struct {
 }
 
 type write struct {
-	Client string `json:"client"`
-	Seq    uint64 `json:"seq"`
-	After  uint64 `json:"after,omitempty"`
-	Key    string `json:"key"`
-	Ops    []op   `json:"ops,omitempty"`
+	Client string     `json:"client"`
+	Seq    uint64     `json:"seq"`
+	After  uint64     `json:"after,omitempty"`
+	Key    string     `json:"key"`
+	Ops    []op       `json:"ops,omitempty"`
+	Then   []followUp `json:"then,omitempty"`
 }
 
 type op map[string]map[string]any

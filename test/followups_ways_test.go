@@ -18,20 +18,14 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// writeThen is a write with follow-ups.
-type writeThen struct {
-	write
-	Then []followUp `json:"then"`
-}
-
 type followUp struct {
 	Key string `json:"key"`
 	Ops []op   `json:"ops"`
 }
 
-func (c cluster) stampThen(node *devcluster.Node, key string, ops []op, then ...followUp) writeThen {
+func (c cluster) stampThen(node *devcluster.Node, key string, ops []op, then ...followUp) write {
 	*c.lastSeq = max(*c.lastSeq+1, c.now(node))
-	return writeThen{write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: ops}, then}
+	return write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: ops, Then: then}
 }
 
 // awaitMetric waits until a metric without labels, summed over the running nodes, has a value.
@@ -129,7 +123,7 @@ func TestAFullQueueLosesNothing(t *testing.T) {
 	target.Kill()
 
 	padding := strings.Repeat(" ", 60<<10)
-	var last writeThen
+	var last write
 	queued := 0
 	for full := false; !full; {
 		last = c.stampThen(source, key, []op{add(1)}, followUp{"feed", []op{event(fmt.Sprint(queued+1, padding))}})

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"slices"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	base "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -56,6 +59,15 @@ func TestAllClearWaitsForEverySeat(t *testing.T) {
 func (c cluster) report(node *devcluster.Node) (report base.Report) {
 	addr := netip.MustParseAddrPort(node.Listen)
 	url := fmt.Sprintf("http://%s:%d/report", addr.Addr(), addr.Port()+1)
-	require.Eventually(c.t, func() bool { return getJSON(url, &report) }, patience, 50*time.Millisecond)
+	request, err := http.NewRequest(http.MethodGet, url, nil)
+	require.NoError(c.t, err)
+	require.Eventually(c.t, func() bool {
+		response, err := peer.Do(http.DefaultClient, request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return json.NewDecoder(response.Body).Decode(&report) == nil
+	}, patience, 50*time.Millisecond)
 	return report
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // Each refusal is shown beside the request that is let in, which differs from it in nothing else.
@@ -44,7 +45,7 @@ func (c secured) refusesStrangeCertificates() {
 		"none": {}, "foreign": c.nodeCertificate(c.foreignKeys(), "n2"), "not a node's": c.unmarkedCertificate(),
 	}
 	// The best credentials that a client can have.
-	header := http.Header{"Authorization": {"Bearer " + c.issue("n2", token.Admin)}}
+	header := http.Header{"Authorization": {"Bearer " + c.issue("n2", token.Admin)}, peer.ProtocolHeader: {peer.Protocol}}
 	for _, door := range []struct {
 		port int
 		path string
@@ -67,7 +68,7 @@ func (c secured) refusesStrangeCertificates() {
 
 func (c secured) refusesAnotherNodesName() {
 	n1, asN2 := c.Node("n1"), c.nodeCertificate(c.KeysDir(), "n2")
-	_, encoded, err := c.knock(n1, 1, asN2, "/catalog/state", http.Header{})
+	_, encoded, err := c.knock(n1, 1, asN2, "/catalog/state", http.Header{peer.ProtocolHeader: {peer.Protocol}})
 	require.NoError(c.t, err)
 	var state catalog.State
 	require.NoError(c.t, sealed.Decode([]byte(encoded), &state))
@@ -75,7 +76,7 @@ func (c secured) refusesAnotherNodesName() {
 		from, _ := state.NodeNamed(as)
 		to, _ := state.NodeNamed("n1")
 		status, body, err := c.knock(n1, 1, asN2, fmt.Sprintf("%s?cluster=%s&from=%d&to=%d", path, state.ID, from.ID, to.ID),
-			http.Header{"Connection": {"Upgrade"}, "Upgrade": {"waybill-peer/1"}})
+			http.Header{"Connection": {"Upgrade"}, "Upgrade": {peer.Protocol}})
 		require.NoError(c.t, err)
 		return status, body
 	}

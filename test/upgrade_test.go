@@ -1,15 +1,22 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
@@ -17,73 +24,202 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/overlay"
 )
 
-// buildOld builds this program as if it knew only the oldest format.
-func buildOld(t *testing.T) string {
-	const path = "../internal/base/cluster/format.go"
+// buildWith builds this program with one change in its list of formats.
+func buildWith(t *testing.T, from, to string) string {
 	edits := overlay.New(t)
-	newest := regexp.MustCompile(`NewestFormat = \w+`).FindString(edits.Source(path))
-	edits.Replace(path, newest, "NewestFormat = OldestFormat")
-
-	program := filepath.Join(t.TempDir(), "old")
-	output, err := exec.Command("go", "build", edits.Flag(), "-o", program, "../cmd/waybill").CombinedOutput()
+	edits.Replace("../internal/base/cluster/format.go", from, to)
+	program := filepath.Join(t.TempDir(), "waybill")
+	output, err := exec.Command("go", "build", "-buildvcs=false", edits.Flag(), "-o", program, "../cmd/waybill").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }
 
-func TestUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	if basics.NewestFormat == basics.OldestFormat {
-		t.Skip("there is only one format")
+func (c cluster) stopAll() error {
+	var stops errgroup.Group
+	for _, n := range c.Nodes() {
+		stops.Go(n.Stop)
 	}
-	t.Parallel()
-	old := buildOld(t)
-	c, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: old, Shards: 8})
-	require.NoError(t, err)
-	defer c.Close()
-	n1, n3 := c.Node("n1"), c.Node("n3")
-	restart := func(program string, nodes ...*devcluster.Node) {
-		for _, n := range nodes {
-			n.Argv[0] = program
-			require.NoError(t, n.Restart())
-			require.NoError(t, c.WaitReady(t.Context()))
+	return stops.Wait()
+}
+
+// ageDisks makes the stopped nodes' disks look as the last release left them.
+func (c cluster) ageDisks() {
+	for _, n := range c.Nodes() {
+		require.NoError(c.t, os.Remove(filepath.Join(n.Dir, "waybill-format-"+basics.BaseFormat.Name())))
+	}
+}
+
+func contentOf(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	for _, path := range filesIn(t, dir) {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		if info.Size() > 0 { // The lock touches an empty one.
+			files[path] = fmt.Sprint(info.Size(), info.ModTime())
+		} else {
+			files[path] = ""
 		}
 	}
-	waybill := func(args ...string) string {
-		output, _ := exec.Command(binary, append(args, "--addr", n1.URL())...).CombinedOutput() // Its words say how it went.
+	return files
+}
+
+func statusOf(url string) (int, string) {
+	response, err := http.Get(url)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(body)
+}
+
+func (c cluster) awaitUnready(node *devcluster.Node, saying string) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		status, why := statusOf(node.URL() + "/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		require.Contains(t, why, saying)
+	}, patience, 20*time.Millisecond)
+}
+
+// standInForOld answers at a node's peer port as 1.1.0 does to what it does not know.
+func standInForOld(t *testing.T, node *devcluster.Node) (stop func() error) {
+	port, err := net.Listen("tcp", portOf(node, 1))
+	require.NoError(t, err)
+	old := &http.Server{Handler: http.NotFoundHandler()}
+	go old.Serve(port)
+	return old.Close
+}
+
+func TestUpgradeWaitsForAllNodesAndChangesNothingMeanwhile(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	w, original := c.collect(n1, parcel)
+	require.NoError(t, c.stopAll())
+	c.ageDisks()
+	before := contentOf(t, n1.Dir)
+
+	stopOld := standInForOld(t, n2)
+	require.NoError(t, n1.Restart())
+	c.awaitUnready(n1, "another version still runs on n2; there is no word from n3")
+	require.Equal(t, "UNKNOWN", try(n1, "/v1/write", w).Outcome)
+	alive, _ := statusOf(n1.URL() + "/livez")
+	require.Equal(t, http.StatusOK, alive)
+	require.Eventually(t, func() bool {
+		log, _ := os.ReadFile(n1.Log)
+		return strings.Contains(string(log), "another version still runs on n2")
+	}, patience, 50*time.Millisecond)
+
+	require.NoError(t, stopOld())
+	require.NoError(t, n2.Restart())
+	c.awaitUnready(n1, "so far: there is no word from n3")
+	c.awaitUnready(n2, "so far: there is no word from n3")
+	require.Equal(t, before, contentOf(t, n1.Dir))
+
+	c.restart(n3)
+	c.requireOriginal(n3, w, original)
+}
+
+func TestUpgradeGoesOnWithoutADeadNode(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	c.collect(n1, parcel)
+	require.NoError(t, c.stopAll())
+	c.ageDisks()
+
+	usual := n1.Argv
+	n1.Argv = append(slices.Clone(usual), "--upgrade-without", "n2,n3")
+	require.NoError(t, n1.Restart())
+	c.awaitUnready(n1, "can't do without n2, n3")
+	n1.Argv = append(slices.Clone(usual), "--upgrade-without", "n3")
+	c.restart(n1, n2)
+	w, original := c.collect(n2, parcel)
+
+	// It returns with the old program, whose requests name no protocol.
+	for _, path := range []string{"/catalog/state", "/catalog/hello", "/report", "/peer/packets"} {
+		status, why := statusOf("http://" + portOf(n1, 1) + path)
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, why, `not "waybill-peer/1"`)
+	}
+	// And then with this one, on its old disk.
+	c.restart(n3)
+	n1.Kill()
+	c.requireOriginal(n3, w, original)
+	require.Equal(t, "8000", c.record(n3, parcel).Counters["cod_cents"])
+}
+
+func TestAnotherRevisionIsRefusedUntouched(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	other := buildWith(t, "len(revisions)", "len(revisions) + 1")
+	run := func(args ...string) string {
+		output, err := exec.CommandContext(t.Context(), other, args...).CombinedOutput()
+		require.Error(t, err, "%s", output)
 		return string(output)
 	}
-	collect := []string{"add", parcel, "cents", "4000"}
-	withFollowUp := slices.Concat(collect, []string{"--then", "add driver/17 cents 4000"})
+	n1, archive := c.Node("n1"), t.TempDir()
+	c.collect(n1, parcel)
+	begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
+	require.Contains(t, run("backup", "--to", archive, c.addr()), "runs another version")
 
-	restart(binary, n1, c.Node("n2"))
-	require.Contains(t, waybill(collect...), "total 4000")
-	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")
-	restart(binary, n3)
-	require.Contains(t, waybill(withFollowUp...), "needs a newer format")
-	for _, verb := range []string{"set k f x", "trim k f 1", "delete k f", "history k f --last 1", "history k f --follow"} {
-		require.Contains(t, waybill(strings.Fields(verb)...), "needs a newer format")
+	fresh, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: other, Nodes: 1, Shards: 2})
+	require.NoError(t, err)
+	defer fresh.Close()
+	require.Contains(t, run("restore", "--from", archive, "--addr", fresh.Node("n1").URL()), "has format "+basics.BaseFormat.Name())
+
+	c.JoinWith(other)
+	joining, cancel := context.WithCancel(t.Context())
+	var adding errgroup.Group
+	adding.Go(func() error { _, err := c.AddNode(joining); return err })
+	require.Eventually(t, func() bool { return c.Node("n2") != nil }, patience, time.Millisecond)
+	c.awaitUnready(c.Node("n2"), "another version of Waybill runs there")
+	cancel()
+	require.Error(t, adding.Wait())
+
+	require.NoError(t, c.stopAll())
+	before := contentOf(t, n1.Dir)
+	require.Contains(t, run(n1.Argv[1:]...), "has format "+basics.BaseFormat.Name())
+	require.Equal(t, before, contentOf(t, n1.Dir))
+}
+
+func TestTheNextUpgradeRollsAndHasAWayBackUntilItIsFinalized(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{})
+	next := buildWith(t, "NewestFormat = ", "NewestFormat = 1 + ")
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	collected := 0
+	// A write needs a majority, so with a third node down each pair of programs is seen to work together.
+	restart := func(program string, node *devcluster.Node) {
+		require.NoError(t, node.Stop())
+		up := slices.DeleteFunc(c.Nodes(), func(n *devcluster.Node) bool { return n == node })
+		w, original := c.collect(up[0], parcel)
+		node.Argv[0] = program
+		c.restart(node)
+		c.requireOriginal(node, w, original)
+		collected += 4000
 	}
+	waybill := func(args ...string) string {
+		output, _ := exec.Command(next, append(args, "--addr", n1.URL())...).CombinedOutput() // Its words say how it went.
+		return string(output)
+	}
+
+	restart(next, n1)
+	restart(next, n2)
+	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")
+	restart(next, n3)
 	require.Contains(t, waybill("status"), "`waybill upgrade finalize` would raise it")
-	restart(old, n3)
-	require.Contains(t, waybill(collect...), "total 8000")
+	restart(binary, n3)
 	n3.Kill()
 	require.Contains(t, waybill("upgrade", "finalize"), "no word from n3")
 
-	restart(binary, n3)
+	restart(next, n3)
 	for range 2 {
-		require.Contains(t, waybill("upgrade", "finalize"), fmt.Sprint("every node uses format ", basics.NewestFormat))
+		require.Contains(t, waybill("upgrade", "finalize"), fmt.Sprint("every node uses format ", basics.NewestFormat+1))
 	}
-	require.Contains(t, waybill(withFollowUp...), "total 12000")
-
 	n3.Kill()
-	runOld := func() string {
-		output, err := exec.CommandContext(t.Context(), old, n3.Argv[1:]...).CombinedOutput()
-		require.Error(t, err)
-		return string(output)
-	}
-	require.Contains(t, runOld(), "Nothing was changed")
+	begin(t, nil, n3.Argv[1:]...).fails("Nothing was changed")
 	require.NoError(t, n3.Wipe())
-	require.Contains(t, runOld(), "Run a newer one")
-	restart(binary, n3)
-	require.Contains(t, waybill(collect...), "total 16000")
+	begin(t, nil, n3.Argv[1:]...).fails("Run a newer one")
+	restart(next, n3)
+	require.Equal(t, fmt.Sprint(collected), c.record(n3, parcel).Counters["cod_cents"])
 }

@@ -79,7 +79,7 @@ func (t *transfer) sendImage() error {
 }
 
 // dataFormat bounds the format of all that the node has. Every node knows that one is required before any uses it.
-func (n *Node) dataFormat() cluster.Format { return n.catalog.Map().Formats.Required }
+func (n *Node) dataFormat() cluster.Format { return n.catalog.Map().Formats.AtLeastBase().Required }
 
 // passBarriers has the shards that are owned here log the time, and returns those that soon have.
 func (t *transfer) passBarriers(shards []uint32, limit time.Duration) (map[uint32]bool, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // The peer port's bounds on those who have not yet shown a node's certificate.
@@ -44,7 +45,7 @@ func (n *Node) Revocations() *revocation.Spreader { return n.revocations }
 // servePeers serves the peer port. With credentials, no handler sees a request but a node's.
 func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
 	server := &http.Server{
-		Handler:           origin.NoPages(mux),
+		Handler:           origin.NoPages(peer.Guard(mux)),
 		ReadHeaderTimeout: timeout.Handshake,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          handshake.ErrorLog(n.config.Logger),
@@ -57,7 +58,7 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 		server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 			return context.WithValue(ctx, staleKey{}, credentials.RootsChanged())
 		}
-		server.Handler = hangUpIfStale(mux)
+		server.Handler = hangUpIfStale(peer.Guard(mux))
 		server.ConnState = func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive { // It has got past the handshake.
 				handshake.Release(conn)

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/transport/server"
 )
 
@@ -22,9 +23,13 @@ var errUnusable = errors.New("can't use its directory, and waits for its disk to
 // Listen opens a node's client port and its peer port.
 type Listen func() (clients, peers net.Listener, err error)
 
-// New claims the node's directory, and waits for a disk that fails it. It listens only during that wait.
+// New claims the node's directory. It waits for a disk that fails it, and for an upgrade of all nodes. It listens only during those waits.
 func New(ctx context.Context, config Config, listen Listen) (*Node, error) {
-	return awaitDisk(ctx, config, listen, claim)
+	n, err := awaitDisk(ctx, config, listen, claim)
+	if err != nil {
+		return nil, err
+	}
+	return n, n.awaitUpgrade(ctx, listen)
 }
 
 func awaitDisk(ctx context.Context, config Config, listen Listen, claim func(Config) (*Node, error)) (*Node, error) {
@@ -34,21 +39,14 @@ func awaitDisk(ctx context.Context, config Config, listen Listen, claim func(Con
 	}
 	var why atomic.Value
 	why.Store(err.Error())
-	clients, peers, listenErr := listen()
+	reason := func() string { return why.Load().(string) }
+	stop, listenErr := standBy(config, listen, server.RefuseAll(reason), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, reason(), http.StatusInsufficientStorage)
+	}))
 	if listenErr != nil {
 		return nil, errors.Join(err, listenErr)
 	}
-	reason := func() string { return why.Load().(string) }
-	forClients := server.RefuseAll(reason)
-	forPeers := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, reason(), http.StatusInsufficientStorage)
-	})}
-	if c := config.Credentials; c != nil {
-		clients = handshake.New(clients, handshake.Config{TLS: server.WithProtocols(c.ForClients()), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
-		peers = handshake.New(peers, handshake.Config{TLS: c.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
-	}
-	defer serveBriefly(config, clients, forClients)()
-	defer serveBriefly(config, peers, forPeers)()
+	defer stop()
 
 	for tries := 0; errors.Is(err, errUnusable); tries++ {
 		why.Store(err.Error())
@@ -61,6 +59,24 @@ func awaitDisk(ctx context.Context, config Config, listen Listen, claim func(Con
 		n, err = claim(config)
 	}
 	return n, err
+}
+
+// standBy serves both ports of a node that can't start yet.
+func standBy(config Config, listen Listen, forClients *http.Server, forPeers http.Handler) (stop func(), err error) {
+	clients, peers, err := listen()
+	if err != nil {
+		return nil, err
+	}
+	if c := config.Credentials; c != nil {
+		clients = handshake.New(clients, handshake.Config{TLS: server.WithProtocols(c.ForClients()), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
+		peers = handshake.New(peers, handshake.Config{TLS: c.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
+	}
+	stopClients := serveBriefly(config, clients, forClients)
+	stopPeers := serveBriefly(config, peers, &http.Server{Handler: peer.Guard(forPeers)})
+	return func() {
+		stopPeers()
+		stopClients()
+	}, nil
 }
 
 // serveBriefly keeps no connection open. The port is free again once stop has returned.

@@ -16,6 +16,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func TestNodeSaysWhyItWaitsForItsDiskAndThenFreesItsPorts(t *testing.T) {
@@ -32,7 +33,10 @@ func TestNodeSaysWhyItWaitsForItsDiskAndThenFreesItsPorts(t *testing.T) {
 			return nil, fmt.Errorf("%w: %w", errUnusable, syscall.EIO)
 		}
 		for i, status := range []int{http.StatusServiceUnavailable, http.StatusInsufficientStorage} {
-			answer, err := http.Get("http://" + ports[i].Addr().String() + "/readyz")
+			request, err := http.NewRequest("GET", "http://"+ports[i].Addr().String()+"/readyz", nil)
+			require.NoError(t, err)
+			request.Header.Set(peer.ProtocolHeader, peer.Protocol)
+			answer, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
 			why, _ := io.ReadAll(answer.Body)
 			require.NoError(t, answer.Body.Close())

@@ -1,5 +1,7 @@
 package cluster
 
+import "fmt"
+
 // Format numbers what nodes write and send. A new one is used only once every node
 // can read it and an operator has said so. Until then, each node can go back.
 type Format int
@@ -11,9 +13,11 @@ const (
 	BaseFormat Format = 5
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = BaseFormat
+	// draftFormat is the one that revisions are of.
+	draftFormat = BaseFormat
 )
 
-// Revision tells apart the drafts of NewestFormat, which don't read each other's data. Each change
+// Revision tells apart the drafts of draftFormat, which don't read each other's data. Each change
 // of what is stored or sent adds a line to revisions. The release empties the list.
 const Revision = len(revisions)
 
@@ -24,10 +28,26 @@ var revisions = [...]string{
 	"nodes speak only waybill-peer/2",
 }
 
+// Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.
+func (f Format) Draft() string {
+	if f != draftFormat || Revision == 0 {
+		return ""
+	}
+	return fmt.Sprint("-revision-", Revision)
+}
+
+// Name returns the format's number and Draft.
+func (f Format) Name() string { return fmt.Sprint(int(f)) + f.Draft() }
+
 // Formats is where a cluster, or one node, stands in an upgrade.
 type Formats struct {
 	// Required rises first. A node records it on its disk, and from then on no older program starts there.
 	Required Format `json:"required"`
 	// InUse follows once every node has done so. Nothing newer is written or sent.
 	InUse Format `json:"in_use"`
+}
+
+// AtLeastBase returns the formats that a node acts on. Its map may be from before the upgrade to BaseFormat.
+func (f Formats) AtLeastBase() Formats {
+	return Formats{Required: max(f.Required, BaseFormat), InUse: max(f.InUse, BaseFormat)}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // Whereabouts tells the verbs that copy data whom to ask for each shard.
@@ -15,7 +16,8 @@ type Whereabouts struct {
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
 	Retired  bool             `json:"retired,omitempty"`
-	Format   cluster.Format   `json:"format,omitempty"`
+	// Protocol is that between the nodes. A verb that has another might misread what it copies.
+	Protocol string `json:"protocol"`
 	// Now is the latest cluster time that any node reported.
 	Now uint64 `json:"now"`
 	// Ahead is how far that is ahead of most nodes' wall clocks, in µs.
@@ -48,7 +50,7 @@ type ShardWhereabouts struct {
 func (h *handler) whereabouts(*http.Request) (any, error) {
 	state, seen := h.look()
 	w := Whereabouts{
-		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Format: state.Formats.InUse, Seats: state.Seats,
+		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Protocol: peer.Protocol, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Lag: seen.Lag(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 	}
 	for _, n := range state.Nodes {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -79,7 +80,7 @@ func (o *Origin) fits(s *catalog.State) error {
 	switch {
 	case s.Retired:
 		return refuse(http.StatusConflict, "this cluster is retired: restore into a new one")
-	case o.Format > s.Formats.InUse:
+	case o.Format > s.Formats.AtLeastBase().InUse:
 		return refuse(http.StatusConflict, "the backup has format %d, and this cluster only %d: restore it into a cluster of a later version", o.Format, s.Formats.InUse)
 	case o.Format < cluster.OldestFormat:
 		return refuse(http.StatusConflict, "the backup has format %d, which this version no longer reads: restore it with an earlier one, and upgrade", o.Format)

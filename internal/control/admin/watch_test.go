@@ -107,7 +107,7 @@ func TestMoveGoesRoundANodeWithAnOldMap(t *testing.T) {
 	to := []string{"n2", "n3", "n4"}
 	ctx, client := clientOf(t, answers{"GET shards/0": always(admin.Shard{Revision: 6})}, answers{
 		"POST shards/0/move": always(admin.Edited{Revision: 7}),
-		"GET shards/0":       always(admin.Shard{Revision: 7, Placement: to, Owner: "n2", Settled: true}),
+		"GET shards/0":       always(admin.Shard{Revision: 7, Placement: to, Owner: "n2", Placed: true}),
 	})
 	require.NoError(t, client.Move(ctx, 0, to))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func TestARestoreDoesNotTakeTheClusterBackFromALaterOne(t *testing.T) {
@@ -18,7 +19,7 @@ func TestARestoreDoesNotTakeTheClusterBackFromALaterOne(t *testing.T) {
 	other, issues := cluster.Restore{Source: "old", Cut: 2, First: 4}, 0
 	target := nodeThatAnswers(t, func(verb string) any {
 		if verb != "issue" {
-			return admin.Whereabouts{Restore: &other, Shards: []admin.ShardWhereabouts{{Placement: []cluster.NodeID{1}}}}
+			return admin.Whereabouts{Protocol: peer.Protocol, Restore: &other, Shards: []admin.ShardWhereabouts{{Placement: []cluster.NodeID{1}}}}
 		}
 		switch issues++; issues {
 		case 2:

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // laggingNode has the last replica of three of a cluster's one shard. Its engine takes each map a few questions late, as one with much data does.
@@ -31,7 +32,7 @@ func (n *laggingNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path[len(admin.Prefix):] {
 	case "whereabouts":
 		answer = admin.Whereabouts{
-			Revision: 1 + n.generation, Now: 1e9, Names: map[cluster.NodeID]string{1: "n1"}, Addrs: map[cluster.NodeID]string{1: r.Host},
+			Protocol: peer.Protocol, Revision: 1 + n.generation, Now: 1e9, Names: map[cluster.NodeID]string{1: "n1"}, Addrs: map[cluster.NodeID]string{1: r.Host},
 			Shards: []admin.ShardWhereabouts{{Generation: n.generation, Serves: n.revived, Whole: n.revived}},
 		}
 	case "status":

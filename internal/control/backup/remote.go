@@ -26,6 +26,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // perNode is how many shards go to or from one node at once. A token may have 16 connections to it.
@@ -57,7 +58,11 @@ func connect(ctx context.Context, client *admin.Client) (*remote, error) {
 	}
 	transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = perNode+2, timeout.Stuck
 	r.client.HTTP = &http.Client{Transport: transport}
-	return r, r.look(ctx)
+	err := r.look(ctx)
+	if err == nil && r.view().Protocol != peer.Protocol {
+		err = final{errors.New("the cluster runs another version of Waybill: use the program that its nodes run")}
+	}
+	return r, err
 }
 
 func (r *remote) close() { r.client.HTTP.CloseIdleConnections() }

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func TestTheLogIsReadOftenWhileNewImagesHoldUpTheCut(t *testing.T) {
@@ -38,7 +39,7 @@ func nodeThatAnswers(t *testing.T, answer func(verb string) any) *remote {
 }
 
 func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
-	view := admin.Whereabouts{Cluster: "c", Now: 1e15, Settings: cluster.Settings{Shards: 1}}
+	view := admin.Whereabouts{Protocol: peer.Protocol, Cluster: "c", Now: 1e15, Settings: cluster.Settings{Shards: 1}}
 	later := view
 	later.Ahead, later.Lag.Behind.Length, later.Lag.Skip.Length = 3, 40, 50
 	source := nodeThatAnswers(t, func(string) any {

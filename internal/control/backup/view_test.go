@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // nodesThatReach starts three nodes, each of which owns one shard and reaches the nodes that are listed for it.
@@ -26,7 +27,7 @@ func nodesThatReach(t *testing.T, reach [3][]cluster.NodeID) (addrs []string) {
 				return
 			}
 			view := admin.Whereabouts{
-				Cluster: "c", Names: map[cluster.NodeID]string{1: "n1", 2: "n2", 3: "n3"},
+				Protocol: peer.Protocol, Cluster: "c", Names: map[cluster.NodeID]string{1: "n1", 2: "n2", 3: "n3"},
 				Addrs: map[cluster.NodeID]string{}, Shards: make([]admin.ShardWhereabouts, len(reach)),
 			}
 			for _, node := range peers {
@@ -66,7 +67,7 @@ func TestTheViewHasTheMoversThatOnlyASeatKnowsOf(t *testing.T) {
 			for node, moving := range map[cluster.NodeID][]string{1: nil, 2: {"n3"}} {
 				server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 					admin.Respond(w, admin.Whereabouts{
-						Cluster: "c", Names: map[cluster.NodeID]string{1: "n1", 2: "n2", 3: "n3"}, Addrs: addrs,
+						Protocol: peer.Protocol, Cluster: "c", Names: map[cluster.NodeID]string{1: "n1", 2: "n2", 3: "n3"}, Addrs: addrs,
 						Seats: []cluster.NodeID{2, 3}, Moving: moving, Shards: []admin.ShardWhereabouts{{Serves: serves}},
 					}, nil)
 				}))

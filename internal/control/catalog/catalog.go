@@ -12,6 +12,7 @@
 //	rival.go   maps that others pass on            choice.go  which of two maps to follow
 //	poll.go    which of them the others follow     vet.go     whose word counts
 //	dispute.go when only an operator can tell
+//	upgrade.go the upgrade that stops all nodes
 package catalog
 
 import (
@@ -155,6 +156,7 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/found", c.serveFound)
+	mux.Handle("GET "+upgradePath, c.serveStage(false))
 	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
 	mux.HandleFunc("POST /catalog/rebuilt", c.serveRebuilt)
 	mux.HandleFunc("POST /catalog/decide", c.serveDecide)
@@ -193,6 +195,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
+	c.workers.Go(c.finalizeUpgrade)
 	c.seat.start()
 	return nil
 }

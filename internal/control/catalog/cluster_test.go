@@ -18,6 +18,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 )
@@ -35,6 +36,7 @@ type testNode struct {
 	t       testing.TB
 	cfg     Config
 	server  *http.Server
+	mux     *http.ServeMux
 	started chan error
 }
 
@@ -156,8 +158,8 @@ func (n *testNode) launch() {
 		l, err = net.Listen("tcp", withPort(n.cfg.Listen, peerPort))
 		require.NoError(t, err)
 	})
-	server, started := &http.Server{Handler: mux}, make(chan error, 1)
-	n.Catalog, n.server, n.started = c, server, started
+	server, started := &http.Server{Handler: peer.Guard(mux)}, make(chan error, 1)
+	n.Catalog, n.server, n.mux, n.started = c, server, mux, started
 	go server.Serve(l)
 	go func() {
 		defer close(started)

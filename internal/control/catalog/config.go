@@ -34,6 +34,8 @@ type Config struct {
 	Settings cluster.Settings
 	// DefaultOutcomes means that Settings.KeepOutcomes was not chosen. It then holds for a new cluster, and one that exists keeps its own.
 	DefaultOutcomes bool
+	// UpgradeWithout names dead nodes that AwaitUpgrade need not hear from.
+	UpgradeWithout []string
 	// Trusted is closed once the node's peers have vouched for its disk. Until
 	// then no etcd member runs here. Nil means at once.
 	Trusted <-chan struct{}

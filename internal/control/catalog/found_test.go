@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -206,7 +207,7 @@ func TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval(t *testing.T) {
 	n4.cfg.Join = freeAddr(t)
 	l, err := net.Listen("tcp", withPort(n4.cfg.Join, peerPort))
 	require.NoError(t, err)
-	stale := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old.encoded) })}
+	stale := &http.Server{Handler: peer.Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old.encoded) }))}
 	go stale.Serve(l)
 	defer stale.Close()
 	start(n4)

@@ -25,6 +25,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog/member"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // A node's ports, counted from its client port.
@@ -146,7 +147,7 @@ func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]by
 	if c.State() != nil {
 		req.Header.Set(callerHeader, c.cfg.Advertise)
 	}
-	resp, err := c.net.client.Do(req)
+	resp, err := peer.Do(c.net.client, req)
 	if err != nil {
 		return nil, nil, err
 	}

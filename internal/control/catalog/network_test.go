@@ -43,7 +43,7 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	ours, stranger := found(t, 1)[0], found(t, 1)[0]
 	for _, n := range []*testNode{ours, stranger} {
 		report := cluster.Report{Node: 1, Cluster: n.Map().ID}
-		n.server.Handler.(*http.ServeMux).HandleFunc("GET /report", func(w http.ResponseWriter, _ *http.Request) {
+		n.mux.HandleFunc("GET /report", func(w http.ResponseWriter, _ *http.Request) {
 			_ = json.NewEncoder(w).Encode(report)
 		})
 	}

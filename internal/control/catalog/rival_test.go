@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -287,7 +288,7 @@ func TestSurvivorAtAnUnknownAddressStopsANode(t *testing.T) {
 			mux.HandleFunc("/catalog/state", func(w http.ResponseWriter, _ *http.Request) { w.Write(recovered.encoded) })
 			l, err := net.Listen("tcp", withPort(addr, peerPort))
 			require.NoError(t, err)
-			survivor := &http.Server{Handler: mux}
+			survivor := &http.Server{Handler: peer.Guard(mux)}
 			go survivor.Serve(l)
 			defer survivor.Close()
 
@@ -393,12 +394,12 @@ func TestRebuildIsAnnounced(t *testing.T) {
 	told := make(chan string, 1)
 	l, err := net.Listen("tcp", withPort(freeAddr(t), peerPort))
 	require.NoError(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{Handler: peer.Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/catalog/rebuilt" {
 			told <- r.Header.Get(callerHeader)
 		}
 		http.NotFound(w, r)
-	})}
+	}))}
 	go server.Serve(l)
 	defer server.Close()
 	require.NoError(t, n2.recharter([]Founder{{"n1", withPort(l.Addr().String(), -peerPort)}}))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func open(path string) *List { return Open(path, slog.New(slog.DiscardHandler)) }
@@ -88,7 +89,7 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 	knowing := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }}
 	mux := http.NewServeMux()
 	knowing.Register(mux)
-	server := httptest.NewTLSServer(mux)
+	server := httptest.NewTLSServer(peer.Guard(mux))
 	defer server.Close()
 	left := &Spreader{List: newList(t), Client: server.Client(), Others: func() []cluster.Node {
 		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}

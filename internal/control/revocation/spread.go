@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 const (
@@ -145,7 +146,7 @@ func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, b
 		return err
 	}
 	request.Header.Set("If-None-Match", s.List.current.Load().digest)
-	response, err := s.Client.Do(request)
+	response, err := peer.Do(s.Client, request)
 	if err != nil {
 		return err
 	}

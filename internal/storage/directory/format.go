@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -15,7 +14,7 @@ const Format = int(cluster.OldestFormat)
 
 var formatName = nameOf(cluster.OldestFormat)
 
-func nameOf(format cluster.Format) string { return formatPrefix + strconv.Itoa(int(format)) }
+func nameOf(format cluster.Format) string { return formatPrefix + format.Name() }
 
 // Why a directory is refused. In both cases nothing in it has been changed.
 var (
@@ -34,11 +33,13 @@ func (d *Directory) checkFormat() error {
 		if !ok {
 			continue
 		}
-		number, _ := strconv.Atoi(text)
-		format := cluster.Format(number)
-		if format < cluster.OldestFormat || format > cluster.NewestFormat {
-			return d.otherFormat(text)
+		format := cluster.OldestFormat
+		for ; nameOf(format) != name; format++ {
+			if format == cluster.NewestFormat {
+				return d.otherFormat(text)
+			}
 		}
+		d.required = max(d.required, format)
 	}
 	reserved := slices.IndexFunc(names, func(name string) bool {
 		return name == dataName || name == revocationsName || strings.HasPrefix(name, setAsidePrefix)
@@ -57,9 +58,12 @@ func (d *Directory) checkFormat() error {
 	return nil
 }
 
+// Required returns the latest format that the directory may hold.
+func (d *Directory) Required() cluster.Format { return max(d.required, cluster.OldestFormat) }
+
 // Require durably keeps programs that can't read format from ever opening the directory.
 func (d *Directory) Require(format cluster.Format) error {
-	if format <= max(d.required, cluster.OldestFormat) {
+	if format <= d.Required() {
 		return nil
 	}
 	if err := errors.Join(d.write(d.path(nameOf(format)), nil), d.sync()); err != nil {
@@ -70,8 +74,8 @@ func (d *Directory) Require(format cluster.Format) error {
 }
 
 func (d *Directory) otherFormat(format any) error {
-	return fmt.Errorf("%w: %s has format %v, and this program reads only %d to %d. Nothing was changed: run the version that wrote it, or give another --dir",
-		ErrFormat, d.config.Root, format, cluster.OldestFormat, cluster.NewestFormat)
+	return fmt.Errorf("%w: %s has format %v, and this program reads only %d to %s. Nothing was changed: run the version that wrote it, or give another --dir",
+		ErrFormat, d.config.Root, format, cluster.OldestFormat, cluster.NewestFormat.Name())
 }
 
 func (d *Directory) foreign(name string) error {

@@ -250,7 +250,7 @@ func TestOtherFormatIsRefused(t *testing.T) {
 	disk, _ := filledDisk(t, newWriter(4), 0)
 	require.NoError(t, disk.Rename("store/waybill-format-4-epoch-0", "store/waybill-format-5-epoch-0"))
 	_, _, err := Open(testConfig(disk))
-	require.ErrorContains(t, err, "its format is 5")
+	require.ErrorIs(t, err, ErrFormat)
 	require.NotErrorIs(t, err, state.ErrDamaged)
 }
 

@@ -27,14 +27,17 @@ type mark struct {
 	epoch uint64
 }
 
-// openMark reads the mark, or makes one in a directory without a database.
-func openMark(fs vfs.FS, dir string) (*mark, error) {
-	names, err := fs.List(dir)
-	if err != nil {
-		return nil, err
+// CheckFormat refuses a store that this program can't read. It changes nothing.
+func CheckFormat(fs vfs.FS, dir string) error {
+	_, _, err := (&mark{fs: fs, dir: dir}).read()
+	return err
+}
+
+// read also returns the names in the directory.
+func (m *mark) read() (names []string, found bool, err error) {
+	if names, err = m.fs.List(m.dir); err != nil {
+		return nil, false, err
 	}
-	m := &mark{fs: fs, dir: dir}
-	found := false
 	for _, name := range names {
 		var version int
 		var epoch uint64
@@ -42,9 +45,22 @@ func openMark(fs vfs.FS, dir string) (*mark, error) {
 			continue
 		}
 		if version != formatVersion {
-			return nil, fmt.Errorf("its format is %d, and this program reads only %d", version, formatVersion)
+			return nil, false, fmt.Errorf("%w: it is %d, and this program reads only %d", ErrFormat, version, formatVersion)
 		}
 		m.epoch, found = max(m.epoch, epoch), true
+	}
+	return names, found, nil
+}
+
+// ErrFormat means that another program wrote the store.
+var ErrFormat = errors.New("the store has another format")
+
+// openMark reads the mark, or makes one in a directory without a database.
+func openMark(fs vfs.FS, dir string) (*mark, error) {
+	m := &mark{fs: fs, dir: dir}
+	names, found, err := m.read()
+	if err != nil {
+		return nil, err
 	}
 	if found {
 		return m, nil

@@ -18,7 +18,6 @@ import (
 // The dialer sends a GET that says who it is and whom it wants, and then
 // nothing more until it has the answer: 101, or an error in plain words.
 const (
-	protocol    = "waybill-peer/1"
 	packetsPath = "/peer/packets"
 	streamPath  = "/peer/stream"
 	maxAnswer   = 4 << 10
@@ -38,7 +37,7 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		"to":      {strconv.Itoa(int(to))},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		path, query.Encode(), address, protocol, recoveriesHeader, l.recoveries())
+		path, query.Encode(), address, Protocol, recoveriesHeader, l.recoveries())
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +54,8 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		reason, _ := io.ReadAll(answer.Body)
 		return nil, fmt.Errorf("%w: %s: %s", errRejected, answer.Status, bytes.TrimSpace(reason))
 	}
-	if spoken := answer.Header.Get("Upgrade"); spoken != protocol {
-		return nil, fmt.Errorf("%w: it speaks %q, not %q", errRejected, spoken, protocol)
+	if spoken := answer.Header.Get("Upgrade"); spoken != Protocol {
+		return nil, fmt.Errorf("%w: it speaks %q, not %q", errRejected, spoken, Protocol)
 	}
 	early, _ := in.Peek(in.Buffered())
 	return io.MultiReader(bytes.NewReader(early), conn), nil
@@ -88,8 +87,8 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 	switch spoken := r.Header.Get("Upgrade"); {
 	case l.config.TLS != nil && r.TLS == nil:
 		return 0, errors.New("this node requires TLS")
-	case !strings.EqualFold(spoken, protocol):
-		return 0, fmt.Errorf("this node speaks %q, not %.40q", protocol, spoken)
+	case !strings.EqualFold(spoken, Protocol):
+		return 0, fmt.Errorf("this node speaks %q, not %.40q", Protocol, spoken)
 	case query.Get("cluster") != l.config.Cluster:
 		return 0, fmt.Errorf("this node belongs to cluster %q, not %.80q", l.config.Cluster, query.Get("cluster"))
 	case recoveriesIn(r.Header) != l.recoveries():
@@ -135,6 +134,6 @@ func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.Node
 // welcome completes the handshake of an admitted connection.
 func (l *Links) welcome(conn io.Writer) error {
 	_, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		protocol, recoveriesHeader, l.recoveries())
+		Protocol, recoveriesHeader, l.recoveries())
 	return err
 }

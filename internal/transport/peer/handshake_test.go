@@ -39,13 +39,13 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 
 	request, err := http.NewRequest("GET", b.server.URL+packetsPath+"?cluster=test&from=1&to=2", nil)
 	require.NoError(t, err)
-	request.Header.Set("Upgrade", "waybill-peer/2")
+	request.Header.Set("Upgrade", firstProtocol)
 	answer, err := b.server.Client().Do(request)
 	require.NoError(t, err)
 	defer answer.Body.Close()
 	reason, err := io.ReadAll(answer.Body)
 	require.NoError(t, err)
-	require.Contains(t, string(reason), `speaks "waybill-peer/1", not "waybill-peer/2"`)
+	require.Contains(t, string(reason), `speaks "`+Protocol+`", not "waybill-peer/1"`)
 
 	const tries = 200
 	for range tries {

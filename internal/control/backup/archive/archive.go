@@ -47,8 +47,10 @@ const dataFolder, cutsFolder, savedFolder = "data", "cuts", "saved"
 // Manifest records a complete cut: with its ancestors it has, for each shard,
 // an image from no later than Cut, and the log from there to beyond Cut.
 type Manifest struct {
-	Version  int              `json:"version"`
-	Format   cluster.Format   `json:"format"`
+	Version int            `json:"version"`
+	Format  cluster.Format `json:"format"`
+	// Draft is that of Format, in the program that wrote it.
+	Draft    string           `json:"draft,omitempty"`
 	Cluster  string           `json:"cluster"`
 	Settings cluster.Settings `json:"settings"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
@@ -201,6 +203,10 @@ func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 	var m Manifest
 	if err := json.Unmarshal(data, &m); err != nil || m.Version != version {
 		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d", s, m.Version, version), err)
+	}
+	if m.Draft != m.Format.Draft() {
+		return nil, fmt.Errorf("%v has format %d%s, and this program reads only %d to %s. Nothing was changed: use the version that wrote it",
+			s, m.Format, m.Draft, cluster.OldestFormat, cluster.NewestFormat.Name())
 	}
 	outside := func(image *Image) bool { return image == nil || int(image.Shard) >= m.Settings.Shards }
 	if m.Cut != stampOf(name) || len(m.Cursors) != m.Settings.Shards || slices.ContainsFunc(m.Images, outside) {

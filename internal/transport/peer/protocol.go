@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Protocol is what nodes speak on their peer ports. Programs that differ in it exchange nothing: no packet,
+// map or report. So a change of it stops the whole cluster, and a new format must not need one.
+var Protocol = "waybill-peer/2" + cluster.BaseFormat.Draft()
+
+// ProtocolHeader names the Protocol in every request and answer. A link's handshake has it in Upgrade.
+const ProtocolHeader = "Waybill-Protocol"
+
+// firstProtocol is that of 1.0.0 and 1.1.0, which name it only in a link's handshake.
+const firstProtocol = "waybill-peer/1"
+
+// ErrOtherProgram means that something answered in another protocol.
+var ErrOtherProgram = errors.New("another version of Waybill runs there")
+
+// Guard serves a peer port. It lets only requests in the Protocol through to next.
+func Guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(ProtocolHeader, Protocol)
+		if spoken := cmp.Or(r.Header.Get(ProtocolHeader), r.Header.Get("Upgrade"), firstProtocol); spoken != Protocol {
+			http.Error(w, fmt.Sprintf("this node speaks %q, not %.40q: all nodes must run the same version of Waybill", Protocol, spoken), http.StatusBadRequest)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Do makes a request of a peer port, and takes only an answer in the Protocol.
+func Do(client *http.Client, request *http.Request) (*http.Response, error) {
+	request.Header.Set(ProtocolHeader, Protocol)
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if spoken := cmp.Or(response.Header.Get(ProtocolHeader), firstProtocol); spoken != Protocol {
+		_ = response.Body.Close() // It was only to be read.
+		return nil, fmt.Errorf("%s: %w: it speaks %.40q, not %q", request.URL.Host, ErrOtherProgram, spoken, Protocol)
+	}
+	return response, nil
+}

@@ -1,0 +1,104 @@
+package test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+var (
+	oldFormat  = flag.Int("old-format", 0, "make the sample of this format anew, with -old-program")
+	oldProgram = flag.String("old-program", "", "a build of the release that has -old-format")
+)
+
+// TestMakeSample is how the files in testdata were made. See the README there.
+func TestMakeSample(t *testing.T) {
+	if *oldFormat == 0 {
+		t.Skip("this is no test: give -old-format and -old-program")
+	}
+	dir := t.TempDir()
+	for _, ending := range endings {
+		makeSample(t, filepath.Join(dir, ending), ending)
+	}
+	// Most of the logs are zeros.
+	pack := `find . -type f -size +0 -exec fallocate --dig-holes {} \; && tar --create --sparse --xz --owner 0 --group 0 --sort name --file "$0" *`
+	archive, err := filepath.Abs(samplePath(basics.Format(*oldFormat)))
+	require.NoError(t, err)
+	command := exec.Command("sh", "-c", pack, archive)
+	command.Dir = dir
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func makeSample(t *testing.T, dir, ending string) {
+	config := sampleShape
+	config.Dir, config.Binary = t.TempDir(), *oldProgram
+	// The sample's nodes will move away from here, where nothing else should listen.
+	config.Customize = func(i int, spec *devcluster.Spec) { spec.Listen = fmt.Sprintf("127.0.95.%d:13900", i+1) }
+	running, err := devcluster.Start(t.Context(), config)
+	require.NoError(t, err)
+	defer running.Close()
+	c := cluster{Cluster: running, t: t, lastSeq: new(uint64)}
+	n1 := c.Node("n1")
+
+	var made []sampleWrite
+	send := func(key string, then []followUp, ops ...op) {
+		*c.lastSeq = max(*c.lastSeq+1, c.now(n1))
+		w := write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: ops, Then: then}
+		made = append(made, sampleWrite{w, c.write(n1, w)})
+	}
+	collect := func(rounds int) {
+		var then []followUp
+		if *oldFormat >= 3 {
+			then = []followUp{{Key: sampleDriver, Ops: []op{add(4000)}}}
+		}
+		// The histories get too long for a record's head.
+		for i := range rounds * 6 {
+			send(fmt.Sprint("parcel/", i%6), then, add(4000), event(fmt.Sprint("scan ", len(made), strings.Repeat(".", 40))))
+		}
+	}
+
+	send("parcel/0", nil, move("", "picked_up"))
+	send("parcel/0", nil, move("out_for_delivery", "delivered")) // It is refused.
+	send(sampleKept, nil, add(4000), event("kept"), expire(int(keptFor.Seconds())))
+	collect(40)
+	// That much goes into the store's tables, and the rest stays in the logs.
+	require.NoError(t, c.stopAll())
+	c.restart(c.Nodes()...)
+	collect(5)
+	send(sampleDue, nil, add(4000), event("due"), expire(5))
+	collect(1)
+
+	require.NoError(t, os.MkdirAll(dir, 0o755))
+	switch ending {
+	case backedUp:
+		output, err := exec.Command(*oldProgram, "backup", "--to", filepath.Join(dir, "backup"), c.addr()).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	case killed:
+		for _, n := range c.Nodes() {
+			c.freeze(n)
+		}
+		for _, n := range c.Nodes() {
+			n.Kill()
+		}
+	}
+	require.NoError(t, c.stopAll())
+	for _, n := range c.Nodes() {
+		if ending != backedUp {
+			require.NoError(t, os.Rename(n.Dir, filepath.Join(dir, n.Name)))
+		}
+	}
+	encoded, err := json.Marshal(made)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, sampleWrites), encoded, 0o644))
+}
