@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -36,7 +37,7 @@ func (t *transfer) sendRecords() error {
 	return t.withSnapshot(id, source(id), func(summary shard.Summary, snapshot state.Snapshot) error {
 		out := t.stream()
 		err := t.node.store.Scan(snapshot, t.query("after"), func(key, head []byte) error {
-			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || record.Expired(head, summary.Times.Odometer()) {
+			if !bytes.HasPrefix(key, prefix) || entry.IsPrivate(key) || api.IsClaim(key) || record.Expired(head, summary.Times.Odometer()) {
 				// An empty message for each keeps a search for a rare prefix paced, and its reader patient.
 				return out.Message(nil)
 			}

@@ -9,9 +9,10 @@
 //	spread.go  maps travel from node to node       edit.go    changing the map
 //	seat.go    running and repairing a member      lead.go    electing the one balancer
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
-//	rival.go   maps that others pass on            choice.go  which of two catalogs to follow
+//	rival.go   maps that others pass on            choice.go  which of two maps to follow
 //	poll.go    which of them the others follow     vet.go     whose word counts
 //	dispute.go when only an operator can tell
+//	upgrade.go the upgrade that stops all nodes
 package catalog
 
 import (
@@ -78,10 +79,8 @@ type Catalog struct {
 	// weighing is held while a rival map is considered. It guards refused, the last charter that was warned of.
 	weighing sync.Mutex
 	refused  string
-	// dispute is changed only under weighing.
+	// dispute is changed only under mu.
 	dispute atomic.Pointer[dispute]
-	// unconfirmed is a map with a recovery, while the catalog is slow to say whether it has made that.
-	unconfirmed atomic.Pointer[State]
 
 	mu struct {
 		sync.Mutex
@@ -115,8 +114,13 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.mu.newer = make(chan struct{})
 	c.loadState()
-	c.loadDispute()
-	var err error
+	d, err := readDispute(cfg.Dir)
+	if err != nil {
+		c.log.Warn("this node's note of a rival map is damaged, and is passed over", "error", err)
+	}
+	if c.dispute.Store(d); c.Disputed() != nil {
+		c.log.Error("this node does not serve", "because", c.Disputed())
+	}
 	if c.seat, err = newSeat(c); err != nil {
 		return nil, err
 	}
@@ -152,6 +156,7 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/hello", c.serveHello)
 	mux.HandleFunc("POST /catalog/found", c.serveFound)
+	mux.Handle("GET "+upgradePath, c.serveStage(false))
 	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
 	mux.HandleFunc("POST /catalog/rebuilt", c.serveRebuilt)
 	mux.HandleFunc("POST /catalog/decide", c.serveDecide)
@@ -168,7 +173,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	if err := c.persist(ctx, c.tryFindCluster); err != nil {
 		return err
 	}
-	if err := c.checkSettings(c.State().Settings, "the cluster"); err != nil {
+	if err := c.checkSettings(c.State().Settings, theCluster); err != nil {
 		return err
 	}
 	if mayHaveTwin {
@@ -190,6 +195,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
+	c.workers.Go(c.finalizeUpgrade)
 	c.seat.start()
 	return nil
 }
@@ -245,12 +251,17 @@ func (c *Catalog) Watch() (*State, <-chan struct{}) {
 }
 
 // adopt takes s if it is a later state of the node's own charter. What other nodes pass on goes through consider.
-func (c *Catalog) adopt(s *State) {
+// A copy at the same addresses keeps the charter, so even etcd may give another lineage. It fails unless that is taken.
+func (c *Catalog) adopt(s *State) error {
+	if ours := c.State(); ours != nil && !s.isKinOf(ours) && (s.Charter.ID != ours.Charter.ID || s.Revision >= ours.Revision) {
+		return c.meet(s)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old := c.State(); old != nil && s.Charter.ID == old.Charter.ID && s.Revision > old.Revision {
+	if old := c.State(); old != nil && s.isKinOf(old) && s.Charter.ID == old.Charter.ID && s.Revision > old.Revision {
 		c.saveLocked(s)
 	}
+	return nil
 }
 
 func (c *Catalog) saveLocked(s *State) {

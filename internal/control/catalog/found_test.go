@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -44,6 +45,20 @@ func TestMismatchedFlagsAreRefused(t *testing.T) {
 	nodes[2].launch()
 	require.True(t, nodes[0].found().New)
 	awaitStarted(nodes...)
+}
+
+func TestAClusterKeepsItsOwnOutcomesWhenTheDefaultChanges(t *testing.T) {
+	t.Parallel()
+	n := found(t, 1)[0]
+	n.stop()
+	n.cfg.Settings.KeepOutcomes *= 7
+	n.launch()
+	require.ErrorContains(t, <-n.started, "n1 was given")
+
+	n.stop()
+	n.cfg.DefaultOutcomes = true
+	start(n)
+	require.Equal(t, time.Hour, n.Map().KeepOutcomes)
 }
 
 func TestOnlyAnOperatorFoundsAndOnlyOnce(t *testing.T) {
@@ -192,7 +207,7 @@ func TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval(t *testing.T) {
 	n4.cfg.Join = freeAddr(t)
 	l, err := net.Listen("tcp", withPort(n4.cfg.Join, peerPort))
 	require.NoError(t, err)
-	stale := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old.encoded) })}
+	stale := &http.Server{Handler: peer.Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(old.encoded) }))}
 	go stale.Serve(l)
 	defer stale.Close()
 	start(n4)

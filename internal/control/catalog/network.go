@@ -25,6 +25,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog/member"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // A node's ports, counted from its client port.
@@ -146,7 +147,7 @@ func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]by
 	if c.State() != nil {
 		req.Header.Set(callerHeader, c.cfg.Advertise)
 	}
-	resp, err := c.net.client.Do(req)
+	resp, err := peer.Do(c.net.client, req)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -185,14 +186,6 @@ func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report
 	}
 	if report.Node != node.ID {
 		return cluster.Report{}, fmt.Errorf("%w: %s answered as node %d, not %d", errStranger, node.PeerAddr, report.Node, node.ID)
-	}
-	if report.Cluster == "" {
-		// 1.0.0 names its cluster only when it is greeted.
-		var h hello
-		if err := c.callJSON(ctx, http.MethodGet, node.ClientAddr, "/catalog/hello", &h); err != nil {
-			return cluster.Report{}, err
-		}
-		report.Cluster = h.Cluster
 	}
 	if report.Cluster != c.State().ID {
 		return cluster.Report{}, fmt.Errorf("%w: %s answered for another cluster", errStranger, node.PeerAddr)

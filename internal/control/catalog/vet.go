@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -23,7 +24,7 @@ type Disks interface {
 	Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error)
 }
 
-// diskHeader carries the history of the disk that an answer comes from. 1.0.0 sends none.
+// diskHeader carries the history of the disk that an answer comes from.
 const diskHeader = "Waybill-Disk"
 
 var errRefuted = errors.New("its disk is an old one, or has run in a copy of the cluster")
@@ -33,6 +34,10 @@ func (c *Catalog) showDisk(w http.ResponseWriter) {
 		history, _ := json.Marshal(c.cfg.Disks.Own()) // It is plain numbers.
 		w.Header().Set(diskHeader, string(history))
 	}
+}
+
+func (c *Catalog) ran(run cluster.RunID) bool {
+	return c.cfg.Disks != nil && slices.ContainsFunc(c.cfg.Disks.Own().Runs, func(r identity.Run) bool { return r.Nonce == uint64(run) })
 }
 
 // vet weighs the disk that an answer came from, which is taken to be disk if the answer does not say.

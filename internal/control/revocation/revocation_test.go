@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func open(path string) *List { return Open(path, slog.New(slog.DiscardHandler)) }
@@ -88,19 +89,19 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 	knowing := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }}
 	mux := http.NewServeMux()
 	knowing.Register(mux)
-	server := httptest.NewTLSServer(mux)
+	server := httptest.NewTLSServer(peer.Guard(mux))
 	defer server.Close()
 	left := &Spreader{List: newList(t), Client: server.Client(), Others: func() []cluster.Node {
 		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
 	}}
 
-	_, _, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
+	_, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
 	require.NoError(t, err)
 	require.False(t, left.List.Known())
 	left.CatchUp(t.Context())
 	require.True(t, left.List.Known())
 
-	_, _, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
+	_, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan struct{})
@@ -117,7 +118,7 @@ func TestAFastClockForgetsNoRevocation(t *testing.T) {
 	then := time.Now().Add(-2 * token.MaxLifetime)
 	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
 		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
-		_, _, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
+		_, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
 		require.NoError(t, err)
 		require.True(t, s.List.Revoked(token.Claims{Name: "stolen", Issued: then}))
 	}

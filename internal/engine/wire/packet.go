@@ -22,6 +22,7 @@ const (
 	suspectNote
 	tableNote
 	retiredNote
+	lineageNote
 	drawnNote
 	linkNote
 	strayedNote
@@ -139,6 +140,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Since != 0 {
 		buf = codec.AppendUint(append(buf, sinceNote), h.Since)
 	}
+	if g := h.Lineage; g.Last != 0 {
+		buf = codec.AppendFixed(codec.AppendFixed(append(buf, lineageNote), g.Last), g.Welcome)
+	}
 	if h.Retired {
 		buf = append(buf, retiredNote)
 	}
@@ -196,6 +200,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Strayed = r.Uint()
 		case part == sinceNote:
 			h.Since = r.Uint()
+		case part == lineageNote:
+			h.Lineage = cluster.Greeting{Last: r.Fixed(), Welcome: r.Fixed()}
 		case part == retiredNote:
 			h.Retired = true
 		case part == tableNote:

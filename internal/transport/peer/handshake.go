@@ -18,13 +18,10 @@ import (
 // The dialer sends a GET that says who it is and whom it wants, and then
 // nothing more until it has the answer: 101, or an error in plain words.
 const (
-	protocol    = "waybill-peer/1"
 	packetsPath = "/peer/packets"
 	streamPath  = "/peer/stream"
 	maxAnswer   = 4 << 10
-	// sharedKey, in the query, says that the dialer also takes packets on its link. Older programs do not.
-	sharedKey = "shared"
-	// recoveriesHeader, in both directions, has the sender's Config.Recoveries. Older programs send none.
+	// recoveriesHeader, in both directions, has the sender's Config.Recoveries.
 	recoveriesHeader = "Waybill-Recoveries"
 )
 
@@ -38,10 +35,9 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		"from":    {strconv.Itoa(int(l.config.Self))},
 		"at":      {l.config.At},
 		"to":      {strconv.Itoa(int(to))},
-		sharedKey: {"1"},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		path, query.Encode(), address, protocol, recoveriesHeader, l.recoveries())
+		path, query.Encode(), address, Protocol, recoveriesHeader, l.recoveries())
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +54,8 @@ func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (i
 		reason, _ := io.ReadAll(answer.Body)
 		return nil, fmt.Errorf("%w: %s: %s", errRejected, answer.Status, bytes.TrimSpace(reason))
 	}
-	if spoken := answer.Header.Get("Upgrade"); spoken != protocol {
-		return nil, fmt.Errorf("%w: it speaks %q, not %q", errRejected, spoken, protocol)
+	if spoken := answer.Header.Get("Upgrade"); spoken != Protocol {
+		return nil, fmt.Errorf("%w: it speaks %q, not %q", errRejected, spoken, Protocol)
 	}
 	early, _ := in.Peek(in.Buffered())
 	return io.MultiReader(bytes.NewReader(early), conn), nil
@@ -73,9 +69,14 @@ func (l *Links) recoveries() uint64 {
 }
 
 func (l *Links) compareRecoveries(theirs http.Header, address string) {
-	if shown, err := strconv.ParseUint(theirs.Get(recoveriesHeader), 10, 64); err == nil && l.config.Differs != nil && shown != 0 && shown != l.recoveries() {
+	if shown := recoveriesIn(theirs); l.config.Differs != nil && shown != 0 && shown != l.recoveries() {
 		l.config.Differs(address)
 	}
+}
+
+func recoveriesIn(header http.Header) uint64 {
+	last, _ := strconv.ParseUint(header.Get(recoveriesHeader), 10, 64)
+	return last
 }
 
 // identify returns the node that made a request, or why it is not welcome.
@@ -86,10 +87,12 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 	switch spoken := r.Header.Get("Upgrade"); {
 	case l.config.TLS != nil && r.TLS == nil:
 		return 0, errors.New("this node requires TLS")
-	case !strings.EqualFold(spoken, protocol):
-		return 0, fmt.Errorf("this node speaks %q, not %.40q", protocol, spoken)
+	case !strings.EqualFold(spoken, Protocol):
+		return 0, fmt.Errorf("this node speaks %q, not %.40q", Protocol, spoken)
 	case query.Get("cluster") != l.config.Cluster:
 		return 0, fmt.Errorf("this node belongs to cluster %q, not %.80q", l.config.Cluster, query.Get("cluster"))
+	case recoveriesIn(r.Header) != l.recoveries():
+		return 0, errors.New("this node's map has other recoveries")
 	case query.Get("to") != strconv.Itoa(int(l.config.Self)):
 		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
 	case err != nil || from == 0:
@@ -131,6 +134,6 @@ func (l *Links) admit(w http.ResponseWriter, r *http.Request) (from cluster.Node
 // welcome completes the handshake of an admitted connection.
 func (l *Links) welcome(conn io.Writer) error {
 	_, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		protocol, recoveriesHeader, l.recoveries())
+		Protocol, recoveriesHeader, l.recoveries())
 	return err
 }

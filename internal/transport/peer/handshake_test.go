@@ -39,13 +39,13 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 
 	request, err := http.NewRequest("GET", b.server.URL+packetsPath+"?cluster=test&from=1&to=2", nil)
 	require.NoError(t, err)
-	request.Header.Set("Upgrade", "waybill-peer/2")
+	request.Header.Set("Upgrade", firstProtocol)
 	answer, err := b.server.Client().Do(request)
 	require.NoError(t, err)
 	defer answer.Body.Close()
 	reason, err := io.ReadAll(answer.Body)
 	require.NoError(t, err)
-	require.Contains(t, string(reason), `speaks "waybill-peer/1", not "waybill-peer/2"`)
+	require.Contains(t, string(reason), `speaks "`+Protocol+`", not "waybill-peer/1"`)
 
 	const tries = 200
 	for range tries {
@@ -73,7 +73,7 @@ func TestHandshakeTellsOfOtherRecoveries(t *testing.T) {
 		old, survivor, stranger := start(1, "test", 0), start(2, "test", 7), start(3, "other", 9)
 
 		_, err := old.OpenStream(t.Context(), 2)
-		require.Equal(t, refused, err != nil)
+		require.ErrorContains(t, err, "other recoveries")
 		require.Equal(t, "1 asks "+survivor.server.Listener.Addr().String(), await(t, told))
 		survivor.OpenStream(t.Context(), 1)
 		require.Equal(t, "1 asks "+survivor.config.At, await(t, told))
