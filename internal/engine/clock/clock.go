@@ -71,8 +71,6 @@ type Clock struct {
 	// weak is set if it was a vote of exactly half, or on rows that outlasted the patience. Such a one is not taken before waryUntil.
 	weak      bool
 	waryUntil int64
-	// urgent is set if the next vote can't wait for its turn.
-	urgent bool
 	// fewAt is when too few rows last counted.
 	fewAt int64
 	// othersTell is set once a peer is known to tell the time.
@@ -113,13 +111,6 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	} else {
 		own.uptime, c.stopwatch.step = own.uptime+step, step
 	}
-	if gain := walled - step; !first && gain > 2*slack {
-		// The machine may have stood still, and its rows be that much older.
-		for _, r := range c.rows {
-			r.heldSince -= gain
-		}
-		c.urgent = true
-	}
 	if step-walled > slack {
 		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
 		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+c.stopwatch.step))
@@ -129,7 +120,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 // Settle works out the round's time, once its packets are heard. It votes if that is due, or if the node is without the time.
 // Contact is the present time-out of package liveness.
 func (c *Clock) Settle(due bool, contact time.Duration) {
-	if c.patience = c.scale * contact.Microseconds(); due || c.urgent || !c.now.Sure() && c.news {
+	if c.patience = c.scale * contact.Microseconds(); due || !c.now.Sure() && c.news {
 		c.vote()
 	}
 	if c.now.LeaseEnds == 0 {
@@ -145,7 +136,6 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 func (c *Clock) vote() {
 	own, now := c.own, &c.now
 	own.guess = max(own.guess, c.floor)
-	c.urgent = false
 	c.stopwatch.bound(&c.table)
 	lag, enough := c.count()
 	weak := lag > c.patience || 2*len(c.counted) == len(c.rows)
@@ -206,7 +196,7 @@ func (c *Clock) borneOut() int64 {
 // split reports whether the rows that count disagree, so that more of them could raise the vote.
 func (c *Clock) split() bool {
 	high := -c.reached(func(r *row) int64 { return -(r.guess + c.held(r)) })
-	return high-c.reached(func(r *row) int64 { return r.guess + c.age(r) }) > tolerance
+	return high-c.reached(func(r *row) int64 { return r.guess + c.age(r) }) > tolerance/5
 }
 
 // Now returns the present moment.

@@ -3,6 +3,8 @@ package clock
 import (
 	"errors"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // Cluster time stays ahead of mended wall clocks for a hundred times their error. A start of all then resumes from
@@ -33,6 +35,8 @@ type fence struct {
 	wasAway bool
 	// walls is the offset of most wall clocks when ahead was worked out.
 	walls int64
+	// wokeAt is when they last leapt, or 0.
+	wokeAt int64
 }
 
 // tied reports whether the time may be behind, as the wall clocks disagree.
@@ -56,7 +60,12 @@ func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
 }
 
 // Rejoined says that the node has heard from the owners of all its shards, so none of them has a time that it has missed.
-func (c *Clock) Rejoined() { c.fence.missed = 0 }
+// One that has only just woken may think so too, by old news.
+func (c *Clock) Rejoined() {
+	if woke := c.fence.wokeAt; woke == 0 || c.own.mono-woke > timeout.Longest.Microseconds() {
+		c.fence.missed = 0
+	}
+}
 
 // Ahead returns how far cluster time is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
 func (c *Clock) Ahead() uint64 { return uint64(unusual(c.offset - c.wallsHigh)) }
@@ -75,6 +84,9 @@ func (c *Clock) weighAhead() {
 	}
 	// A machine that stood still sees the wall clocks leap.
 	if f.wasAway || c.wallsLow-f.walls > slack {
+		if !f.wasAway {
+			f.wokeAt = c.own.mono
+		}
 		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
 			f.missed = anyTime
 		}
