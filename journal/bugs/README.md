@@ -5,32 +5,20 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
-- [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
-- [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
-- [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
-- [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
-- [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
-- [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
-- [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
-- [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [old-tie-revives-ids](old-tie-revives-ids.md)
-- [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
-- [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
@@ -42,8 +30,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
-- [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
-- [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
@@ -52,27 +38,21 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Fixed in part
 
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md). Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
-- [all-suspended-then-restarted](all-suspended-then-restarted.md). Fixed, but for late expiry after a pause that no clock of the machine counts, where no fix is possible. 1.0.0 has it.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
-- [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
-- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md). Fixed, but for a remnant. No release has it.
-- [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md). Fixed in format 4, but for a remnant. No release has it.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 - [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md). Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
-- [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md). Fixed in part: where the start shows that the clock was fast. Open where it does not. No release has it.
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md). Fixed, but for a remnant.
-- [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
@@ -81,9 +61,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
-- [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md). Fixed, but for 3 s, in format 4. 1.0.0 has it.
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
-- [small-leaps-add-up](small-leaps-add-up.md). Fixed, but for a remnant.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
@@ -100,10 +78,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
+- [all-suspended-then-restarted](all-suspended-then-restarted.md)
 - [applied-write-exits-1](applied-write-exits-1.md)
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
 - [beside-old-drops-the-fence](beside-old-drops-the-fence.md)
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
@@ -118,6 +98,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
+- [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
@@ -152,12 +133,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [end-of-a-tie-erases-records-early](end-of-a-tie-erases-records-early.md)
 - [expired-node-passes-for-dead](expired-node-passes-for-dead.md)
+- [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
 - [expiry-of-long-histories](expiry-of-long-histories.md)
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
 - [failed-put-applies](failed-put-applies.md)
 - [failures-seen-once](failures-seen-once.md)
+- [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
+- [fast-clocks-never-mended](fast-clocks-never-mended.md)
 - [feed-ends-too-early](feed-ends-too-early.md)
 - [feed-readers-refused](feed-readers-refused.md)
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
@@ -184,13 +168,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
+- [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
+- [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
+- [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
 - [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
@@ -219,6 +206,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [late-node](late-node.md)
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
@@ -235,6 +223,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
+- [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
@@ -246,6 +235,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
+- [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
+- [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
@@ -274,13 +265,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-machines-serve-beside-a-survivor](old-machines-serve-beside-a-survivor.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
+- [old-tie-revives-ids](old-tie-revives-ids.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
 - [one-doubted-record-stops-a-hub](one-doubted-record-stops-a-hub.md)
+- [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [one-full-node-fills-the-others](one-full-node-fills-the-others.md)
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
+- [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
@@ -302,10 +296,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
+- [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
+- [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
@@ -410,13 +406,17 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
 - [slewing-owner-refutes-an-outage](slewing-owner-refutes-an-outage.md)
+- [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
+- [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-link](slow-link.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
+- [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
+- [small-leaps-add-up](small-leaps-add-up.md)
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)

@@ -1,6 +1,6 @@
 # bare-majority-never-ends-a-tie
 
-**State.** Open. It costs time, and nothing is lost. 1.0.0 has it.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of the clocks.
 
@@ -13,4 +13,6 @@ It takes nodes that don't all watch each other: 7 with 2 shards, or 15 with 64.
 
 **Way out.** Mend the clock, or start one more node.
 
-**Test.** `test/known/bare-majority-never-ends-a-tie` is expected to fail.
+**Now.** Half of the nodes tell the time. If their clocks disagree, they wait 4 s for more, and take the earlier one.
+
+**Test.** `TestHalfServeAfterAnOutageThoughOneClockIsSlow` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # cold-start-on-fast-clocks
 
-**State.** Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
+**State.** Fixed, also for [clocks that are never mended](fast-clocks-never-mended.md).
 
 **Found by** an independent test of clocks, after 1.0.0.
 

@@ -1,6 +1,6 @@
 # expired-record-holds-follow-ups
 
-**State.** Open. It costs time, and nothing is lost or doubled. Each way round it that we saw gives a wrong answer in place of the wait.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of the core. It came after 1.0.0, with the doubt about an outage's length.
 
@@ -21,6 +21,8 @@ Once their queue was full, writes with follow-ups for that shard got `UNKNOWN`, 
 
 What could work is a queue at the target for each record in doubt, with order promised only by key. That changes a promise and the format.
 
-**Fix.** None. Give no time to live to a record that many follow-ups go to, or one that is far longer than any outage.
+**Fix, in 1.1.0.** None. Give no time to live to a record that many follow-ups go to, or one that is far longer than any outage.
 
-**Test.** `test/known/expired-record-holds-follow-ups` is expected to fail.
+**Now.** No deadline is in doubt any more. A record lives until its odometer reading, and is served until then.
+
+**Test.** `TestADeadlineHoldsUpNoFollowUp` in `internal/verify/sim`.

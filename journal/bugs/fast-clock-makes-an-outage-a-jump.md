@@ -1,6 +1,6 @@
 # fast-clock-makes-an-outage-a-jump
 
-**State.** Open. Records and ids outlive their time. Nothing is lost, or applied twice. No release has it.
+**State.** Fixed for ids by [the new design of time](../time.md). Records are [late by any outage](one-fast-clock-revives-old-ids.md).
 
 **Found by** the simulator, in seeds 6930 and 15686, and later in 41666, 51119 and 67367.
 
@@ -15,4 +15,6 @@ The checkers excuse that in general, but not here. In 6930 they count the outage
 
 **Tried.** Nothing. The nodes can't tell these from a time that was behind, and the checkers were not loosened for five seeds in 70,000.
 
-**Test.** `test/known/fast-clock-makes-an-outage-a-jump`, which is expected to fail.
+**Now.** Only an owner that runs through a step takes it for a jump. The five seeds play otherwise now, and prove nothing.
+
+**Test.** `TestOneFastClockMakesNoOutageAJump` in `internal/verify/sim`. `TestClockSeeds` has such outages, and holds each entry to true time.

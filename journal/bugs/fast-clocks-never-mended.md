@@ -1,6 +1,6 @@
 # fast-clocks-never-mended
 
-**State.** Open.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of clocks, after 1.0.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Nothing tells that from a real outage of that length, which must end with no operator.
 
-**Fix.** The wait mended the rest. [Wrong clocks](../wrong-clocks.md) shows why no more is possible.
+**Fix, in 1.1.0.** The wait mended the rest. [Wrong clocks](../wrong-clocks.md) shows why no more is possible.
 
-**Test.** `test/known/fast-clocks-never-mended`, which is expected to fail.
+**Now.** The odometer skips all that a start adds to the time, so no wall clock ends a record. Ids from before still expire at once, but with their results.
+
+**Test.** `TestNoStartOnWrongClocksCostsARecordItsLife` and `TestStartOnFastClocksLosesNoResult` in `internal/verify/sim`.

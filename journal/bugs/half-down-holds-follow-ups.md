@@ -1,6 +1,6 @@
 # half-down-holds-follow-ups
 
-**State.** Open. It costs time, and nothing is lost or doubled. A fix was built and not kept, as it erased records before their deadlines.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of the core. It came after 1.0.0, with [the doubt about a minority's clocks](../wrong-clocks.md).
 
@@ -24,6 +24,8 @@ The few see the same whether their clocks are right or have gained an eighth. So
 | Make new deadlines from the time that has surely passed | On right clocks they are too early by the lead, so the records lose that much of their lives when the others return. |
 | Let the follow-ups pass, or apply them | See [the same wait after an outage](expired-record-holds-follow-ups.md). |
 
-**Fix.** None. Bring nodes back until over half are up. Give no time to live to a record that many follow-ups go to.
+**Fix, in 1.1.0.** None. Bring nodes back until over half are up. Give no time to live to a record that many follow-ups go to.
 
-**Test.** `test/known/half-down-holds-follow-ups` is expected to fail. `TestANewDeadlineWaitsForAllThatHalfMayHaveGained` in the simulator fails with the fix that was tried, which the other default tests of the simulator, the clock and the owner passed.
+**Now.** Half of the nodes are enough for the stopwatch, and no deadline is in doubt any more.
+
+**Test.** `TestADeadlineHoldsUpNoFollowUp` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # late-mended-clocks-refuse-new-tokens
 
-**State.** Open, and no fix is possible that keeps expired tokens refused. It came with [tokens-on-slow-clocks](tokens-on-slow-clocks.md), and is not in 1.0.0.
+**State.** Fixed by [the new design of time](../time.md) for clocks that are mended within 10 minutes. No fix is possible for any time at all.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -12,4 +12,8 @@ A token that is issued just then for the first is, byte for byte, one that was i
 **Tried.** [Letting the time go back](mended-clocks-refuse-new-tokens.md) took both, and was undone: a token that comes back is a hole, and one that is refused can be issued again.
 The refusal now says how far cluster time is ahead. A token that is issued for that much longer ends when it was meant to.
 
-**Test.** `test/known/late-mended-clocks-refuse-new-tokens`, which is expected to fail.
+**Now.** Tokens end for good by a mark that nodes log and pass on (`clock/mark.go`). It crosses a gap of up to 5 minutes at once, so no clock undoes an ordinary outage. A longer one must stand for 10 minutes of running time.
+The two histories above remain, so the wait only chooses between them: before its end the token works, and afterwards it is refused. A mark that crossed every gap at once would let one start on clocks that are years fast end all tokens for good.
+To answer `NOT_SERVING` during the wait would keep clients from renewing theirs for 10 minutes after each long outage.
+
+**Test.** `TestFastClocksThatAreMendedEndNoToken` and `TestTokensEndForGood` in `internal/verify/sim`. `TestTheMarkOfTokens` in `internal/engine/clock`.

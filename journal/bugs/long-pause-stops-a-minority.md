@@ -1,6 +1,6 @@
 # long-pause-stops-a-minority
 
-**State.** Open. 1.0.0 went on, and took any leap for the truth.
+**State.** No bug under [the new design of time](../time.md), but its first rule.
 
 **Found by** the fix of [a shorter pause](paused-pair-never-serves-again.md), of which this is what is left.
 
@@ -8,7 +8,7 @@
 
 **Cause.** They see the same as a cut-off minority whose clocks have leapt (`mayGoOn` in `engine/clock`).
 
-**Fix.** Going on was tried, and kept as far as the window's grace covers it, in clusters of any size. Beyond that, a leap would stay in the shard's log and shut out ids that are in their window, and from half a window on all nodes would follow it.
+**Fix, in 1.1.0.** Going on was tried, and kept as far as the window's grace covers it, in clusters of any size. Beyond that, a leap would stay in the shard's log and shut out ids that are in their window, and from half a window on all nodes would follow it.
 To take a client's id for a witness was tried and undone, as it [let a leap in](look-ups-let-a-leap-in.md).
 
 **Why they can't go on.** In one history the few are paused for an hour. In the other their clocks leap by an hour, while the rest run on, cut off. Both of their clocks, their disks and all that they hear are the same. So is each of these calls:
@@ -29,4 +29,6 @@ No final answer is right in both, so the most that could be served is new writes
 
 That leaves reads of some records, in clusters without tokens, which has not been built. The wait ends as soon as over half of the nodes run.
 
-**Test.** `test/known/long-pause-stops-a-minority` is expected to fail.
+**Now.** Fewer than half [serve nothing, on purpose](minority-waits-after-an-outage.md). Half serve again after a pause of any length.
+
+**Test.** `TestFewerThanHalfServeNothing` and `TestLastOwnersArePausedTogether` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # minority-waits-after-an-outage
 
-**State.** Open. It is in 1.0.0 too.
+**State.** No bug under [the new design of time](../time.md), but its first rule.
 
 **Found by** reading the documents against the brief.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A node that starts takes the time from one that has kept it, or from the wall clocks of over half of all nodes. Two of five have neither, and can't tell how long the outage was.
 
-**Fix.** None is built. The two have only these to go by:
+**Fix, in 1.1.0.** None is built. The two have only these to go by:
 
 | Source | What it breaks |
 |---|---|
@@ -21,4 +21,7 @@ and [the same calls need opposite answers](long-pause-stops-a-minority.md) as af
 
 After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/reboots.md) anyway.
 
-**Test.** `test/known/minority-waits-after-an-outage`, which is expected to fail.
+**Now.** Fewer than half of the nodes now serve nothing, on purpose, and all three ways into this case end alike. Two histories look the same to those few: the others are down; or the others run, cut off, and an operator has
+recovered the shard among them. To serve is right in the first, and gives stale answers in the second.
+
+**Test.** `TestFewerThanHalfServeNothing` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # missed-end-of-a-tie-puts-off-deadlines
 
-**State.** Open. Records expire late, and nothing is lost. No release has it.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** the simulator, in seed 1000000000000424444. [The fix for a lag that ends unseen](healed-cut-ends-a-lag-unseen.md) caused it, and was kept: that bug erased records early.
 
@@ -13,4 +13,6 @@ A start of all does the same (`recallSkips`), and either can [revive ids](old-ti
 **Tried.** Only a tie that most were heard to be in counts, and not if the time is still short of what the clocks that were ahead showed. That leaves this one seed in 30,000.
 To tell the two apart, nodes would have to remember each tie that ended without a jump. That was not built.
 
-**Test.** The seed now plays otherwise. `test/known/missed-end-of-a-tie-puts-off-deadlines` tells the story with three nodes, for both kinds of return, and is expected to fail.
+**Now.** A node keeps no account of jumps, so one that returns has none to put deadlines off by.
+
+**Test.** `TestANodeThatMissedTheEndOfATiePutsOffNoDeadline` in `internal/verify/sim`.

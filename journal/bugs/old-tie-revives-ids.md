@@ -1,6 +1,6 @@
 # old-tie-revives-ids
 
-**State.** Open. Nothing is lost, or applied twice. No release has it.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of the fixes for clocks. The fixes for [a lag that ends unseen](healed-cut-ends-a-lag-unseen.md) and for [a lone witness](lone-witness-hides-a-lag.md) caused it, and were kept: those bugs erased records early.
 
@@ -16,4 +16,6 @@ To tell the two cases apart, nodes would have to remember each tie that ended wi
 
 With five nodes there was a second way: one node's account of a real jump, three windows old, made room for another's old lag. [Such a jump no longer counts](lone-witness-ages-an-id-later.md).
 
-**Test.** `test/known/old-tie-revives-ids` tells the story in the simulator, and is expected to fail.
+**Now.** An id below the horizon is `EXPIRED` for good, and the horizon never falls.
+
+**Test.** `TestAnOldTieRevivesNoId` in `internal/verify/sim`. Every seed checks that too.

@@ -1,6 +1,6 @@
 # one-paused-machine-puts-off-all-deadlines
 
-**State.** Open. Records expire late, and nothing is lost. No release has it.
+**State.** No bug under [the new design of time](../time.md).
 
 **Found by** an independent test of the fixes for jumps. [That for slightly slow clocks](slightly-slow-clocks-erase-records.md) caused it.
 
@@ -11,4 +11,6 @@
 **Tried.** The [time no longer stays behind](one-paused-machine-holds-time-back.md) until a restart of all, which made it certain. It is now a race, which needs the paused node to hear both of the others before they jump, as when they start and fail in turn.
 To date the lag from the pause was not built. The paused node sees what it would if all clocks had been slow, and the other two were mended while they were down. A mistake there erases records early.
 
-**Test.** `test/known/one-paused-machine-puts-off-all-deadlines`, which is expected to fail. The simulator's checker excuses it once a suspension has left a wall clock behind, as in `TestOnlyRunningNodeIsSuspended`.
+**Now.** No half of the nodes ran meanwhile, so deadlines are [late by that outage](one-fast-clock-revives-old-ids.md), and by no more.
+
+**Test.** `TestOnePausedMachinePutsOffNoMoreThanTheOutage` in `internal/verify/sim`.

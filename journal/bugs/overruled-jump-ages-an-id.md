@@ -1,6 +1,6 @@
 # overruled-jump-ages-an-id
 
-**State.** Open. Nothing is lost, or applied twice.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** the simulator, in seed 5005922.
 
@@ -16,4 +16,6 @@ and a node whose clock keeps falling behind could renew the wait of all ids.
 Since [a node that is taken back stays in its tie](one-paused-machine-holds-time-back.md), the seed plays otherwise, and passes. The cause is still there, and needs no suspension.
 A node is cut off in a tie, which one slow clock has caused, and the others jump without it. It goes on telling the old time. An id that is stamped with that loses as much of its window as the jump came before it, up to the lag.
 
-**Test.** `test/known/overruled-jump-ages-an-id` tells that story, and is expected to fail.
+**Now.** A node that is cut off tells no time, so no id is stamped with its old one.
+
+**Test.** `TestAJumpThatIsMissedAgesNoId` in `internal/verify/sim`.

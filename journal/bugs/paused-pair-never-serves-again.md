@@ -1,6 +1,6 @@
 # paused-pair-never-serves-again
 
-**State.** Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
+**State.** Fixed, also for [a longer pause](long-pause-stops-a-minority.md), where half of the nodes run.
 
 **Found by** an independent test of the fixes for wrong clocks, which brought it. It was never released.
 

@@ -1,6 +1,6 @@
 # slightly-slow-clocks-erase-records
 
-**State.** Fixed, but for 3 s, in format 4. 1.0.0 has it.
+**State.** Fixed by [the new design of time](../time.md).
 
 **Found by** an independent test of the fix for [mended slow clocks](mended-slow-clocks-erase-records.md). Its script was lost, and written again from the name.
 
@@ -8,13 +8,14 @@
 
 **Cause.** A lag was dated from when most wall clocks last agreed with the time. Clocks that are slow by less than the outage set the time, so they agree with it until they are mended.
 
-**Fix.** Once most wall clocks are over 3 s ahead of the time, the lag is **undated**: nothing tells when it began, so every deadline from before the jump makes up for it (`clock/skip.go`).
+**Fix, in 1.1.0.** Once most wall clocks are over 3 s ahead of the time, the lag is **undated**: nothing tells when it began, so every deadline from before the jump makes up for it (`clock/skip.go`).
 Any less may be one wrong clock's doing, and is dated as before. So a record may still lose up to 3 s. A lower bound was weighed, and not tried: one wrong clock could then put off every deadline.
 
 A restored cluster forgets the jumps that it made before its fence. They would put off all the restored deadlines, which were not made from its time.
 
-**Cost.** After such a jump, records from before the clocks went wrong also outlast their `expiresAt` by it. They were that late already while the time was behind, and now stay so.
+**Cost, in 1.1.0.** After such a jump, records from before the clocks went wrong also outlast their `expiresAt` by it. They were that late already while the time was behind, and now stay so.
 The same goes for a lag that a suspension left, unseen by the monotonic clocks. The simulator's checker allows for this once it has itself seen most wall clocks 2.5 s ahead of a node's time, and most have been wrong or [one was left behind](one-paused-machine-puts-off-all-deadlines.md).
 
-**Test.** `TestMendedClocksMayHaveBeenSlowAllAlong` and `TestARestoredClustersOwnJumpsCountFromItsFence` in `internal/engine/clock`, and `TestSlightlySlowClocksCostNoRecordItsLife` in `internal/verify/sim`.
-`test/known/slightly-slow-clocks-erase-records` shows what is left, and is expected to fail.
+**Now.** The odometer skips any gain of over a second.
+
+**Test.** `TestMendedClocksCostNoRecordItsLife` in `internal/verify/sim`.

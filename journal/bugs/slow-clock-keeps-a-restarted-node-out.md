@@ -1,6 +1,6 @@
 # slow-clock-keeps-a-restarted-node-out
 
-**State.** Open. It costs time, and nothing is lost. 1.0.0 does not have it.
+**State.** No bug under [the new design of time](../time.md), but its first rule.
 
 **Found by** an independent test of the fix of [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md), whose cost it is.
 
@@ -13,4 +13,6 @@ Right clocks do the same while cluster time is still ahead of them.
 
 **Way out.** Mend the clock, or bring back over half of the nodes.
 
-**Test.** `test/known/slow-clock-keeps-a-restarted-node-out` is expected to fail.
+**Now.** Fewer than half [serve nothing, on purpose](minority-waits-after-an-outage.md). Among half, a slow clock keeps nobody out.
+
+**Test.** `TestFewerThanHalfServeNothing` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # slow-node-in-a-tie-puts-off-deadlines
 
-**State.** Open. Records expire late, and nothing is lost. No release has it.
+**State.** No fix is possible for what is left under [the new design of time](../time.md).
 
 **Found by** the simulator, in seed 61790. [A fix for jumps that a peer has missed](healed-cut-ends-a-lag-unseen.md) caused it, and was kept: that bug erased records early.
 
@@ -11,4 +11,7 @@ The jumps add up. So deadlines from the tie are put off by all that the slow clo
 
 **Tried.** The seed passes if a jump in a tie is not told so. That was not kept: a node that was away must learn of such a jump from its only witness, and `TestAJumpOutlastsMeetingANodeThatWasCutOff` fails.
 
-**Test.** `test/known/slow-node-in-a-tie-puts-off-deadlines`, which is expected to fail.
+**Now.** With one node of three away, two histories look the same: this node's clock runs slow, or that one's runs fast. To go by the faster is right in the first, and erases early in the second.
+So a deadline is late by what the slow clock loses during its own life, and no longer by all its earlier jumps.
+
+**Test.** `TestASlowNodeInATiePutsOffADeadlineByItsRate` in `internal/verify/sim`.

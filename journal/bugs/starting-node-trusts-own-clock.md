@@ -14,6 +14,7 @@ control/admin/revoke.go:41 takes `until` from the same clock.
 
 **Fix.** A node dates no revocation until it has cluster time. Until then it refuses a token that had ended by the last time in its log.
 One that ended while the node was down, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
+No rule mends that, as two histories look the same to a node that is alone: it starts a minute after the token's end on a clock that is two minutes slow, or a minute before its end on a right one. To refuse all tokens would leave no way to rebuild the catalog.
 
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them.
 
