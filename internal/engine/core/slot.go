@@ -52,6 +52,9 @@ func (s *slot) start(summary shard.Summary, log *raftlog.Log) {
 	s.replica, s.lastReplica = shard.New(env, summary, log), summary.Replica
 	s.router.Local = s
 	env.Regrouped = true
+	if s.replica.Fenced() {
+		s.lane.core.standing.health.fenced = true // The next check may be a second away.
+	}
 	s.touch()
 }
 

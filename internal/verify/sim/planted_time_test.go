@@ -23,7 +23,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "relays-make-rows-young", breaks: TrueTime,
 		file: "engine/clock/table.go",
-		old:  "c.own.mono - int64(n[5]), travel: int64(n[6]) + trip.Microseconds()", new: "c.own.mono",
+		old:  "c.own.mono-number(), number()+trip.Microseconds()", new: "c.own.mono-0*number(), 0*number()",
 	},
 	{
 		name: "half-are-no-vote", breaks: TrueTime, seeds: ClockSeeds,
@@ -160,7 +160,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "mark-is-not-passed-on", breaks: TokensEnd, script: "TestTokensEndForGood",
 		file: "engine/clock/table.go",
-		old:  "c.mark.Raise(mark)", new: "_ = mark",
+		old:  "c.mark.Raise(uint64(mark))", new: "_ = mark",
 	},
 	{
 		name: "mark-believes-a-start", breaks: TokensEnd, script: "TestFastClocksThatAreMendedEndNoToken",
