@@ -45,7 +45,11 @@ func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 		w.violate(FullWindow, "the %v is called expired %v after its seq", a, seqAge)
 	}
 	original := answer.GetOriginal()
-	if original != nil {
+	if original != nil && wr.recorded != nil && wr.recorded.lost {
+		if original.Cause != api.Cause_LOST {
+			w.violate(TrueRefusals, "the %v is told that the original got %v, though a recovery has left that in doubt", a, original)
+		}
+	} else if original != nil {
 		if w.reach(OriginalGiven); wr.recorded == nil || !agree(original, wr.recorded.answer) || a.reuses() && original.Cause != api.Cause_CANCELLED {
 			w.violate(AnswersAgree, "the %v is told that the original got %v", a, original)
 		}
