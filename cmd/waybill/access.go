@@ -14,6 +14,8 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 )
 
+var errInTheClear = errors.New("the token would travel in the clear: give --addr with https://")
+
 // access is how a verb gets into a secured cluster. No flag takes the token
 // itself, because every user of a machine can read a command line.
 type access struct {
@@ -49,7 +51,7 @@ func (a *access) load(addrs string) (err error) {
 		return nil
 	}
 	if strings.Contains(addrs, "http://") {
-		return errors.New("the token would travel in the clear: give --addr with https://")
+		return errInTheClear
 	}
 	claims, err := token.Peek(a.token)
 	if err != nil {

@@ -23,7 +23,7 @@ func newTokenCommand() *cobra.Command {
 func newTokenIssueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "issue NAME --role read|write|admin",
-		Short: "Print a new token. This needs the keys, and no cluster",
+		Short: "Print a new token. This needs the keys, and a node only with --replace",
 		Long: "Issue prints a token. With the role write or admin, it may write, cancel and look up as the\n" +
 			"client NAME and as any client that begins with NAME and a slash, and as no other but its former names.\n" +
 			"An admin may also look up the writes of any client.",
@@ -35,7 +35,8 @@ func newTokenIssueCommand() *cobra.Command {
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
 	formerly := flags.StringArray("formerly", nil, "a `name` that the holder once had, and may still write as, so that its outbox can send what it queued then; may be repeated")
 	// It is off so that no token escapes a revocation by accident: journal/bugs/token-dated-ahead.md.
-	replace := flags.Bool("replace", false, "let the name have tokens again after a revocation; the keys' directory remembers it for renewals")
+	replace := flags.Bool("replace", false, "let the name have tokens again after a revocation, whose date it asks a node for; the keys' directory remembers it for renewals")
+	addr := flags.String("addr", strings.TrimPrefix(defaultAddr, "http://"), "for --replace: any node, or several with commas between")
 	dir := flags.String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	completeWords(cmd, "role", "read", "write", "admin")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,23 +51,23 @@ func newTokenIssueCommand() *cobra.Command {
 		now := time.Now()
 		claims := token.Claims{Name: args[0], Role: role, Issued: now, Clients: *clients, Formerly: *formerly}
 		if *replace {
-			claims.Issued = claims.Issued.Add(token.MaxAhead)
-			claims.Follows = claims.Issued
-		} else if claims.Follows, err = pki.LastReplaced(*dir, claims.Name); err != nil {
-			return err
-		} else if wait := claims.Follows.Sub(claims.Issued); wait > 0 {
-			// The revocation still covers today's date.
-			claims.Issued = claims.Issued.Add(min(wait, token.MaxAhead))
+			claims.Follows, err = afterRevocations(cmd.Context(), *addr, *dir, key, claims.Name)
+		} else {
+			claims.Follows, err = pki.LastReplaced(*dir, claims.Name)
 		}
-		if claims.Issued.After(now) {
-			claims.Made = now
+		if err != nil {
+			return err
+		}
+		if claims.Follows.After(now) {
+			// The revocation still covers today's date.
+			claims.Issued, claims.Made = claims.Follows, now
 		}
 		claims.Expires = claims.Issued.Add(*lifetime)
 		text, err := token.Issue(key, claims)
 		if err != nil {
 			return usageError(cmd, err)
 		}
-		if *replace {
+		if *replace && !claims.Follows.IsZero() {
 			if err := pki.NoteReplaced(*dir, claims.Name, claims.Follows); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "later tokens for this name need --replace too, as this one could not be noted: %v\n", err)
 			}

@@ -36,7 +36,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
-- [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
@@ -85,7 +84,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [small-leaps-add-up](small-leaps-add-up.md). Fixed, but for a remnant.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
-- [token-dated-ahead](token-dated-ahead.md). Fixed, but for [a remnant](replacement-dated-ahead.md).
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
 - [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
 - [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md). Fixed, for two catalogs. 1.0.0 has it.
@@ -357,6 +355,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
@@ -443,6 +442,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
+- [token-dated-ahead](token-dated-ahead.md)
 - [token-end-drops-answers](token-end-drops-answers.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)

@@ -1,14 +1,16 @@
 # replacement-dated-ahead
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** reading the fix of [token-dated-ahead](token-dated-ahead.md).
 
 **How it showed.** `token issue --replace` runs on a fast clock, and the name is revoked before that token has begun to work. It works once its date has come.
 
-**Cause.** `--replace` asks no node, so it says which revocations it follows by its own clock.
+**Cause.** `--replace` asked no node, so it said which revocations it follows by its own clock.
 
-**Fix.** None while it needs no cluster: the token is byte for byte the one that a right clock makes after the revocation, which must work. The operator sees at once that such a token is refused as "issued in the future".
-Mend the clock, and revoke again when its date has come.
+**Fix.** There was none while it needed no cluster: the token was byte for byte the one that a right clock makes after the revocation. It now asks a node for the name's
+revocation, and follows the second after that, so no clock has a part in it. A revocation in turn covers at least that second, in case the nodes' clocks have gone back.
 
-**Test.** `test/known/replacement-dated-ahead`, which is expected to fail.
+**Cost.** `--replace` needs a node that answers. It signs a token for that request itself, as the operator's may be the revoked one.
+
+**Test.** `TestARevocationEndsAReplacementWhateverTheClocks` in `cmd/waybill`.

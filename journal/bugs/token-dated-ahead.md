@@ -1,6 +1,6 @@
 # token-dated-ahead
 
-**State.** Fixed, but for [a remnant](replacement-dated-ahead.md).
+**State.** Fixed, and so is [its remnant](replacement-dated-ahead.md).
 
 **Found by** an independent test of access, after 1.0.0.
 

@@ -64,6 +64,8 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
 	}
 	if request.Until.IsZero() {
+		// It must end the last one's replacement, even if the clocks have gone back since.
+		latest = slices.MaxFunc([]time.Time{latest, spreader.List.Entries().After(request.Name)}, time.Time.Compare)
 		request.Until = latest
 	} else if request.Made.IsZero() && !request.AnyDate && !request.DatesOnly {
 		request.Made = request.Until

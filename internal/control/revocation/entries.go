@@ -78,6 +78,14 @@ func (e Entries) Ends(c token.Claims) bool {
 		!c.Made.IsZero() && c.Made.Unix() <= e[c.Name+made]
 }
 
+// After returns the first second that no revocation of a name covers, or the zero time if it has none.
+func (e Entries) After(name string) time.Time {
+	if until, listed := e[name]; listed {
+		return time.Unix(until+1, 0)
+	}
+	return time.Time{}
+}
+
 // Names counts the names.
 func (e Entries) Names() (count int) {
 	for key := range e {

@@ -50,7 +50,7 @@ func main() {
 	time.Sleep(10 * time.Second)
 	check(box.Close())
 
-	config.Client.Token = token("issue", "--keys", keys, "scanner-17", "--role", "write", "--replace")
+	config.Client.Token = token("issue", "--keys", keys, "scanner-17", "--role", "write", "--replace", "--addr", addrs[0])
 	if result := must(must(outbox.Open(config)).Wait(patient(), 1)); result.Err != nil {
 		bug("the write ended with: %v", result.Err)
 	}
