@@ -17,7 +17,7 @@ type Cursor struct {
 	// Position is that of the next event.
 	Position uint64
 	// EmptyAt stands in for an incarnation: it is a moment in the shard's log at which the history had no event.
-	// Clusters in the format of 1.0.0 leave it out.
+	// Cursors that 1.0.0 gave lack it.
 	EmptyAt uint64
 }
 

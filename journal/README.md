@@ -55,7 +55,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 |---|---|
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Follow-ups](follow-ups.md) | Exactly once across shards, in records that were there already |
-| [Upgrades](upgrades.md) | Why finalizing takes two steps |
+| [Upgrades](upgrades.md) | Why finalizing takes two steps, and why one upgrade stops all nodes |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |
 | [Security](security.md) | TLS, tokens and strangers |

@@ -12,12 +12,15 @@ import (
 	"helm.sh/helm/v4/pkg/chart/v2/loader"
 	"helm.sh/helm/v4/pkg/engine"
 	apps "k8s.io/api/apps/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/dynamic/fake"
 	"k8s.io/client-go/kubernetes/scheme"
 )
 
 // render returns what the release's chart would install, by the name of each template.
-func render(values map[string]any) (map[string]string, error) {
+func render(values map[string]any, there ...runtime.Object) (map[string]string, error) {
 	chart, err := loader.Load(built.dir + "/waybill-" + built.version + ".tgz")
 	if err != nil {
 		return nil, err
@@ -27,7 +30,14 @@ func render(values map[string]any) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return engine.Render(chart, all)
+	return engine.RenderWithClientProvider(chart, all, installed(there))
+}
+
+// installed answers a chart's look-ups with these StatefulSets.
+type installed []runtime.Object
+
+func (sets installed) GetClientFor(_, _ string) (dynamic.NamespaceableResourceInterface, bool, error) {
+	return fake.NewSimpleDynamicClient(scheme.Scheme, sets...).Resource(apps.SchemeGroupVersion.WithResource("statefulsets")), true, nil
 }
 
 // statefulSets reads every object strictly, by Kubernetes' own types, so a misspelt field fails.
@@ -68,4 +78,20 @@ func TestChartRefusesTooFewZones(t *testing.T) {
 	require.ErrorContains(t, err, "zones")
 	_, err = render(map[string]any{"replicas": 5})
 	require.ErrorContains(t, err, "a zone for each replica")
+}
+
+func TestChartReplacesOldPodsOnlyOnceAllAreGone(t *testing.T) {
+	rendered, err := render(nil)
+	require.NoError(t, err)
+	set := statefulSets(t, rendered)[1]
+	set.Namespace, set.Status.Replicas = "parcels", 1
+	upgrade := func() error { _, err := render(nil, set); return err }
+	require.NoError(t, upgrade(), "later upgrades roll")
+
+	set.Annotations = nil
+	require.ErrorContains(t, upgrade(), "can't go pod by pod")
+	*set.Spec.Replicas = 0
+	require.ErrorContains(t, upgrade(), "can't go pod by pod", "its pod is still stopping")
+	set.Status.Replicas = 0
+	require.NoError(t, upgrade())
 }

@@ -29,7 +29,7 @@ func (r release) packDebian(arch string) error {
 		MTime:       stamp,
 		Overridables: nfpm.Overridables{
 			Depends: []string{"passwd"}, // for useradd
-			Scripts: nfpm.Scripts{PostInstall: source("postinst"), PreRemove: source("prerm")},
+			Scripts: nfpm.Scripts{PreInstall: source("preinst"), PostInstall: source("postinst"), PreRemove: source("prerm")},
 			Contents: files.Contents{
 				file(r.program(arch), "/usr/bin/waybill", 0o755),
 				file(source("waybill.service"), "/usr/lib/systemd/system/waybill.service", 0o644),

@@ -7,15 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// There is no systemd here to ask, so the script starts the node as the unit says to.
-const installAndRun = `
+const privateSystem = `
 mount -t tmpfs scratch "$1"
 for dir in etc usr var; do
   mkdir "$1/$dir" "$1/$dir.work"
   mount -t overlay overlay -o "lowerdir=/$dir,upperdir=$1/$dir,workdir=$1/$dir.work" /$dir
 done
 mount -t tmpfs run /run
+`
 
+// There is no systemd here to ask, so the script starts the node as the unit says to.
+const installAndRun = privateSystem + `
 dpkg --install "$2"
 waybill version
 systemd-analyze verify waybill.service
@@ -44,4 +46,28 @@ func TestPackageInstallsRunsAndLeavesTheData(t *testing.T) {
 	require.Contains(t, output, "waybill "+built.version+" (")
 	require.Contains(t, output, "APPLIED  total 4000")
 	require.Regexp(t, `kept: .*\bdata\b`, output)
+}
+
+// A stand-in for systemctl says that the node runs while /run/running is there.
+const upgradeFromOld = privateSystem + `
+mkdir -p /run/systemd/system /run/old/DEBIAN
+printf '#!/bin/sh\n[ "$1" != is-active ] || [ -e /run/running ]\n' >/usr/local/sbin/systemctl
+chmod +x /usr/local/sbin/systemctl
+export PATH=/usr/local/sbin:$PATH
+printf 'Package: waybill\nVersion: 1.1.0\nArchitecture: all\nMaintainer: none\nDescription: old\n' >/run/old/DEBIAN/control
+dpkg-deb --build /run/old /run/old.deb
+dpkg --install /run/old.deb
+
+touch /run/running
+dpkg --install "$2" || echo "refused, and still $(dpkg-query --show --showformat '${Version}' waybill)"
+rm /run/running
+dpkg --install "$2"
+touch /run/running
+dpkg --install "$2"
+`
+
+func TestPackageReplacesAnOldNodeOnlyOnceThatIsStopped(t *testing.T) {
+	output := run(t, inPrivate(t, upgradeFromOld, t.TempDir(), built.debian(runtime.GOARCH)))
+	require.Contains(t, output, "can't be upgraded node by node")
+	require.Contains(t, output, "refused, and still 1.1.0")
 }

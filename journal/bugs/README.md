@@ -79,7 +79,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md). Fixed, on right clocks. 1.0.0 has it.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
-- [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
+- [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
 - [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md). Fixed, but for 3 s, in format 4. 1.0.0 has it.
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [small-leaps-add-up](small-leaps-add-up.md). Fixed, but for a remnant.

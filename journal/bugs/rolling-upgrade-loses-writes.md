@@ -1,6 +1,6 @@
 # rolling-upgrade-loses-writes
 
-**State.** Fixed in part: the documented upgrade no longer meets it. One that goes node by node still does, as the fault is in the program that is being replaced.
+**State.** Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,9 +8,11 @@
 
 **Cause.** [same-size-patch-is-lost](same-size-patch-is-lost.md), in 1.0.0. It takes a change of owner, and a node of 1.0.0 that is stopped hands its shards to others of 1.0.0.
 
-**Fix.** The new program can do nothing, as none of it runs yet at that first stop. So [the upgrade from 1.0.0](../../docs/operators/upgrade.md#from-100) now keeps clients away, stops all nodes, and starts all with the new program.
+**Fix.** The new program can do nothing, as none of it runs yet at that first stop. So [the upgrade from 1.0.0](../../docs/operators/upgrade.md#from-100-or-110) now keeps clients away, stops all nodes, and starts all with the new program.
 That lost nothing in the tester's 7 runs, one of them under steady load.
+Since format 5, the new program [refuses to run beside an old one](../upgrades.md#the-one-upgrade-that-stops-all-nodes), so a roll stalls at its first node. The package and the chart refuse before that, while an old node runs.
 
-**Cost.** That upgrade is an outage, of a few seconds with small stores, and needs every node to come back.
+**Cost.** That upgrade is an outage, of a few seconds with small stores.
 
-**Test.** `test/known/rolling-upgrade-loses-writes`, which is expected to fail. With `CONTROL=1` it takes the documented way, and passes.
+**Test.** `test/known/rolling-upgrade-loses-writes`, which is expected to fail: it stops one node by hand, and sees the roll stall. With `CONTROL=1` it takes the documented way, and passes.
+`TestUpgradeWaitsForAllNodesAndChangesNothingMeanwhile` in `test`, and in `deploy/release` `TestPackageReplacesAnOldNodeOnlyOnceThatIsStopped` and `TestChartReplacesOldPodsOnlyOnceAllAreGone`.

@@ -1,3 +1,4 @@
+{{- include "waybill.refuseToRoll" . }}
 {{- range $zone := .Values.zones }}
 {{- with $ }}
 ---
@@ -6,6 +7,7 @@ kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}-{{ $zone }}
   labels: {{- include "waybill.labels" . | nindent 4 }}
+  annotations: {waybill/peer-protocol: "2"}
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.nodesPerZone }}
@@ -51,7 +53,6 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # Not a flag, which 1.0.0 would refuse on the way back from an upgrade.
             - {name: WAYBILL_RUN_DIR, value: /run/waybill}
           args:
             - serve

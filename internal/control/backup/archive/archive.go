@@ -72,7 +72,7 @@ type Manifest struct {
 	Cursors []feed.Cursor `json:"cursors"`
 	// Revoked is the cluster's list of revoked tokens. It is nil without tokens, and in a backup of 1.0.0.
 	Revoked revocation.Entries `json:"revoked,omitzero"`
-	// TokenKeys are the public keys that the cluster took tokens of, in base64. There are none if nothing is revoked, or if its nodes are of 1.0.0.
+	// TokenKeys are the public keys that the cluster took tokens of, in base64. There are none if nothing is revoked, or in a backup of 1.0.0.
 	TokenKeys []string `json:"token_keys,omitempty"`
 }
 
