@@ -119,7 +119,7 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	var now uint64
 	_, err = fmt.Sscanf(string(d.expect(200, "/v1/time", "")), `{"now":"%d"`, &now)
 	require.NoError(t, err)
-	longAgo, ahead := now-uint64((48*time.Hour).Microseconds()), now+uint64(time.Hour.Microseconds())
+	longAgo, ahead := now-uint64((30*24*time.Hour).Microseconds()), now+uint64(time.Hour.Microseconds())
 	id := func(client string, seq uint64) string {
 		return fmt.Sprintf(`{"client":%q,"seq":"%d","key":"k"}`, client, seq)
 	}
