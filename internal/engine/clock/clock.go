@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -15,8 +16,8 @@ const (
 	tolerance = 500_000
 	// slack is the longest step of a clock that is neither a pause nor a leap.
 	slack = 1_000_000
-	// tieWait is how long a node that starts waits for more clocks, if those that it hears disagree.
-	tieWait = 2_000_000
+	// wariness is how long a node waits for better rows, if the first that count leave a doubt.
+	wariness = 2_000_000
 	// leastLease outlasts the delays of any overload in which nodes stay in contact.
 	leastLease = 10 * time.Second
 )
@@ -38,8 +39,6 @@ type Now struct {
 	Counts
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
 	Covered time.Duration
-	// LeaseEnds is the Mono at which the rows that the node goes by are older than the lease. It is 0 unless the node is sure of the time.
-	LeaseEnds time.Duration
 }
 
 // Counts only rise, in µs since the process started. Only their differences mean anything.
@@ -56,7 +55,6 @@ func (n Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
 // Clock is all that one node knows of time.
 type Clock struct {
 	table
-	partners  partners
 	stopwatch stopwatch
 	fence     fence
 	mark      Mark
@@ -68,11 +66,9 @@ type Clock struct {
 	offset, wallsLow, wallsHigh int64
 	// lag is the age of that vote's rows, and steeredAt the uptime then.
 	lag, steeredAt int64
-	// weak is set if it was a vote of exactly half, or on rows that outlasted the patience. Such a one is not taken before waryUntil.
-	weak      bool
+	// doubtful is set if it was a vote of exactly half, or on rows that outlasted the patience. A first such vote waits until waryUntil.
+	doubtful  bool
 	waryUntil int64
-	// fewAt is when too few rows last counted.
-	fewAt int64
 	// othersTell is set once a peer is known to tell the time.
 	othersTell bool
 	// lostAt is when the node started, or last lost the time.
@@ -83,15 +79,10 @@ type Clock struct {
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
 	c.own = &row{node: self, reading: reading{boot: uint32(nonce), logged: c.floor}}
-	c.fence = fence{ahead: int64(saved.Ahead), wasAway: true}
+	c.fence.ahead = int64(saved.Ahead)
+	c.random = rand.New(rand.NewPCG(nonce, 0))
 	c.TakeMap(layout)
 	return c
-}
-
-// TakeMap follows the cluster's nodes.
-func (c *Clock) TakeMap(layout *cluster.Map) {
-	c.seat(layout)
-	c.partners.draw(&c.table)
 }
 
 // Tick begins a round, at which the node's clocks show this.
@@ -100,17 +91,12 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	step, walled := mono.Microseconds()-own.mono, int64(wall)-own.wall
 	own.mono, own.wall, own.guess, c.now.Mono = own.mono+step, int64(wall), own.guess+step, mono
 	if first {
-		own.guess, c.lostAt, c.fewAt = own.wall, mono, own.mono
+		own.guess, c.lostAt = own.wall, mono
 	}
-	if first || step > slack {
-		if !c.weak {
-			// The first rows to come may be old ones, or of a few wrong nodes.
-			c.waryUntil = own.mono + c.scale*timeout.Contact.Microseconds()
-		}
-		c.stopwatch.step = 0
-	} else {
-		own.uptime, c.stopwatch.step = own.uptime+step, step
+	if c.stopwatch.step = step; first || step > slack {
+		c.stopwatch.step, c.waryUntil = 0, own.mono+wariness
 	}
+	own.uptime += c.stopwatch.step
 	if step-walled > slack {
 		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
 		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+c.stopwatch.step))
@@ -123,10 +109,10 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 	if c.patience = c.scale * contact.Microseconds(); due || !c.now.Sure() && c.news {
 		c.vote()
 	}
-	if c.now.LeaseEnds == 0 {
+	own, now := c.own, &c.now
+	if !now.Sure() {
 		return
 	}
-	own, now := c.own, &c.now
 	now.Cluster = max(now.Cluster, uint64(own.mono+c.offset))
 	now.Stopwatch = c.stopwatch.run()
 	own.logged = max(own.logged, int64(now.Cluster))
@@ -138,15 +124,14 @@ func (c *Clock) vote() {
 	own.guess = max(own.guess, c.floor)
 	c.stopwatch.bound(&c.table)
 	lag, enough := c.count()
-	weak := lag > c.patience || 2*len(c.counted) == len(c.rows)
 	if !enough {
-		c.fewAt = own.mono
+		c.waryUntil = own.mono + wariness
 	}
-	// One slow clock would set the time back by a whole outage, so a node that starts waits a while for the others.
-	tied := enough && now.Cluster == 0 && !c.othersTell && own.mono < c.fewAt+tieWait && c.split()
-	if !enough || tied || weak && own.mono < c.waryUntil {
+	// After a start, a pause or a cut, the first rows may be old ones, or of a few wrong nodes. At a start, one slow clock may set the time back by the outage.
+	doubtful := lag > c.patience || 2*len(c.counted) == len(c.rows)
+	if !enough || own.mono < c.waryUntil && (doubtful && !c.doubtful || now.Cluster == 0 && !c.othersTell && c.split()) {
 		if now.Sure() {
-			now.Stale, now.LeaseEnds, c.lostAt = true, 0, now.Mono
+			now.Stale, c.lostAt = true, now.Mono
 		}
 		c.steeredAt = own.uptime
 		return
@@ -161,9 +146,9 @@ func (c *Clock) vote() {
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
 		now.Jumped += uint64(rise)
 	}
-	c.offset, c.lag, c.weak = offset, lag, weak
-	now.Stale, now.LeaseEnds = false, time.Duration(own.mono-lag+c.lease)*time.Microsecond
-	now.Covered = max(now.Covered, time.Duration(c.covered(max(own.mono+offset, int64(now.Cluster))))*time.Microsecond)
+	c.offset, c.lag, c.doubtful = offset, lag, doubtful
+	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))
+	now.Covered = max(now.Covered, time.Duration(c.covered(int64(now.Cluster)))*time.Microsecond)
 	c.weighAhead()
 }
 

@@ -121,7 +121,7 @@ func TestTheEndOfATieIsAJumpThatTheStopwatchLeavesOut(t *testing.T) {
 	f := newFleet(t, 3)
 	f.start(1, -time.Hour)
 	f.stop(2)
-	f.run(tieWait*time.Microsecond, func(m *machine) { require.False(t, m.Now().Sure(), "the third may yet come") })
+	f.run(wariness*time.Microsecond, func(m *machine) { require.False(t, m.Now().Sure(), "the third may yet come") })
 	f.run(time.Second, nil)
 	f.run(10*time.Second, f.tells(-time.Hour, 2*round))
 	_, err := f.nodes[0].Latest(nil)
@@ -151,11 +151,10 @@ func TestAStartOnSlowClocksGoesOnFromTheSavedTime(t *testing.T) {
 func TestRowsThatAreOlderThanTheLeaseDoNotCount(t *testing.T) {
 	f := newFleet(t, 3)
 	f.run(time.Second, nil)
-	first, lease := f.nodes[0], Lease(f.layout.Window)
-	require.InDelta(t, first.mono+lease, first.Now().LeaseEnds, float64(round))
+	lease := Lease(f.layout.Window)
 	f.way = regions(lease/2 + round)
 	f.run(2*time.Second, nil)
-	f.run(2*lease, func(m *machine) { require.Zero(t, m.Now().LeaseEnds) })
+	f.run(2*lease, func(m *machine) { require.True(t, m.Now().Stale) })
 }
 
 func TestOnlyAllNodesCoverTheLogs(t *testing.T) {
@@ -190,16 +189,9 @@ func TestTheLastNodeTellsTheTimeOnceTheOthersAreGone(t *testing.T) {
 func TestALargeClusterSendsTwoTablesAHeartbeat(t *testing.T) {
 	f := newFleet(t, 120)
 	f.run(5*time.Second, nil)
-	f.run(time.Second, func(m *machine) {
-		tables := 0
-		for _, node := range f.layout.Nodes {
-			if table := m.NoteFor(node.ID).Table; table != nil {
-				tables++
-				require.Less(t, len(table), 4<<10)
-			}
-		}
-		require.Equal(t, fanOut, tables)
-	})
+	f.tables = 0
+	f.run(time.Second, func(m *machine) { require.Less(t, len(m.encoded), 4<<10) })
+	require.Equal(t, len(f.nodes)*fanOut*int(time.Second/round), f.tables)
 }
 
 func TestNotesOfBothFormatsAreRead(t *testing.T) {

@@ -27,6 +27,8 @@ type fleet struct {
 	// way returns how long a packet takes, or less than 0 if it is lost. It may be nil.
 	way     func(from, to int) time.Duration
 	contact time.Duration
+	// tables counts those that have been sent.
+	tables int
 }
 
 type machine struct {
@@ -108,7 +110,7 @@ func (f *fleet) send(from int) {
 			took = f.way(from, int(to-1))
 		}
 		if peer, note := f.nodes[to-1], m.NoteFor(to); took >= 0 && peer.Clock != nil {
-			note.Table = slices.Clone(note.Table)
+			note.Table, f.tables = slices.Clone(note.Table), f.tables+min(len(note.Table), 1)
 			peer.inbox = append(peer.inbox, letter{m.own.node, note, f.now + took, 2 * took})
 		}
 	}

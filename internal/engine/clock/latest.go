@@ -28,15 +28,10 @@ var (
 )
 
 type fence struct {
-	// ahead is Saved's.
-	ahead int64
-	// missed is the offset that others may have gone on with while the node was away, or 0. That is still to be worked out while wasAway is set.
-	missed  int64
-	wasAway bool
-	// walls is the offset of most wall clocks when ahead was worked out.
-	walls int64
-	// wokeAt is when they last leapt, or 0.
-	wokeAt int64
+	// ahead is Saved's, and walls the offset of most wall clocks when that was worked out.
+	ahead, walls int64
+	// missed is the offset that others may have gone on with while the node was away, or 0. It came back at missedAt.
+	missed, missedAt int64
 }
 
 // tied reports whether the time may be behind, as the wall clocks disagree.
@@ -60,21 +55,19 @@ func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
 }
 
 // Rejoined says that the node has heard from the owners of all its shards, so none of them has a time that it has missed.
-// One that has only just woken may think so too, by old news.
+// One that has only just come back may think so too, by old news.
 func (c *Clock) Rejoined() {
-	if woke := c.fence.wokeAt; woke == 0 || c.own.mono-woke > timeout.Longest.Microseconds() {
+	if c.own.mono-c.fence.missedAt > timeout.Longest.Microseconds() {
 		c.fence.missed = 0
 	}
 }
 
 // Ahead returns how far cluster time is ahead of most wall clocks, in µs, or 0 if it is no more than they usually differ.
-func (c *Clock) Ahead() uint64 { return uint64(unusual(c.offset - c.wallsHigh)) }
-
-func unusual(ahead int64) int64 {
-	if ahead <= tolerance {
-		return 0
+func (c *Clock) Ahead() uint64 {
+	if ahead := c.offset - c.wallsHigh; ahead > tolerance {
+		return uint64(ahead)
 	}
-	return ahead
+	return 0
 }
 
 func (c *Clock) weighAhead() {
@@ -83,13 +76,11 @@ func (c *Clock) weighAhead() {
 		return
 	}
 	// A machine that stood still sees the wall clocks leap.
-	if f.wasAway || c.wallsLow-f.walls > slack {
-		if !f.wasAway {
-			f.wokeAt = c.own.mono
-		}
+	if f.missedAt == 0 || c.wallsLow-f.walls > slack {
+		f.missedAt = c.own.mono
 		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
 			f.missed = anyTime
 		}
 	}
-	f.wasAway, f.walls, f.ahead = false, c.wallsHigh, unusual(max(c.offset, f.missed)-c.wallsHigh)
+	f.walls, f.ahead = c.wallsHigh, max(max(c.offset, f.missed)-c.wallsHigh, 0)
 }

@@ -6,7 +6,7 @@ import "github.com/parcelwise/waybill/internal/base/codec"
 type Saved struct {
 	// Floor keeps slow clocks from setting the time back.
 	Floor uint64
-	// Ahead is how far cluster time may have been ahead of most wall clocks, if that is more than they usually differ.
+	// Ahead is how far cluster time may have been ahead of most wall clocks.
 	Ahead uint64
 	// Mark is Mark.At.
 	Mark uint64

@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,13 +38,14 @@ type row struct {
 	heldSince, travel int64
 	// tally is how far its uptime has risen, in the terms of our stopwatch.
 	tally int64
+	partner
 }
 
-// table has a row for each node that is not gone.
+// table has all the nodes of the map. Only rows, which leaves out those that are gone, have a vote.
 type table struct {
-	own  *row
-	rows []*row
-	byID map[cluster.NodeID]*row
+	own       *row
+	all, rows []*row
+	byID      map[cluster.NodeID]*row
 	// least is the fewest rows that make a vote.
 	least                  int
 	scale, patience, lease int64
@@ -50,25 +53,32 @@ type table struct {
 	news    bool
 	counted []*row
 	values  []int64
+
+	random *rand.Rand
+	// At nextBeat it is the turn of a place in all. Those that are greeted get the table at once.
+	nextBeat time.Duration
+	turn     int
+	greeted  []cluster.NodeID
+	encoded  []byte
 }
 
-func (t *table) seat(layout *cluster.Map) {
-	before := t.byID
-	t.rows, t.byID = nil, map[cluster.NodeID]*row{t.own.node: t.own}
-	for _, node := range layout.Present(t.own.node) {
-		if node.ID == t.own.node {
-			continue
+// TakeMap follows the cluster's nodes.
+func (t *table) TakeMap(layout *cluster.Map) {
+	before, voters := t.byID, t.rows
+	t.all, t.rows, t.byID = []*row{t.own}, []*row{t.own}, map[cluster.NodeID]*row{t.own.node: t.own}
+	for _, node := range layout.Nodes {
+		if r := cmp.Or(before[node.ID], &row{node: node.ID}); node.ID != t.own.node {
+			if t.all, t.byID[node.ID] = append(t.all, r), r; !node.Gone {
+				t.rows = append(t.rows, r)
+			}
 		}
-		r := before[node.ID]
-		if r == nil {
-			r = &row{node: node.ID}
-		}
-		t.rows, t.byID[node.ID] = append(t.rows, r), r
 	}
-	t.rows = append(t.rows, t.own)
 	// One node of two would be half. Unless it can serve a shard alone, it has no reason to trust its own clock.
 	t.least = max((len(t.rows)+1)/2, min(layout.Replicas, len(t.rows))/2+1)
 	t.scale, t.lease, t.news = scaleOf(len(t.rows)), Lease(layout.Window).Microseconds(), true
+	if !slices.Equal(voters, t.rows) {
+		t.draw()
+	}
 }
 
 func (t *table) held(r *row) int64 {
@@ -176,5 +186,6 @@ func (c *Clock) take(r row) {
 	default:
 		return
 	}
+	r.partner = old.partner
 	*old, c.news = r, true
 }
