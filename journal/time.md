@@ -1,0 +1,69 @@
+# Time that names, and time that destroys
+
+In 1.1.0 one time did two jobs. It named ids, cuts and cursors, and it decided when a record or an outcome was destroyed. That time can be wrong, so
+[each node kept doubts about it](wrong-clocks.md): a lead, a gap, a tie, a skip, a roll call. Each fix of a wrong answer added a doubt, and each doubt had to be saved,
+passed on and merged. `engine/clock` grew sixfold, to 1,466 lines, and about thirty of the 77 open scripts of known bugs came from it. Some erased records early, and some revived expired ids.
+
+We stopped patching, and split the two jobs. **Cluster time only names things. Only time that surely passed destroys them.**
+[`clock/doc.go`](../internal/engine/clock/doc.go) and [`once/times.go`](../internal/engine/once/times.go) have the rules.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Go on with doubts in each node | A doubt is a node's own, so nodes disagree, and a restart or a restore must rebuild it. That is where the bugs came from. |
+| A hybrid logical clock | One fast clock puts everybody ahead, for good. A model caught that. |
+| Each owner's own stopwatch | One fast monotonic clock erases its shards' records early. The model caught that too. |
+| Believe an outage after a wait | That is 1.1.0. The wait stalls calls on right clocks, and fast ones still erase records after it. |
+| **An odometer in each shard's log, run by a voted stopwatch** | What was skipped is replicated like any other state. Moves, restarts, backups and restores carry it with no code of their own. |
+
+The price is lateness: an outage puts deadlines off, as does a restored backup's age. And fewer than half of the nodes stop serving, even with a shard's majority.
+
+## What changed between the model and the product
+
+The rules were first played in a small model, with instant commits. Five of them did not survive the product.
+
+**The time lagged in an overload.** The model's `now` was at most half a second past the vote on the rows as they were sent. Late rows thus held it back, by up to 6 s with
+three nodes and 13 s with 120, and a write with a later `seq` waits for it. We had thought that a row must never be aged, since a leap of the node's own clock would pass for age, and leaps would add up.
+But that holds only for the floor, which is passed on. `now` may count the rows' ages, up to a bound, as long as it never feeds the floor. The bound is the time-out of contact, so it covers every delay at which nodes serve at all.
+Logs do feed the floor, so they count less the largest bound.
+
+- With round trips of 2 to 4 s and a region dark, the lag is now 0, on 3 to 60 nodes (`TestTwoRegionsKeepTheTimeThroughAnOverload`).
+- In the simulator's crash at 150% of capacity, 3 of 25,920 writes waited for the time, each under 1 ms.
+- It also cured a flaw that the model had not measured. A node on a fast wall clock ran half a second ahead for as long as that clock was wrong. Its answers would have made all other writes wait as long.
+- A leaping monotonic clock now gains up to 1 s, and 4 s in an overload, where it gained 0.5 s. With over nine nodes it is four times that.
+
+Our first try took the middle of a round trip whenever the guess was outside the rows' bounds. On a link that is slow one way, a guess that was 2 ms outside then leapt by seconds. The simulator found it. A near guess now goes to the nearer bound.
+
+**Idle shards logged every 5 s.** That is 3,200 entries a second for 16,000 shards, and each wakes its shard's heartbeats. The entries serve one purpose: a process that restarts can't vouch for the time since the last one.
+
+| A shard | Logs the time | Because |
+|---|---|---|
+| with nothing to end | never | |
+| with outcomes only | eight times in `--keep-outcomes`, and at least hourly | none are added meanwhile, so lateness costs nothing |
+| with deadlines | after a sixteenth of the time since one was set, but within 5 s to 5 min | a crash of its replicas then costs a deadline a sixteenth of its age at most |
+| with deadlines | when a member comes back | that member can then take over with no loss, so a rolling restart is free |
+
+We also weighed saving each replica's stopwatch reading, which needs no entries at all. But that is a node's own state again, in summaries that travel.
+
+**A jump was seen by each owner**, between two entries. With rare entries, steering would pass for one. The node's clock now counts jumps, and its owners log them at once.
+
+**A `seq` from a client's own fast clock waited 2 s.** In 1.1.0 it waited about 0.15 s. So a row also says the latest time that its node has logged, and such a write goes once all nodes' rows cover its arrival. It waits 2 s only while a node is away.
+
+**Half always decided.** Then one fast clock of two sets the time, and at a start one slow clock sets it back by the whole outage, until the next node is heard.
+A vote is now of a majority if one is heard, and a doubtful one waits 2 s after a start, a pause or a cut.
+
+## Wrong guesses
+
+- We had a node drop its rows when its wall clock gained 2 s, in case the machine had stood still. That stopped writes at each step of NTP, for a heartbeat. New rows come as soon, so it gained nothing.
+- We meant to pull a fast guess down to the vote. A relay that stood still can make old rows look new, and a right guess would then be lost for good. Only `now` is held down.
+- We meant to keep the horizon's and the outcomes' gaps out of the log, as a new owner can make them up. But one that changes more often than outcomes last would then never leap them.
+
+## Old data
+
+Formats 2 to 4 have no odometer, and their idle shards logged nothing. Had the first new entry skipped all since the last old one, a month of idleness would have put each deadline off by a month.
+So a shard's first step counts up to the time that its node had noted by the upgrade, less all that the note doubted or owed. Formats 2 and 3 have no note, and go by the latest time in any of the node's logs.
+
+## What it costs
+
+IDLE
