@@ -13,6 +13,6 @@ before n2's newer map (catalog/spread.go, follow), and a reading does not say ho
 
 **Fix.** A reading says how many nodes its sender's map has, and a majority is of the largest. If every node that is heard has the old map, or it has one node, the start can still go wrong, but is then a gap like any other, which the right clocks refute when they come. [The design](../wrong-clocks.md) has the rest.
 
-**Cost.** It needs format 4.
+**Now.** It came back with [the new design of time](../time.md), whose model had no changes of the map, and the old script found it. A row now says how many nodes its map has, and at which revision. A vote is of the largest newer map.
 
-**Test.** `TestAMajorityIsOfTheLargestMap` in `internal/engine/clock`.
+**Test.** `TestAnOldMapMakesNoMinorityHalf` in `internal/verify/sim`.

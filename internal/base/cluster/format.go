@@ -27,6 +27,7 @@ var revisions = [...]string{
 	"a write says which deadline it moved, and stores and snapshots have cuts",
 	"nodes speak only waybill-peer/2",
 	"heartbeats carry rows of clocks, and entries an odometer",
+	"a row says how many nodes its map has",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

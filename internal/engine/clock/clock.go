@@ -138,7 +138,7 @@ func (c *Clock) vote() {
 	own.guess = max(own.guess, c.floor)
 	c.stopwatch.bound(&c.table)
 	lag, enough := c.count()
-	weak := lag > c.patience || 2*len(c.counted) == len(c.rows)
+	weak := lag > c.patience || 2*len(c.counted) == c.voters
 	if !enough {
 		c.fewAt = own.mono
 	}

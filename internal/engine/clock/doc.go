@@ -12,6 +12,7 @@
 // liveness, which grows with the load, times the scale: 1 for up to nine nodes, and otherwise 4, as rows then take several hops.
 //
 // A node tells time only while the rows of half of the nodes count, leaving out those that are listed as gone.
+// If a row tells of a newer map with more nodes, it must be half of those.
 // The vote on a value is the highest that a majority of the nodes has reached, or half if no more count. Any such group
 // includes a sound clock, so a minority can't raise a vote.
 //

@@ -26,6 +26,8 @@ type reading struct {
 	mono, uptime, wall, guess int64
 	// logged is the latest time that the node has told, or has in a log.
 	logged int64
+	// Its map had so many nodes, at that revision.
+	nodes, revision int64
 }
 
 // A row is a node's newest reading.
@@ -43,8 +45,8 @@ type table struct {
 	own  *row
 	rows []*row
 	byID map[cluster.NodeID]*row
-	// least is the fewest rows that make a vote.
-	least                  int
+	// least is the fewest rows that make a vote in any case. The last count was among so many voters.
+	least, voters          int
 	scale, patience, lease int64
 	// news is set if a row has changed since the last count, at which counted counted.
 	news    bool
@@ -67,7 +69,8 @@ func (t *table) seat(layout *cluster.Map) {
 	}
 	t.rows = append(t.rows, t.own)
 	// One node of two would be half. Unless it can serve a shard alone, it has no reason to trust its own clock.
-	t.least = max((len(t.rows)+1)/2, min(layout.Replicas, len(t.rows))/2+1)
+	t.least = min(layout.Replicas, len(t.rows))/2 + 1
+	t.own.nodes, t.own.revision = int64(len(t.rows)), int64(layout.Revision)
 	t.scale, t.lease, t.news = scaleOf(len(t.rows)), Lease(layout.Window).Microseconds(), true
 }
 
@@ -92,13 +95,17 @@ func (t *table) counts(r *row) bool {
 
 // count finds the rows that count. If they are enough for a vote, it returns an age that enough do not pass.
 func (t *table) count() (lag int64, enough bool) {
-	t.counted, t.news = t.counted[:0], false
+	t.counted, t.news, t.voters = t.counted[:0], false, len(t.rows)
 	for _, r := range t.rows {
 		if t.counts(r) {
 			t.counted = append(t.counted, r)
+			// The cluster may have grown while we were away, and half of our old map be a minority.
+			if r.revision > t.own.revision {
+				t.voters = max(t.voters, int(r.nodes))
+			}
 		}
 	}
-	if len(t.counted) < t.least {
+	if len(t.counted) < max(t.least, (t.voters+1)/2) {
 		return 0, false
 	}
 	return -t.reached(func(r *row) int64 { return -t.age(r) }), true
@@ -111,7 +118,7 @@ func (t *table) reached(value func(*row) int64) int64 {
 		t.values = append(t.values, value(r))
 	}
 	slices.Sort(t.values)
-	return t.values[max(len(t.values)-(len(t.rows)/2+1), 0)]
+	return t.values[max(len(t.values)-(t.voters/2+1), 0)]
 }
 
 // covered returns a moment before which no node had told or logged more than a time, or 0 if the rows do not show one.
@@ -131,11 +138,11 @@ func (t *table) covered(time int64) int64 {
 func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
 	base := c.own.guess
 	short := func(time int64) uint64 { return protowire.EncodeZigZag(time - base) }
-	buf = codec.AppendUints(codec.AppendBool(buf, c.now.Sure()), uint64(base), short(c.floor), short(int64(c.mark.At)))
+	buf = codec.AppendUints(codec.AppendBool(buf, c.now.Sure()), uint64(base), uint64(c.own.revision), short(c.floor), short(int64(c.mark.At)))
 	for _, r := range c.rows {
 		if r.node != to && c.counts(r) {
 			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime),
-				short(r.wall), short(r.guess), short(r.logged), uint64(c.held(r)), uint64(r.travel))
+				short(r.wall), short(r.guess), short(r.logged), uint64(c.held(r)), uint64(r.travel), uint64(r.nodes), protowire.EncodeZigZag(r.revision-c.own.revision))
 		}
 	}
 	return buf
@@ -144,7 +151,7 @@ func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
 // merge takes a peer's table, whose packet has completed a round trip.
 func (c *Clock) merge(data []byte, trip time.Duration) {
 	in := codec.NewReader(data)
-	tells, base := in.Bool(), int64(in.Uint())
+	tells, base, revision := in.Bool(), int64(in.Uint()), int64(in.Uint())
 	number := func() int64 { return int64(in.Uint()) }
 	moment := func() int64 { return base + protowire.DecodeZigZag(in.Uint()) }
 	floor, mark := moment(), moment()
@@ -153,6 +160,7 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 		r.boot, r.mono = uint32(number()), number()
 		r.uptime, r.wall, r.guess, r.logged = r.mono-number(), moment(), moment(), moment()
 		r.heldSince, r.travel = c.own.mono-number(), number()+trip.Microseconds()
+		r.nodes, r.revision = number(), revision+protowire.DecodeZigZag(in.Uint())
 		if in.Err() == nil {
 			c.take(r)
 		}

@@ -57,3 +57,27 @@ func TestWrongClocksThatHoldAllTheData(t *testing.T) {
 		s.keepsTrueTime(10 * time.Second)
 	})
 }
+
+// One node is down while the cluster grows from three to five. It and one other are first back after an outage, on fast clocks. They are half only by its old map.
+func TestAnOldMapMakesNoMinorityHalf(t *testing.T) {
+	shape := calmShape(5)
+	shape.founders = 3
+	tellOn(t, shape, func(s script) {
+		stale, other := s.machine(3), s.machine(2)
+		stale.stop(killed)
+		stale.astray = true
+		s.join(s.machine(4))
+		s.join(s.machine(5))
+		s.runFor(11 * time.Second)
+		s.stopAll()
+		for _, m := range []*machine{stale, other} {
+			m.setClock(day)
+			m.start()
+		}
+		s.keepsTrueTime(5 * time.Second)
+		s.Len(stale.process.core.Map().Nodes, 3)
+		stale.astray = false
+		s.startAll()
+		s.keepsTrueTime(5 * time.Second)
+	})
+}

@@ -8,7 +8,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "two-nodes-are-a-vote", breaks: TrueTime,
 		file: "engine/clock/table.go",
-		old:  "max((len(t.rows)+1)/2, ", new: "max(1, ",
+		old:  "(t.voters+1)/2)", new: "1)",
 	},
 	{
 		name: "rows-count-for-ever", breaks: TrueTime,
@@ -28,7 +28,12 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "half-are-no-vote", breaks: TrueTime, seeds: ClockSeeds,
 		file: "engine/clock/table.go",
-		old:  "max((len(t.rows)+1)/2, ", new: "max(len(t.rows)/2+1, ",
+		old:  "(t.voters+1)/2)", new: "t.voters/2+1)",
+	},
+	{
+		name: "half-of-an-old-map-are-a-vote", breaks: TrueTime, script: "TestAnOldMapMakesNoMinorityHalf",
+		file: "engine/clock/table.go",
+		old:  "r.revision > t.own.revision", new: "false",
 	},
 
 	// The guess, the floor and the time that is told.
