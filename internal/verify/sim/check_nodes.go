@@ -38,6 +38,9 @@ func (w *world) inspect(p *process) {
 		if w.log != nil && (is.term != was.term || is.leads != was.leads || is.owns != was.owns) {
 			w.logf("%v shard %d: %+v", p.machine, l.shard, is)
 		}
+		if is.owns && !was.owns {
+			l.ownerChanged = w.now
+		}
 		if is.leads || is.owns {
 			w.checkLeader(p.machine, l, is)
 		}

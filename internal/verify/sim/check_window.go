@@ -79,7 +79,9 @@ func (w *world) tooOld(wr *write) bool {
 	}
 	seq, old := wr.request.Seq, w.shape.window*6/5
 	slowest, _ := w.clusterTimes()
-	return seq < l.last.times.Horizon ||
+	// An owner that was deposed while its clocks stood still may give the true result once more.
+	awake := w.time.wokeAt == 0 || w.now > w.time.wokeAt+w.lead()
+	return seq < l.last.times.Horizon && awake ||
 		!w.time.spoilt && (-w.ahead(seq) > old+lag+w.drifted() || slowest > seq+uint64((old+time.Second).Microseconds()))
 }
 

@@ -46,7 +46,7 @@ type ledger struct {
 	// ids are those of all recorded writes.
 	ids []writeID
 
-	// spell is the present one. Least is the odometer's lowest reading for its moment, firstApplied is when the shard's first entry was, and ownerChanged the same for its latest term.
+	// spell is the present one. Least is the odometer's lowest reading for its moment, firstApplied is when the shard's first entry was, and ownerChanged when a node last took it over, or logged in a new term.
 	spell                      steadySpell
 	least                      reading
 	firstApplied, ownerChanged time.Duration
