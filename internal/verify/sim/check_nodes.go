@@ -39,7 +39,7 @@ func (w *world) inspect(p *process) {
 			w.logf("%v shard %d: %+v", p.machine, l.shard, is)
 		}
 		if is.owns && !was.owns {
-			l.ownerChanged = w.now
+			l.ownerChanged, l.spell = w.now, steadySpell{}
 		}
 		if is.leads || is.owns {
 			w.checkLeader(p.machine, l, is)

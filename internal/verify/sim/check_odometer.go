@@ -80,7 +80,7 @@ func (w *world) checkTimes(l *ledger, e *loggedEntry, made time.Duration) {
 		l.firstApplied = w.now
 	}
 	if e.term != l.last.term {
-		l.ownerChanged = w.now
+		l.ownerChanged, l.spell = w.now, steadySpell{}
 	}
 	if trails := micros(is.Time - is.Horizon); trails > w.shape.window*6/5 {
 		if w.reach(WindowStretched); !w.time.spoilt {

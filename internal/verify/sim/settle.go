@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -123,11 +124,21 @@ func (w *world) shardUnrest(l *ledger) error {
 			return fmt.Errorf("has no replica on %v", m)
 		case replica != nil && !placed:
 			return fmt.Errorf("still has a replica on %v", m)
-		case replica != nil && replica.Summary().Applied.Index < l.last.index:
+		case replica != nil && w.lags(l, replica.Summary().Applied.Index):
 			return fmt.Errorf("lags on %v", m)
 		}
 	}
 	return nil
+}
+
+// lags reports whether a replica lacks an entry. An idle shard logs the time, and its followers hear of that commit
+// only with a later message. Among many shards, one is always in that state.
+func (w *world) lags(l *ledger, applied uint64) bool {
+	if applied >= l.last.index {
+		return false
+	}
+	reader := entry.Read(l.last.data)
+	return applied+1 < l.last.index || reader.Len() > 0 || w.now > l.last.applied+3*time.Second
 }
 
 // probe demands that a new client can take the time from some node, and write.
