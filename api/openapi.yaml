@@ -300,6 +300,7 @@ components:
         ops: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Op"}}
         then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
         lineage: {$ref: "#/components/schemas/Lineage"}
+        seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
     WriteBatch:
       type: object
       additionalProperties: false
@@ -408,6 +409,7 @@ components:
         seq: {$ref: "#/components/schemas/Uint64"}
         key: {$ref: "#/components/schemas/Key"}
         lineage: {$ref: "#/components/schemas/Lineage"}
+        seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
     Answer:
       type: object
       properties:
@@ -514,3 +516,4 @@ components:
         shards: {$ref: "#/components/schemas/Shards"}
         windowMicros: {$ref: "#/components/schemas/Uint64"}
         writable: {description: "Set if the request named a `client`, and its token may write as that.", type: boolean}
+        stuck: {description: "If it named one: shards that have had no owner for seconds.", type: array, items: {type: integer}}

@@ -230,7 +230,9 @@ type WriteRequest struct {
 	Then []*FollowUp `protobuf:"bytes,6,rep,name=then,proto3" json:"then,omitempty"`
 	// The lineage that a node last told when the id was made, if the client keeps that. It is then
 	// a part of the id: every copy, cancel and look-up has it unchanged.
-	Lineage       string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The libraries' own check that the key of a saved write is unchanged. Nodes ignore it.
+	Seal          uint32 `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *WriteRequest) GetLineage() string {
 		return x.Lineage
 	}
 	return ""
+}
+
+func (x *WriteRequest) GetSeal() uint32 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
 }
 
 // WriteBatch has up to 1,000 writes. It is not atomic: each has its own id and its own answer.
@@ -1350,11 +1359,13 @@ func (x *Answer) GetStuck() bool {
 
 // WriteID names a write to cancel or look up. The key finds its shard.
 type WriteID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Lineage       string                 `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Client  string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Lineage string                 `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// As in WriteRequest.
+	Seal          uint32 `protobuf:"varint,5,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1426,13 @@ func (x *WriteID) GetLineage() string {
 		return x.Lineage
 	}
 	return ""
+}
+
+func (x *WriteID) GetSeal() uint32 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
 }
 
 type KeyRequest struct {
@@ -2087,7 +2105,9 @@ type Time struct {
 	Shards       uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	WindowMicros uint64 `protobuf:"varint,4,opt,name=window_micros,json=windowMicros,proto3" json:"window_micros,omitempty"`
 	// Set if the request named a client, and its token may write as that. Only HTTP's can name one.
-	Writable      bool `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`
+	Writable bool `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`
+	// If it named one: the shards that this node has lately been asked for, and that have had no owner for seconds.
+	Stuck         []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2175,13 @@ func (x *Time) GetWritable() bool {
 		return x.Writable
 	}
 	return false
+}
+
+func (x *Time) GetStuck() []uint32 {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
 }
 
 // QueuedFollowUp is a follow-up with the id of its write.
@@ -2958,9 +2985,11 @@ type ShardMap struct {
 	WindowMicros uint64                 `protobuf:"varint,2,opt,name=window_micros,json=windowMicros,proto3" json:"window_micros,omitempty"`
 	Nodes        []*NodeAddress         `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// By shard. Term 0 marks a guess.
-	Owners        []uint32 `protobuf:"varint,4,rep,packed,name=owners,proto3" json:"owners,omitempty"`
-	Terms         []uint64 `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Owners []uint32 `protobuf:"varint,4,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	Terms  []uint64 `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// These two are as in Time.
 	Writable      bool     `protobuf:"varint,6,opt,name=writable,proto3" json:"writable,omitempty"`
+	Stuck         []uint32 `protobuf:"varint,7,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3035,6 +3064,13 @@ func (x *ShardMap) GetWritable() bool {
 		return x.Writable
 	}
 	return false
+}
+
+func (x *ShardMap) GetStuck() []uint32 {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
 }
 
 // Request is a frame from a client on the stream.
@@ -3561,7 +3597,7 @@ var File_waybill_proto protoreflect.FileDescriptor
 const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"\rwaybill.proto\x12\n" +
-	"waybill.v1\"\xc6\x01\n" +
+	"waybill.v1\"\xda\x01\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -3569,7 +3605,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12 \n" +
 	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\x12(\n" +
 	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\x12\x18\n" +
-	"\alineage\x18\a \x01(\tR\alineage\">\n" +
+	"\alineage\x18\a \x01(\tR\alineage\x12\x12\n" +
+	"\x04seal\x18\b \x01(\rR\x04seal\">\n" +
 	"\n" +
 	"WriteBatch\x120\n" +
 	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"0\n" +
@@ -3637,12 +3674,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\boriginal\x18\b \x01(\v2\x12.waybill.v1.AnswerR\boriginal\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\tR\bchecksum\x12\x14\n" +
 	"\x05stuck\x18\n" +
-	" \x01(\bR\x05stuck\"_\n" +
+	" \x01(\bR\x05stuck\"s\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\tR\alineage\"\x1e\n" +
+	"\alineage\x18\x04 \x01(\tR\alineage\x12\x12\n" +
+	"\x04seal\x18\x05 \x01(\rR\x04seal\"\x1e\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x94\x03\n" +
@@ -3712,13 +3750,14 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\"\a\n" +
-	"\x05Empty\"\x8b\x01\n" +
+	"\x05Empty\"\xa1\x01\n" +
 	"\x04Time\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x04R\x03now\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\tR\alineage\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x04 \x01(\x04R\fwindowMicros\x12\x1a\n" +
-	"\bwritable\x18\x05 \x01(\bR\bwritable\"m\n" +
+	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"m\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
@@ -3777,14 +3816,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"MapRequest\x12\x16\n" +
 	"\x06owners\x18\x01 \x01(\bR\x06owners\x12\x16\n" +
-	"\x06client\x18\x02 \x01(\tR\x06client\"\xc0\x01\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\"\xd6\x01\n" +
 	"\bShardMap\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x02 \x01(\x04R\fwindowMicros\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.waybill.v1.NodeAddressR\x05nodes\x12\x16\n" +
 	"\x06owners\x18\x04 \x03(\rR\x06owners\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x1a\n" +
-	"\bwritable\x18\x06 \x01(\bR\bwritable\"\x93\x04\n" +
+	"\bwritable\x18\x06 \x01(\bR\bwritable\x12\x14\n" +
+	"\x05stuck\x18\a \x03(\rR\x05stuck\"\x93\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.waybill.v1.WriteRequestH\x00R\x05write\x12-\n" +

@@ -191,7 +191,9 @@ func (s *Server) serveTime(w http.ResponseWriter, r *http.Request) {
 	if now, refusal := s.time(); refusal != nil {
 		writeResponse(w, refusal.Response())
 	} else {
-		now.Writable = passOf(r).mayWriteAs(r.URL.Query().Get("client"))
+		if client := r.URL.Query().Get("client"); client != "" {
+			now.Writable, now.Stuck = passOf(r).mayWriteAs(client), s.door.stuck.list()
+		}
 		writeJSON(w, http.StatusOK, now)
 	}
 }

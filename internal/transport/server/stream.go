@@ -170,6 +170,7 @@ func (st *stream) sendMap(request *api.Request, wish *api.MapRequest) {
 	}
 	if client := wish.GetClient(); client != "" {
 		shardMap = &api.ShardMap{Shards: shardMap.Shards, WindowMicros: shardMap.WindowMicros, Writable: st.pass.mayWriteAs(client)}
+		shardMap.Stuck = st.server.door.stuck.list()
 	}
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Lineage: st.server.lineage(), Response: &api.Response_Map{Map: shardMap}}))
 }

@@ -38,6 +38,9 @@ const answeredCall = unsafe.Offsetof(streamCall{}.call) + 128
 // this processor's cache, and leaves the rest to the stream's poller.
 func (c *streamCall) Reply(response *api.Response) {
 	answer := response.GetAnswer()
+	if answer.GetStuck() {
+		c.stream.server.door.noteStuck(&c.call.Call, response)
+	}
 	c.outcome, c.cause = answer.GetOutcome(), answer.GetCause()
 	c.encoded = api.AppendMessage(c.room[:0], response)
 	c.handBack()

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,13 @@ type stuckShards struct {
 	asked map[uint32]time.Time
 }
 
+// list lets an outbox give no id to a write that could only wait.
+func (s *stuckShards) list() []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.asked))
+}
+
 // stuckRefusal returns the answer to a request for a key, if its shard is stuck.
 func (d *door) stuckRefusal(key string) *api.Answer {
 	s := &d.stuck
@@ -42,7 +51,7 @@ func (d *door) stuckRefusal(key string) *api.Answer {
 	return refusal
 }
 
-// noteStuck takes the response to one of the door's calls. It does not block.
+// noteStuck takes the response to one of the door's calls, or a stream's. It does not block.
 func (d *door) noteStuck(c *call.Call, response *api.Response) {
 	if !response.GetAnswer().GetStuck() || d.shards.Load() == 0 {
 		return
