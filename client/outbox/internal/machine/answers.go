@@ -22,6 +22,7 @@ func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
 			answered += e.weight()
 			if first {
 				l.recover()
+				delete(m.dead, l.shard)
 			}
 			// Those behind a write that left no record have only waited for it.
 			failed = failed || e.answer == nil

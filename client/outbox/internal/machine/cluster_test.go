@@ -195,6 +195,11 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 	switch call.Kind {
 	case Greet:
 		r.Shards, r.Window, r.Writable = int64(len(c.shards)), c.window, true
+		for i, s := range c.shards {
+			if c.lookUp(s, Item{}).Stuck {
+				r.StuckShards = append(r.StuckShards, int64(i))
+			}
+		}
 	case Claim:
 		r.Answers = []Answer{c.claim(call)}
 	case Read:

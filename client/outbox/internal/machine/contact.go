@@ -16,6 +16,8 @@ type contact struct {
 	shards, window int64
 	lineage        string
 	writable       bool
+	// dead has the shards that the greeting called stuck, until they answer. A recovery would end their writes' ids as LOST, so those get none.
+	dead map[int64]bool
 
 	// A node read clusterTime between askedAt and heardAt.
 	clusterTime, askedAt, heardAt int64
@@ -108,6 +110,10 @@ func (m *Machine) greetingAnswered(f *flight, r *Reply) {
 	}
 	m.greeted, m.missed, m.refusal = f.id > m.tokenCall, 0, nil
 	m.window, m.lineage, m.writable = r.Window, r.Lineage, r.Writable
+	m.dead = map[int64]bool{}
+	for _, shard := range r.StuckShards {
+		m.dead[shard] = true
+	}
 	if r.Shards != m.shards {
 		m.regroup(r.Shards)
 	}

@@ -23,10 +23,10 @@ func (m *Machine) wasFound(l *lane) bool {
 	return s.found && s.stream == first.stream && s.floor == first.Floor && first.Lineage != m.lineage
 }
 
-// needsSearch is for a lane without ids.
+// needsSearch is for a lane without ids. The look-up also shows when a dead shard is back.
 func (m *Machine) needsSearch(l *lane) bool {
 	first := l.writes[0]
-	return !first.claimed && !first.isListed() && !m.cleared(l, first) && !m.wasFound(l)
+	return !first.claimed && !first.isListed() && !m.wasFound(l) && (!m.cleared(l, first) || m.dead[l.shard])
 }
 
 // searchItem has no lineage, so that the owner judges it by its records alone.

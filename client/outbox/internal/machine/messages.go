@@ -112,6 +112,8 @@ type Reply struct {
 	Shards   int64 `json:"shards,omitempty"`
 	Window   int64 `json:"window,omitempty"`
 	Writable bool  `json:"writable,omitempty"`
+	// StuckShards have had no owner for seconds.
+	StuckShards []int64 `json:"stuckShards,omitempty"`
 
 	// These answer a read. A record that was never written has no events.
 	Events []string `json:"events,omitempty"`

@@ -28,8 +28,8 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 		m.own = m.newStream()
 	}
 	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}
-	if m.inTouch() && m.writable && !m.inLastMoments() && m.used < m.limit {
-		l := m.lanes[m.shardOf(key)]
+	if shard := m.shardOf(key); m.inTouch() && m.writable && !m.inLastMoments() && m.used < m.limit && !m.dead[shard] {
+		l := m.lanes[shard]
 		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {
 			e.Seq = m.nextSeq()
 			m.high = e.Seq
@@ -42,7 +42,7 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 
 // takesIDs reports whether new ids would expire, or be fenced, together with those that l has.
 func (m *Machine) takesIDs(l *lane) bool {
-	if l.inTrouble() {
+	if l.inTrouble() || m.dead[l.shard] {
 		return false
 	}
 	seq := m.nextSeq()

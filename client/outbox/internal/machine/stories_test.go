@@ -137,6 +137,13 @@ var stories = []story{
 			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
 		}
 	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"dead-shard", "A write gets no id while its shard is known to be dead, so the shard's recovery costs it nothing.", func(w *world, d *device) {
+		w.shardOf(here).downUntil = w.now + hour
+		d.scan(here, there)
+		w.run(3 * second)
+		w.shardOf(here).downUntil = 0
+		w.recover(w.shardOf(here), w.now)
+	}, "APPLIED APPLIED"},
 	{"refused-token", "No write gets an id while its token is refused, may only read, or is about to end.", func(w *world, d *device) {
 		w.refuses = api.Cause_UNAUTHENTICATED
 		d.scan(here)
