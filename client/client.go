@@ -66,7 +66,7 @@ func (c *Client) Trouble() error {
 	return nil
 }
 
-// Identity returns the `client` of this client's writes. It changes only if cluster time steps back.
+// Identity returns the `client` of this client's writes. It changes only if cluster time steps back, or with a recovery or a restore.
 func (c *Client) Identity() string {
 	c.driver.lock()
 	defer c.driver.unlock()

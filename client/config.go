@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/internal/uptime"
 	"github.com/parcelwise/waybill/client/session"
 )
 
@@ -111,7 +112,7 @@ func (c Config) complete() (Config, error) {
 		c.Dialer = dialTCP
 	}
 	if c.clock == nil {
-		c.clock = deviceClock
+		c.clock = uptime.Now
 	}
 	return c, c.completeAddrs()
 }

@@ -141,7 +141,7 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 		if got := response.Header.Get("Upgrade"); !strings.EqualFold(got, api.StreamProtocol) {
 			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
 		}
-		dial.Cluster = response.Header.Get(api.ClusterHeader)
+		dial.Cluster, dial.Lineage = response.Header.Get(api.ClusterHeader), response.Header.Get(api.LineageHeader)
 		if reader.Buffered() > 0 {
 			c.early, _ = reader.Peek(reader.Buffered())
 		}

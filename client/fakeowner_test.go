@@ -136,7 +136,7 @@ func (f *fakeCluster) read(r *api.Request) *api.Response {
 // decide is the owner's table. Appends apply, and any other operation fails its condition.
 func (f *fakeCluster) decide(r *api.Request) *api.Answer {
 	write, lookUp := r.GetWrite(), r.GetOutcome()
-	id := ID{write.GetClient(), write.GetSeq(), r.Key()}
+	id := ID{Client: write.GetClient(), Seq: write.GetSeq(), Key: r.Key()}
 	for _, other := range []*api.WriteID{r.GetCancel(), lookUp} {
 		if other != nil {
 			id.Client, id.Seq = other.Client, other.Seq

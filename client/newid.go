@@ -9,7 +9,7 @@ import (
 const recentContact = time.Second
 
 // NewID returns an id for a write to key, so that the caller can save the write
-// before it gives it to [Client.Retry]. Package outbox does all of that.
+// before it gives it to [Client.Retry].
 //
 // An id ages from now on, sent or not. So NewID waits while the cluster is out of reach.
 func (c *Client) NewID(ctx context.Context, key string) (ID, error) {
@@ -17,9 +17,10 @@ func (c *Client) NewID(ctx context.Context, key string) (ID, error) {
 	since := d.config.clock() - recentContact
 	for {
 		client, seq := d.session.NewID(d.lock(), since)
+		lineage := d.session.Lineage()
 		d.unlock()
 		if seq != 0 {
-			return ID{Client: client, Seq: seq, Key: key}, nil
+			return ID{Client: client, Seq: seq, Key: key, Lineage: lineage, Seal: sealOf(key)}, nil
 		}
 		// It goes round again only if the answer was too slow to tell the time by.
 		if err := d.await(ctx, newMapRequest()); err != nil {

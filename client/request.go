@@ -15,17 +15,19 @@ type request struct {
 	call    session.Call
 	ctx     context.Context
 	unwatch func() bool
-	// The caller has one of these: it waits, or it has a callback for a write, a record or a page.
+	// The caller has one of these: it waits, or it has a callback for a write, a record, a page or a response.
 	awaited chan struct{}
 	written func(Receipt, error)
 	got     func(*api.Record, error)
 	paged   func(*api.HistoryPage, error)
+	heard   func(*api.Response, error)
 
 	// The end. None of this changes once the request is on driver.ended.
 	receipt   Receipt
 	record    *api.Record
 	page      *api.HistoryPage
 	route     *api.Route
+	response  *api.Response
 	err       error
 	final     bool // the session has forgotten the call
 	nextEnded *request
@@ -41,6 +43,7 @@ func newRequest(kind session.Kind, s SavedWrite) *request {
 	for _, op := range s.Ops {
 		r.ops.Copy(op)
 	}
+	r.call.Write.Lineage = s.ID.Lineage
 	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, r.ops.Ops())
 	r.call.Write.Then, r.call.Chained = cloneAll(s.Then), kind == session.Write
 	r.receipt.ID = s.ID
@@ -58,7 +61,10 @@ func (d *driver) submit(ctx context.Context, r *request) error {
 	if answer := r.call.Check(); answer != nil {
 		return refused(answer)
 	}
-	if r.awaited == nil && r.written == nil && r.got == nil && r.paged == nil {
+	if err := r.receipt.ID.checkSeal(); err != nil {
+		return err
+	}
+	if r.awaited == nil && r.written == nil && r.got == nil && r.paged == nil && r.heard == nil {
 		return refused(api.Refusal(api.Cause_MALFORMED, "an asynchronous call needs a callback"))
 	}
 	// A retry takes its place in the order, even if nobody waits for it.
@@ -137,6 +143,9 @@ func (d *driver) Done(w *session.Call, response *api.Response, why error) {
 	r := w.Owner.(*request)
 	r.receipt = Receipt{ID: r.id(), Attempts: w.Attempts}
 	r.err, r.final = r.take(response, why), why == nil
+	if w.Kind == session.Attempt && why == nil {
+		r.response, r.err = &api.Response{Now: response.Now, Lineage: d.session.Lineage(), Response: response.Response}, nil
+	}
 	r.nextEnded, d.ended = d.ended, r
 }
 
@@ -175,8 +184,13 @@ func (r *request) mayHideAWrite(cause api.Cause) bool {
 	return w.Write.Seq != 0 && (cause == api.Cause_UNAUTHENTICATED || cause == api.Cause_FORBIDDEN)
 }
 
+// id is the one that the caller gave, or else the session's.
 func (r *request) id() ID {
-	return ID{Client: r.call.Write.Client, Seq: r.call.Write.Seq, Key: r.call.Write.Key}
+	w := &r.call.Write
+	if r.receipt.ID.Seq != 0 || w.Seq == 0 {
+		return r.receipt.ID
+	}
+	return ID{Client: w.Client, Seq: w.Seq, Key: w.Key, Lineage: w.Lineage, Seal: sealOf(w.Key)}
 }
 
 func (r *request) saved() SavedWrite {
@@ -207,6 +221,8 @@ func (r *request) report() {
 		r.written(r.receipt, r.err)
 	case r.got != nil:
 		r.got(r.record, r.err)
+	case r.heard != nil:
+		r.heard(r.response, r.err)
 	default:
 		r.paged(r.page, r.err)
 	}

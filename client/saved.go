@@ -11,6 +11,21 @@ type ID struct {
 	Client string `json:"client"`
 	Seq    uint64 `json:"seq,string"`
 	Key    string `json:"key"`
+	// Lineage names the cluster and its latest recovery, as they were when the id was made. Keep it with
+	// the id if you can: without it, only the clocks tell whether the id is from before a restore or a recovery.
+	Lineage string `json:"lineage,omitempty"`
+	// Seal is a hash of the key that the id was made for, or 0. An id with another key is refused,
+	// since only its own key's shard knows of it: another shard would apply it again, or say that it never applied.
+	Seal uint32 `json:"seal,omitempty"`
+}
+
+func sealOf(key string) uint32 { return uint32(api.HashOf(key)) | 1 }
+
+func (id ID) checkSeal() error {
+	if id.Seal != 0 && id.Seal != sealOf(id.Key) {
+		return refused(api.Refusal(api.Cause_ID_REUSED, "the id was made for another key"))
+	}
+	return nil
 }
 
 // Receipt describes a write. Beside an error it has no results, and its ID has no
@@ -36,7 +51,7 @@ type SavedWrite struct {
 // MarshalJSON implements [encoding/json.Marshaler].
 func (s SavedWrite) MarshalJSON() ([]byte, error) {
 	return protojson.Marshal(&api.WriteRequest{
-		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Ops: s.Ops, Then: s.Then,
+		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Lineage: s.ID.Lineage, Seal: s.ID.Seal, Ops: s.Ops, Then: s.Then,
 	})
 }
 
@@ -46,6 +61,6 @@ func (s *SavedWrite) UnmarshalJSON(data []byte) error {
 	if err := protojson.Unmarshal(data, &w); err != nil {
 		return err
 	}
-	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key}, After: w.After, Ops: w.Ops, Then: w.Then}
+	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key, Lineage: w.Lineage, Seal: w.Seal}, After: w.After, Ops: w.Ops, Then: w.Then}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/internal/uptime"
 )
 
 func TestWritesWorkAfterAnHourOfSleep(t *testing.T) {
@@ -58,9 +59,9 @@ func TestAWriteQueuedOfflineCannotExpire(t *testing.T) {
 }
 
 func TestDeviceClockRuns(t *testing.T) {
-	before := deviceClock()
+	before := uptime.Now()
 	time.Sleep(time.Millisecond)
-	require.GreaterOrEqual(t, deviceClock()-before, time.Millisecond/2)
+	require.GreaterOrEqual(t, uptime.Now()-before, time.Millisecond/2)
 }
 
 // The device sleeps through an outage of all nodes. They start on slow clocks, so cluster time resumes from where it stopped.

@@ -2,22 +2,10 @@
 // while the device is offline, and applies each once, in order within a shard,
 // however often the program is killed. Results stay until they are collected.
 //
-// A write goes through four states, and each step is one synced record:
+// The rules are in internal/machine, which the other languages' outboxes have too. One goroutine drives it
+// (drive.go). All that has gathered since its last commit shares the next: puts, ids, results and forgets.
+// The machine's calls leave only after that (calls.go), so no copy of a write leaves before its id is on disk.
 //
-//	queued      it has no id, so it cannot expire
-//	numbered    its id is on disk; only now may a copy leave
-//	settled     its result is on disk; only now may the shard's next write be numbered
-//	forgotten   the application has taken the result
-//
-// After a restart, a numbered write is sent again under its id. If that has
-// expired, its outcome is looked up. It gets another id only if the cluster says
-// that no copy arrived and none now can.
-//
-// One write to a shard is numbered at a time. Were two, the window could close
-// between their ids, and the second apply before the first was issued again.
-//
-// The file is kept twice, so damage to one copy loses nothing. If both go back in
-// time, the cluster tells which writes were sent since, for as long as it keeps
-// outcomes (lookback.go). Older ones would apply a second time, and so might those
-// of a copy that runs beside its original. So never restore or copy the files.
+// The file is kept twice, so damage to one copy loses nothing. If both go back in time, or
+// a copy of them runs beside the original, the cluster's record of claims keeps the writes from applying again.
 package outbox

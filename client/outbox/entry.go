@@ -1,10 +1,12 @@
 package outbox
 
 import (
-	"errors"
+	"cmp"
+	"encoding/json"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox/internal/machine"
 )
 
 // Write is a write as the application gives it.
@@ -22,57 +24,98 @@ type Write struct {
 type Result struct {
 	Number uint64
 	Write  Write
-	// ID is the id that the write was settled under.
+	// ID is the id that the write was settled under. It has no Seq if the write ended as expired before it had one.
 	ID client.ID
 	// Results has one entry for each operation, if the write applied.
 	Results []*api.Result
 	// Err is nil if the write applied. Otherwise it is a [*client.RefusedError] that matches:
 	//
-	//	client.ErrNotApplied  a condition failed, or someone cancelled it
+	//	client.ErrNotApplied  a condition failed, someone cancelled it, or a later write passed it
 	//	client.ErrInvalid     the cluster would not take it, and it did not apply
 	//	client.ErrExpired     it may have applied, and the cluster no longer knows
 	//
-	// The last needs a device that lost contact with the write in flight, and stayed
-	// away for longer than outcomes are kept. An event that it appended would bear ID.
+	// The last needs a forced recovery, or a file that has an id for the write and was not
+	// in touch for longer than outcomes are kept. An event that it appended would bear ID.
 	Err error
 }
 
-// check refuses what a node would, while the caller is still there to be told.
-func (w Write) check() error {
-	const someTime = 1_800_000_000_000_000
-	request := api.Request{Request: &api.Request_Write{
-		Write: &api.WriteRequest{Client: "outbox", Seq: someTime, Key: w.Key, Ops: w.Ops, Then: w.Then},
-	}}
-	return errorOf(request.Check())
+// check refuses what a node would, while the caller is still there to be told. It returns about what the write takes in a request.
+func (w Write) check() (size int64, err error) {
+	const someTime, idSize = 1_800_000_000_000_000, 100
+	write := &api.WriteRequest{Client: "outbox", Seq: someTime, Key: w.Key, Ops: w.Ops, Then: w.Then}
+	request := api.Request{Request: &api.Request_Write{Write: write}}
+	return int64(write.SizeVT()) + idSize, errorOf(request.Check())
 }
 
-// entry is a write as the file holds it, in JSON.
+// entry is the part of a write that never changes, as the file holds it, in JSON.
 type entry struct {
-	// Write has no Client and no Seq until it is numbered.
 	Write client.SavedWrite `json:"write"`
 	Note  []byte            `json:"note,omitempty"`
-	// Identity is the write's own. Those that version 1.0 queued have none until they are numbered.
+
+	// Versions 1.0 and 1.1 kept no state. They put the id into Write, and had these. The first had no identity.
 	Identity string `json:"identity,omitempty"`
+	Answer   []byte `json:"answer,omitempty"`
+}
+
+// state is the rest. All but its answer is as in [machine.Write].
+type state struct {
+	Stream  string `json:"stream,omitempty"`
+	Seq     int64  `json:"seq,omitempty"`
+	Void    bool   `json:"void,omitempty"`
+	Lineage string `json:"lineage,omitempty"`
+	Floor   int64  `json:"floor,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
 
-func newEntry(w Write, name string) entry {
-	return entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note, Identity: newIdentity(name)}
+func encodeEntry(w Write) (json.RawMessage, error) {
+	return json.Marshal(entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note})
 }
 
-func (e entry) result(number uint64) (Result, error) {
-	var answer api.Answer
-	if err := answer.UnmarshalVT(e.Answer); err != nil {
+func (e entry) write() Write {
+	return Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Then: e.Write.Then, Note: e.Note}
+}
+
+func stepOf(save machine.Save) step {
+	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor}
+	if save.Result != nil {
+		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
+	}
+	encoded, _ := json.Marshal(s) // It has only texts and numbers.
+	return step{Number: uint64(save.Number), State: encoded, Settled: save.Result != nil}
+}
+
+func (s step) decode() (e entry, st state, err error) {
+	if err := json.Unmarshal(s.Entry, &e); err != nil {
+		return e, st, err
+	}
+	if s.State == nil {
+		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Answer: e.Answer}, nil
+	}
+	err = json.Unmarshal(s.State, &st)
+	return e, st, err
+}
+
+func (s step) unsettled() (machine.Write, error) {
+	e, st, err := s.decode()
+	size, _ := e.write().check()
+	return machine.Write{
+		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor,
+	}, err
+}
+
+func (s step) result() (Result, error) {
+	e, st, err := s.decode()
+	if err != nil {
 		return Result{}, err
 	}
-	return Result{
-		Number:  number,
-		Write:   Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Then: e.Write.Then, Note: e.Note},
-		ID:      e.Write.ID,
-		Results: answer.Results,
-		Err:     errorOf(&answer),
-	}, nil
+	var answer api.Answer
+	if err := answer.UnmarshalVT(st.Answer); err != nil {
+		return Result{}, err
+	}
+	id := client.ID{Client: st.Stream, Seq: uint64(st.Seq), Key: e.Write.ID.Key, Lineage: st.Lineage}
+	return Result{Number: s.Number, Write: e.write(), ID: id, Results: answer.Results, Err: errorOf(&answer)}, nil
 }
 
 func errorOf(answer *api.Answer) error {
@@ -82,15 +125,14 @@ func errorOf(answer *api.Answer) error {
 	return &client.RefusedError{Outcome: answer.Outcome, Cause: answer.Cause, Reason: answer.Reason}
 }
 
-// answerOf turns the end of a call back into the cluster's answer, or returns
-// the error if the call has left the outcome open.
-func answerOf(receipt client.Receipt, err error) (*api.Answer, error) {
-	if err == nil {
-		return &api.Answer{Outcome: api.Outcome_APPLIED, Results: receipt.Results}, nil
+func answerOf(a *machine.Answer) *api.Answer {
+	results, _ := a.Detail.([]*api.Result)
+	return &api.Answer{Outcome: api.Outcome(api.Outcome_value[a.Outcome]), Cause: api.Cause(api.Cause_value[a.Cause]), Reason: a.Reason, Results: results}
+}
+
+func machineAnswer(a *api.Answer) machine.Answer {
+	return machine.Answer{
+		Outcome: a.GetOutcome().String(), Cause: a.GetCause().String(), Reason: a.GetReason(),
+		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), Detail: a.GetResults(),
 	}
-	refusal, ok := errors.AsType[*client.RefusedError](err)
-	if !ok || errors.Is(err, client.ErrUnknown) {
-		return nil, err
-	}
-	return &api.Answer{Outcome: refusal.Outcome, Cause: refusal.Cause, Reason: refusal.Reason, Position: refusal.Position}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/parcelwise/waybill/client/outbox/internal/machine"
 	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
 )
 
@@ -16,32 +17,21 @@ const spareBytes = 256 << 10
 // file is the outbox's disk: a log of steps, and the queue that they add up to.
 // The queue takes a step only once that is synced, so all that is read from it is on disk.
 type file struct {
-	maxWrites, maxBytes int
-
-	// disk is held through a commit. Only its holder changes the queue.
+	// disk is held through a commit.
 	disk sync.Mutex
 	log  *mirror.Log // nil once closed
 
-	mu      sync.Mutex
-	queue   queue
-	waiting []*commit
+	// Only the driver changes the queue, and so reads it without mu.
+	mu    sync.Mutex
+	queue queue
 }
 
-// commit is one caller's steps. Those that wait together share a record, and its syncs.
-type commit struct {
-	steps []step
-	// adds says that the one step is a new write, which needs room and a number.
-	adds bool
-	done bool
-	err  error
-}
-
-func openFile(config Config) (*file, error) {
-	log, records, err := mirror.Open(config.Path)
+func openFile(path string) (*file, error) {
+	log, records, err := mirror.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &file{maxWrites: config.MaxWrites, maxBytes: config.MaxBytes, log: log, queue: newQueue()}
+	f := &file{log: log, queue: newQueue()}
 	for _, encoded := range records {
 		var r record
 		if err := json.Unmarshal(encoded, &r); err != nil {
@@ -50,7 +40,7 @@ func openFile(config Config) (*file, error) {
 		f.queue.apply(r)
 	}
 	// Some earlier builds kept the room in a file of its own. What does not fit now is asked for again by the next Put.
-	if os.Remove(config.Path+".room") == nil {
+	if os.Remove(path+".room") == nil {
 		_ = log.Reserve(f.queue.roomFor(nil))
 	}
 	return f, nil
@@ -67,65 +57,21 @@ func (f *file) close() error {
 	return err
 }
 
-// commit returns once c's steps are on disk and in the queue. After an error they are in neither.
-func (f *file) commit(c *commit) error {
-	f.mu.Lock()
-	f.waiting = append(f.waiting, c)
-	f.mu.Unlock()
-
+// commit returns once r is on disk and in the queue. After an error it is in neither.
+func (f *file) commit(r record) error {
 	f.disk.Lock()
 	defer f.disk.Unlock()
-	if c.done {
-		return c.err
-	}
-	f.mu.Lock()
-	batch := f.waiting
-	f.waiting = nil
-	f.mu.Unlock()
-
-	err := f.append(f.recordOf(batch))
-	if mirror.IsDiskFull(err) && f.log.Sync() == nil {
-		err = f.makeRoomFor(batch, err)
-	}
-	for _, other := range batch {
-		other.done = true
-		if other.err == nil {
-			other.err = err
-		}
-	}
-	return c.err
-}
-
-// recordOf numbers the new writes that have room, and refuses the others.
-func (f *file) recordOf(batch []*commit) record {
-	r := record{Last: f.queue.last}
-	writes, bytes := len(f.queue.byNumber), f.queue.bytes
-	for _, c := range batch {
-		if c.err != nil {
-			continue
-		}
-		if c.adds {
-			s := &c.steps[0]
-			if writes >= f.maxWrites || bytes+s.Size > f.maxBytes {
-				c.err = ErrFull
-				continue
-			}
-			writes, bytes = writes+1, bytes+s.Size
-			r.Last++
-			s.Number = r.Last
-		}
-		r.Steps = append(r.Steps, c.steps...)
-	}
-	return r
-}
-
-func (f *file) append(r record) error {
-	if f.log == nil {
-		return ErrClosed
-	}
 	if len(r.Steps) == 0 {
 		return nil
 	}
+	err := f.append(r)
+	if mirror.IsDiskFull(err) && f.log.Sync() == nil {
+		return f.makeRoomFor(r, err)
+	}
+	return err
+}
+
+func (f *file) append(r record) error {
 	encoded, err := json.Marshal(r)
 	if err == nil {
 		err = f.reserveFor(r, len(encoded))
@@ -161,4 +107,44 @@ func (f *file) status() (Status, error) {
 	}
 	q := &f.queue
 	return Status{Last: q.last, Unsettled: len(q.unsettled), Settled: len(q.settled)}, f.log.Sync()
+}
+
+// unsettled is for the driver.
+func (f *file) unsettled() (writes []machine.Write, err error) {
+	writes = make([]machine.Write, len(f.queue.unsettled))
+	for i, number := range f.queue.unsettled {
+		if writes[i], err = f.queue.byNumber[number].unsettled(); err != nil {
+			return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
+		}
+	}
+	return writes, nil
+}
+
+func (f *file) results(limit int) ([]Result, error) {
+	f.mu.Lock()
+	steps := f.queue.stepsOf(f.queue.settled[:min(limit, len(f.queue.settled))])
+	f.mu.Unlock()
+	var results []Result
+	for _, s := range steps {
+		result, err := s.result()
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func (f *file) result(number uint64) (result Result, found bool, err error) {
+	f.mu.Lock()
+	s, known := f.queue.byNumber[number]
+	f.mu.Unlock()
+	switch {
+	case !known:
+		return Result{}, false, ErrNoResult
+	case !s.Settled:
+		return Result{}, false, nil
+	}
+	result, err = s.result()
+	return result, true, err
 }

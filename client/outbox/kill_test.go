@@ -71,11 +71,11 @@ func TestKilledAtRandomPoints(t *testing.T) {
 			heard[r.Heard]++
 		}
 	}
-	expired, reissued := heard[api.Outcome_EXPIRED.String()], heard[api.Cause_NEVER_ARRIVED.String()]
-	t.Logf("%d scanners and %d nodes killed, %d writes; EXPIRED heard %d times, and NEVER_ARRIVED %d times",
-		*kills, nodeKills, writes, expired, reissued)
+	found, reissued := heard[api.Outcome_APPLIED.String()], heard[api.Cause_NEVER_ARRIVED.String()]
+	t.Logf("%d scanners and %d nodes killed, %d writes; past the window, APPLIED heard %d times, and NEVER_ARRIVED %d times",
+		*kills, nodeKills, writes, found, reissued)
 	require.Positive(t, reissued, "no expired write was issued again")
-	require.Greater(t, expired, reissued, "no expired write was found to have applied")
+	require.Positive(t, found, "no expired write was found to have applied")
 }
 
 func killNodes(ctx context.Context, cluster *devcluster.Cluster, count *int) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -120,27 +121,66 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 	t.Parallel()
 	const kept = 20 * time.Second
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: kept}).Addresses()...)
+	offline := config
+	offline.Client.Dialer = noNetwork
+	for range 2 { // Each opening's writes are looked for.
+		box := open(t, offline)
+		collect(t, box, "parcel")
+		require.NoError(t, box.Close())
+	}
 	var mu sync.Mutex
-	var heldTo time.Time
+	var held bool
 	var reach time.Duration
-	config.Client.Tap = tap{request: func(r *api.Request) bool {
+	config.Client.Tap = holdingTap{hold: func(r *api.Request) time.Duration {
 		mu.Lock()
 		defer mu.Unlock()
 		if r.GetOutcome() == nil {
-			return true
+			return 0
 		}
-		reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq)))
-		if heldTo.IsZero() && reach < kept {
-			heldTo = time.Now().Add(kept * 6 / 10)
+		if reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq))); held || reach >= kept {
+			return 0
 		}
-		return time.Now().After(heldTo)
+		held = true
+		return kept * 6 / 10
 	}}
-	box := open(t, config)
-	requireTotal(t, box, collect(t, box, "parcel"), 4000)
-	requireTotal(t, box, collect(t, box, "parcel"), 8000)
+	requireTotal(t, open(t, config), 2, 8000)
 	mu.Lock()
 	defer mu.Unlock()
 	require.Greater(t, reach, kept/2)
+}
+
+// holdingTap stops the whole client for a while before a request leaves, as a sleep would.
+type holdingTap struct {
+	tap
+	hold func(*api.Request) time.Duration
+}
+
+func (h holdingTap) Request(_ client.Link, r *api.Request) bool {
+	time.Sleep(h.hold(r))
+	return true
+}
+
+// stuckShards answers for all shards but one, as a node does when they have long had no owner.
+type stuckShards struct {
+	live   uint32
+	mended atomic.Bool
+	tags   sync.Map
+}
+
+func (s *stuckShards) Request(link client.Link, r *api.Request) bool {
+	if r.Key() == "" || api.IsClaim(r.Key()) || api.ShardOf(r.Key(), 8) == s.live || s.mended.Load() {
+		return true
+	}
+	s.tags.Store(r.Tag, true)
+	link.Send(&api.Request{Tag: r.Tag, Request: &api.Request_Record{Record: &api.KeyRequest{Key: "any"}}})
+	return false
+}
+
+func (s *stuckShards) Response(_ client.Link, r *api.Response) bool {
+	if _, stuck := s.tags.Load(r.Tag); stuck {
+		r.Response = &api.Response_Answer{Answer: &api.Answer{Outcome: api.Outcome_UNKNOWN, Cause: api.Cause_TIMED_OUT, Stuck: true}}
+	}
+	return true
 }
 
 func TestDeadShardsHoldUpNoOthers(t *testing.T) { deadShardsHoldUpNoOthers(t, 4) }
@@ -151,90 +191,40 @@ func deadShardsHoldUpNoOthers(t *testing.T, clientsPlaces int) {
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	config.MaxInFlight, config.Client.MaxInFlight = 2, clientsPlaces // There are more dead shards than places.
-	live, mended := api.ShardOf("parcel", 8), new(atomic.Bool)
-	config.Client.Tap = tap{request: func(r *api.Request) bool {
-		return r.GetOutcome() == nil || api.ShardOf(r.Key(), 8) == live || mended.Load()
-	}}
+	stuck := &stuckShards{live: api.ShardOf("parcel", 8)}
+	config.Client.Tap = stuck
 	box := open(t, config)
 	for i, dead := 0, map[uint32]bool{}; len(dead) < 3; i++ {
-		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != live {
+		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != stuck.live {
 			dead[api.ShardOf(key, 8)] = true
 			collect(t, box, key)
 		}
 	}
 	last := collect(t, box, "parcel")
 	requireTotal(t, box, last, 4000)
-	requireNoTrouble(t, box)
-	mended.Store(true)
+	status, err := box.Status()
+	require.NoError(t, err)
+	require.ErrorContains(t, status.Trouble, "write 1 waits")
+	stuck.mended.Store(true)
 	for number := range last {
 		requireTotal(t, box, number+1, 4000)
 	}
 }
 
-func TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause(t *testing.T) {
+func TestSilenceIsNoTrouble(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	var away atomic.Bool
-	var asked sync.Map
-	config.Client.Tap = tap{request: func(r *api.Request) bool {
-		if r.GetOutcome() == nil || !away.Load() {
-			return true
-		}
-		asked.Store(r.GetOutcome().Seq, true)
-		return false
-	}}
+	config.Client.Tap = tap{request: func(*api.Request) bool { return !away.Load() }}
 	box := open(t, config)
 	requireTotal(t, box, collect(t, box, "parcel"), 4000)
 	away.Store(true)
 	second := collect(t, box, "parcel")
 	time.Sleep(4 * time.Second)
-	requireNoTrouble(t, box)
-	away.Store(false)
-	requireTotal(t, box, second, 8000)
-	seqs := 0
-	for range asked.Range {
-		seqs++
-	}
-	require.LessOrEqual(t, seqs, 1, "the look-up was given up, and begun again")
-}
-
-func TestASlowLookUpIsNotGivenUpBesideDeadShards(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	t.Parallel()
-	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
-	config.MaxInFlight, config.Client.MaxInFlight = 1, 4
-	live := api.ShardOf("parcel", 8)
-	var first uint64
-	var began time.Time
-	var outlasted atomic.Bool
-	config.Client.Tap = tap{request: func(r *api.Request) bool {
-		id := r.GetOutcome()
-		if id == nil || api.ShardOf(id.Key, 8) != live {
-			return id == nil
-		}
-		call := r.Tag >> 16 // The low bits count its attempts.
-		if first == 0 {
-			first, began = call, time.Now()
-		}
-		if call == first {
-			outlasted.Store(time.Since(began) > 3*time.Second)
-		}
-		return call != first || outlasted.Load()
-	}}
-	box := open(t, config)
-	for i, dead := 0, map[uint32]bool{}; len(dead) < 2; i++ {
-		if key := fmt.Sprint("dead/", i); api.ShardOf(key, 8) != live && !dead[api.ShardOf(key, 8)] {
-			dead[api.ShardOf(key, 8)] = true
-			collect(t, box, key)
-		}
-	}
-	requireTotal(t, box, collect(t, box, "parcel"), 4000)
-	require.True(t, outlasted.Load(), "the look-up was given up, and begun again")
-}
-
-func requireNoTrouble(t *testing.T, box *outbox.Outbox) {
 	status, err := box.Status()
 	require.NoError(t, err)
 	require.NoError(t, status.Trouble)
+	away.Store(false)
+	requireTotal(t, box, second, 8000)
 }

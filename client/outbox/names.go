@@ -1,29 +1,32 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox/internal/machine"
 )
 
 // checkNames refuses files whose writes all need another token. They would be refused
 // for ever, and every later write to their shards would wait behind them.
-func checkNames(f *file, config client.Config) error {
-	if config.Token == "" && config.RenewToken == nil {
+func checkNames(writes []machine.Write, config client.Config) error {
+	if config.Token == "" {
 		return nil
 	}
 	own, _, _ := strings.Cut(config.Name, "/")
-	subject, other, canSend := claimsOf(config.Token).Sub, "", false
-	err := f.eachUnsettled(0, func(_ uint64, e entry) {
-		if name, _, _ := strings.Cut(e.Identity, "/"); name == own || name != "" && name == subject {
-			canSend = true
-		} else if other == "" {
-			other = name
+	token, other := claimsOf(config.Token), ""
+	for _, w := range writes {
+		name, _, _ := strings.Cut(w.Stream, "/")
+		if name == own || name != "" && (name == token.Sub || slices.Contains(token.Formerly, name)) {
+			return nil
 		}
-	})
-	if other != "" && !canSend {
-		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with a token for that name until they are settled", other)
+		other = cmp.Or(other, name)
 	}
-	return err
+	if other != "" {
+		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with a token that was issued with --formerly %s", other, other)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,8 +36,8 @@ type Config struct {
 	// MaxWrites and MaxBytes bound the writes that are not yet forgotten. The
 	// defaults are 100,000 and 64 MiB. They are held in memory too, with their results.
 	MaxWrites, MaxBytes int
-	// MaxInFlight bounds the writes that have an id and no result. The default is 16. A lower Client.MaxInFlight
-	// lowers it, and does not bound the look-ups that wait for dead shards: there may be eight for each of these.
+	// MaxInFlight bounds the writes that have an id and no answer, apart from those of shards that are stuck. The default, which is also
+	// the most, is 1,000. A large write counts as several, and after a silence the outbox starts from 16. A lower Client.MaxInFlight lowers it.
 	MaxInFlight int
 }
 
@@ -45,21 +46,17 @@ type Outbox struct {
 	config Config
 	file   *file
 	client *client.Client
+	token  *atomic.Pointer[string]
 
 	life    context.Context // ends with Close
 	stop    context.CancelFunc
-	sending sync.WaitGroup
-	// queued holds a token while the file may have writes that the sender has not seen.
-	queued chan struct{}
-	places seats
-	// reach is what is left of firstReach, in microseconds.
-	reach atomic.Uint64
-	token *atomic.Pointer[string]
-	// proved has, for each name, the token that was last seen to write under it.
-	proved sync.Map
+	driving sync.WaitGroup
+	// news holds a token while the driver may not have seen all of inbox, or the present token.
+	news chan struct{}
 
 	mu      sync.Mutex
-	settled chan struct{} // closed and replaced at each new result
+	inbox   inbox
+	settled chan struct{} // closed and replaced at each commit with results
 	trouble error
 }
 
@@ -73,53 +70,60 @@ func Open(config Config) (*Outbox, error) {
 	}
 	config.MaxWrites = cmp.Or(config.MaxWrites, 100_000)
 	config.MaxBytes = cmp.Or(config.MaxBytes, 64<<20)
-	config.MaxInFlight = min(cmp.Or(config.MaxInFlight, 16), cmp.Or(config.Client.MaxInFlight, math.MaxInt))
-	config.Client.ReportExpired = false
-	// Each shard may have a look-up open. Those to dead shards must neither fill a slow link, nor the client's queue or its places.
-	config.Client.MaxInFlight = max(config.Client.MaxInFlight, 8*config.MaxInFlight)
-	config.Client.MaxQueued = math.MaxInt32 / 2
-	token := watchToken(&config.Client)
-	file, err := openFile(config)
+	config.MaxInFlight = min(cmp.Or(config.MaxInFlight, math.MaxInt), cmp.Or(config.Client.MaxInFlight, math.MaxInt), 1000)
+	config.Client.MaxInFlight = max(config.Client.MaxInFlight, config.MaxInFlight)
+	o := &Outbox{news: make(chan struct{}, 1), settled: make(chan struct{})}
+	o.token = watchToken(&config.Client, o.poke)
+	file, err := openFile(config.Path)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
 	}
-	var c *client.Client
-	if err = checkNames(file, config.Client); err == nil {
-		c, err = client.New(config.Client)
+	writes, err := file.unsettled()
+	if err == nil {
+		err = checkNames(writes, config.Client)
+	}
+	if err == nil {
+		o.client, err = client.New(config.Client)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.close())
 	}
-	o := &Outbox{config: config, file: file, client: c, token: token, queued: make(chan struct{}, 1), settled: make(chan struct{})}
-	o.places = make(seats, config.MaxInFlight)
-	o.reach.Store(uint64(firstReach.Microseconds()))
+	o.config, o.file = config, file
 	o.life, o.stop = context.WithCancel(context.Background())
-	o.sending.Go(o.send)
+	o.driving.Go(newDriver(o, writes).run)
 	return o, nil
 }
 
 // Close stops sending. What is unsettled goes on at the next Open.
 func (o *Outbox) Close() error {
 	o.stop()
-	o.sending.Wait()
+	o.driving.Wait()
 	return errors.Join(o.client.Close(), o.file.close())
 }
 
 // Put queues a write and returns its number, once it is on disk. Numbers count
 // from 1 without gaps, for the life of the file.
 //
+// Unless the device is known to be offline, Put may wait 0.25 s for a node's answer, so as to save the write with its id.
+// Concurrent puts share a sync.
+//
 // A write that gets ErrFull or [client.ErrInvalid] is not queued. After a crash
 // in Put, or an error of the disk, [Status.Last] says whether it was.
 func (o *Outbox) Put(write Write) (number uint64, err error) {
-	if err := write.check(); err != nil {
+	p := &put{key: write.Key, since: now(), done: make(chan error, 1)}
+	if p.size, err = write.check(); err != nil {
 		return 0, err
 	}
-	number, err = o.file.add(newEntry(write, o.config.Client.Name))
-	select {
-	case o.queued <- struct{}{}:
-	default:
+	if p.entry, err = encodeEntry(write); err != nil {
+		return 0, err
 	}
-	return number, err
+	if !o.post(func(in *inbox) { in.puts = append(in.puts, p) }) {
+		return 0, ErrClosed
+	}
+	if err := <-p.done; err != nil {
+		return 0, err
+	}
+	return p.number, nil
 }
 
 // Results returns up to limit results, lowest number first, and waits if there
@@ -142,7 +146,18 @@ func (o *Outbox) Wait(ctx context.Context, number uint64) (result Result, err er
 }
 
 // Forget drops results, which makes room. It passes over numbers that have no result. After an error it may have dropped some.
-func (o *Outbox) Forget(numbers ...uint64) error { return o.file.forget(numbers) }
+func (o *Outbox) Forget(numbers ...uint64) error {
+	for some := range slices.Chunk(numbers, forgetsAtOnce) {
+		f := forget{numbers: some, done: make(chan error, 1)}
+		if !o.post(func(in *inbox) { in.forgets = append(in.forgets, f) }) {
+			return ErrClosed
+		}
+		if err := <-f.done; err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Status is what a device might show its user.
 type Status struct {
@@ -150,8 +165,8 @@ type Status struct {
 	Last uint64
 	// Unsettled counts the writes without a result, and Settled the results not yet forgotten.
 	Unsettled, Settled int
-	// Trouble is the latest thing since the last result that waiting may not
-	// mend: a token that is refused or can't be renewed, a shard that does not serve, or a failing disk.
+	// Trouble is why writes wait, if waiting may not
+	// mend that: a token that is refused or can't be renewed, a shard that does not serve, or a failing disk.
 	// Being offline is no trouble.
 	Trouble error
 }
@@ -185,9 +200,11 @@ func (o *Outbox) await(ctx context.Context, done func() (bool, error)) error {
 	return ErrClosed
 }
 
-func (o *Outbox) announceResult() {
+func (o *Outbox) announce(results bool, trouble error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	close(o.settled)
-	o.settled, o.trouble = make(chan struct{}), nil
+	if o.trouble = trouble; results {
+		close(o.settled)
+		o.settled = make(chan struct{})
+	}
 }

@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,27 +38,26 @@ func requireTotal(t *testing.T, box *outbox.Outbox, number uint64, total int64) 
 }
 
 // strand leaves two writes to key in a closed outbox. The first has an id, which
-// it returns, and has either applied unheard or never arrived.
+// it returns, and has either applied unheard or never arrived. No copy of the second has arrived.
 func strand(t *testing.T, config outbox.Config, key string, arrives bool) client.ID {
 	var id atomic.Pointer[client.ID]
 	var lost atomic.Bool
+	var tags sync.Map
 	config.Client.Tap = tap{
 		request: func(r *api.Request) bool {
 			w := r.GetWrite()
-			if w != nil {
-				id.Store(&client.ID{Client: w.Client, Seq: w.Seq, Key: w.Key})
+			if w.GetKey() != key {
+				return r.GetOutcome().GetLineage() == "" // A look-up of its id would be answered.
 			}
-			if w != nil && !arrives {
-				lost.Store(true)
-			}
-			return w == nil || arrives
+			id.CompareAndSwap(nil, &client.ID{Client: w.Client, Seq: w.Seq, Key: w.Key, Lineage: w.Lineage})
+			lost.CompareAndSwap(false, !arrives)
+			tags.Store(r.Tag, true)
+			return arrives && w.Seq == id.Load().Seq
 		},
 		response: func(r *api.Response) bool {
-			applied := r.GetAnswer().GetOutcome() == api.Outcome_APPLIED
-			if applied {
-				lost.Store(true)
-			}
-			return !applied
+			_, toWrite := tags.Load(r.Tag)
+			lost.CompareAndSwap(false, toWrite && r.GetAnswer().GetOutcome() == api.Outcome_APPLIED)
+			return !toWrite
 		},
 	}
 	box := open(t, config)
@@ -105,7 +105,14 @@ func TestOutcomeThatIsNoLongerKeptIsReportedAndNotIssuedAgain(t *testing.T) {
 	result := await(t, box, 1)
 	require.ErrorIs(t, result.Err, client.ErrExpired)
 	require.Equal(t, id, result.ID)
-	requireTotal(t, box, 2, 8000)
+	// The second had an id too, unless the node was slow to greet the outbox.
+	total := int64(8000)
+	if second := await(t, box, 2); second.Err == nil {
+		total += 4000
+	} else {
+		require.ErrorIs(t, second.Err, client.ErrExpired)
+	}
+	requireTotal(t, box, collect(t, box, "parcel"), total)
 }
 
 func TestRefusedTokenSettlesNothing(t *testing.T) {
@@ -159,7 +166,7 @@ func TestInvalidCopyDoesNotHideTheOriginal(t *testing.T) {
 type stricterNode struct{ tap }
 
 func (stricterNode) Request(link client.Link, r *api.Request) bool {
-	if r.GetWrite() == nil {
+	if r.GetWrite() == nil || api.IsClaim(r.Key()) {
 		return true
 	}
 	spoiled := r.CloneVT()
@@ -220,7 +227,7 @@ func TestAnIDFromTheFutureHoldsUpOnlyItsShard(t *testing.T) {
 	config.MaxInFlight = 1
 	config.Client.Tap = tap{
 		request: func(r *api.Request) bool {
-			steppedBack.CompareAndSwap(false, r.GetWrite() != nil)
+			steppedBack.CompareAndSwap(false, r.GetWrite().GetKey() == "late")
 			return true
 		},
 		response: func(r *api.Response) bool {

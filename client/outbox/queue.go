@@ -1,28 +1,45 @@
 package outbox
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 )
 
 // record is one record of the log, in JSON.
 type record struct {
 	// Last is the highest number given out so far.
-	Last  uint64 `json:"last"`
-	Steps []step `json:"steps"`
+	Last  counter `json:"last"`
+	Steps []step  `json:"steps"`
 }
 
-// step is a write's new state.
+// counter is written as a string. Versions 1.0 and 1.1 wrote a number, and so refuse a file that has
+// one of our records. They must, as they would give its writes ids without a claim.
+type counter uint64
+
+func (c counter) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, `"%d"`, c), nil }
+
+func (c *counter) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(bytes.Trim(text, `"`), (*uint64)(c))
+}
+
+// step changes a write. With neither an entry nor a state, the write is forgotten.
 type step struct {
 	Number uint64 `json:"number"`
-	// Entry stays encoded, so that no caller shares memory with the queue. Without one, the write is forgotten.
+	// Entry and State stay encoded, so that no caller shares memory with the queue. A step without an entry leaves that as it is.
 	Entry   json.RawMessage `json:"entry,omitempty"`
+	State   json.RawMessage `json:"state,omitempty"`
 	Settled bool            `json:"settled,omitempty"`
 	// Size is what a new write counts for against MaxBytes. Later steps leave it as it is.
 	Size int `json:"size,omitempty"`
 }
 
-// stepOverhead is about what a step takes in the log, beside its entry.
+func (s step) forgets() bool { return s.Entry == nil && s.State == nil }
+
+func (s step) length() int { return len(s.Entry) + len(s.State) + stepOverhead }
+
+// stepOverhead is about what a step takes in the log, beside its entry and its state.
 const stepOverhead = 64
 
 // queue holds the latest step of each write that is not forgotten.
@@ -40,37 +57,34 @@ type queue struct {
 func newQueue() queue { return queue{byNumber: map[uint64]step{}} }
 
 func (q *queue) apply(r record) {
-	q.last = r.Last
+	q.last = uint64(r.Last)
 	for _, s := range r.Steps {
 		old, known := q.byNumber[s.Number]
-		if s.Entry == nil && !old.Settled {
+		if s.forgets() && !old.Settled {
 			continue // Only a result can be forgotten.
 		}
 		if known {
 			s.Size = old.Size
-			q.remove(old)
+			q.bytes, q.stored = q.bytes-old.Size, q.stored-old.length()
 		}
-		if s.Entry != nil {
-			q.insert(s)
+		moves := !known || s.forgets() || s.Settled != old.Settled
+		if list, at := q.placeOf(old); known && moves {
+			copy((*list)[1:], (*list)[:at]) // It is usually near the front of a long list.
+			*list = (*list)[1:]
 		}
+		if s.forgets() {
+			delete(q.byNumber, s.Number)
+			continue
+		}
+		if s.Entry == nil {
+			s.Entry = old.Entry
+		}
+		if list, at := q.placeOf(s); moves {
+			*list = slices.Insert(*list, at, s.Number)
+		}
+		q.byNumber[s.Number] = s
+		q.bytes, q.stored, q.largest = q.bytes+s.Size, q.stored+s.length(), max(q.largest, len(s.Entry))
 	}
-}
-
-func (q *queue) insert(s step) {
-	list, at := q.placeOf(s)
-	*list = slices.Insert(*list, at, s.Number)
-	q.byNumber[s.Number] = s
-	q.bytes += s.Size
-	q.stored += len(s.Entry) + stepOverhead
-	q.largest = max(q.largest, len(s.Entry))
-}
-
-func (q *queue) remove(s step) {
-	list, at := q.placeOf(s)
-	*list = slices.Delete(*list, at, at+1)
-	delete(q.byNumber, s.Number)
-	q.bytes -= s.Size
-	q.stored -= len(s.Entry) + stepOverhead
 }
 
 func (q *queue) placeOf(s step) (list *[]uint64, at int) {
@@ -84,7 +98,7 @@ func (q *queue) placeOf(s step) (list *[]uint64, at int) {
 
 // snapshot returns one record that stands for all so far.
 func (q *queue) snapshot() record {
-	return record{Last: q.last, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
+	return record{Last: counter(q.last), Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
 }
 
 func (q *queue) stepsOf(numbers []uint64) []step {

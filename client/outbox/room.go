@@ -19,7 +19,7 @@ const (
 func (q *queue) roomFor(steps []step) int {
 	room, largest := q.stored+resultRoom*len(q.unsettled), q.largest
 	for _, s := range steps {
-		room += len(s.Entry) + stepOverhead + resultRoom
+		room += s.length() + resultRoom
 		largest = max(largest, len(s.Entry))
 	}
 	return room + largest + spareBytes
@@ -30,27 +30,25 @@ func (f *file) reserveFor(r record, length int) error {
 	results := min(len(f.queue.settled)+len(r.Steps), forgetsAtOnce)
 	room := f.log.Size() + length + 2*stepOverhead + forgetRoom*results
 	switch {
-	case r.Last > f.queue.last:
+	case uint64(r.Last) > f.queue.last:
 		return f.log.Reserve(max(room, f.queue.roomFor(r.Steps)))
-	case slices.ContainsFunc(r.Steps, func(s step) bool { return s.Entry != nil }):
+	case slices.ContainsFunc(r.Steps, func(s step) bool { return !s.forgets() }):
 		return f.log.Reserve(room)
 	}
 	return nil
 }
 
-// makeRoomFor follows a batch that did not fit. It refuses the new writes in it, and tries the rest again.
-func (f *file) makeRoomFor(batch []*commit, why error) error {
-	for _, c := range batch {
-		if c.adds {
-			c.err = fmt.Errorf("%w: %v", ErrFull, why)
-		}
-	}
-	r, worth := f.recordOf(batch), stepOverhead
-	if len(r.Steps) == 0 {
+// makeRoomFor follows a record that did not fit. It tries again, unless that has new writes.
+func (f *file) makeRoomFor(r record, why error) error {
+	adds, worth := uint64(r.Last) > f.queue.last, stepOverhead
+	if adds {
 		worth = spareBytes
 	}
 	if f.log.Size() > f.queue.stored+worth {
 		f.rewrite()
+	}
+	if adds {
+		return fmt.Errorf("%w: %v", ErrFull, why)
 	}
 	return f.append(r)
 }

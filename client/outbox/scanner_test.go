@@ -67,8 +67,8 @@ type scanner struct {
 	plan
 	box    *outbox.Outbox
 	passed atomic.Int32
-	// sent has the seqs of its writes, and lookBacks the tags of the look-ups that are about none of those.
-	sent, lookBacks sync.Map
+	// writes has the tags of its writes, and lookUps those of the look-ups of ids that are past the window.
+	writes, lookUps sync.Map
 }
 
 func runScanner(encoded string) {
@@ -126,28 +126,26 @@ func (s *scanner) collectResults() {
 }
 
 func (s *scanner) sending(r *api.Request) bool {
-	if w := r.GetWrite(); w != nil {
-		s.sent.Store(w.Seq, true)
+	if r.GetWrite() != nil && !api.IsClaim(r.Key()) {
+		s.writes.Store(r.Tag, true)
 		s.pass(beforeSend)
 	}
-	if id := r.GetOutcome(); id != nil {
-		if _, sent := s.sent.Load(id.Seq); !sent {
-			s.lookBacks.Store(r.Tag, true)
-		}
+	if id := r.GetOutcome(); id.GetLineage() != "" && time.Since(time.UnixMicro(int64(id.Seq))) > window {
+		s.lookUps.Store(r.Tag, true)
 	}
 	return true
 }
 
 func (s *scanner) hearing(r *api.Response) bool {
-	_, lookBack := s.lookBacks.Load(r.Tag)
+	_, write := s.writes.Load(r.Tag)
+	_, lookUp := s.lookUps.Load(r.Tag)
 	switch answer := r.GetAnswer(); {
-	case lookBack:
-	case answer.GetOutcome() == api.Outcome_APPLIED:
+	case write && answer.GetOutcome() == api.Outcome_APPLIED:
 		s.pass(beforeAnswer)
-	case answer.GetOutcome() == api.Outcome_EXPIRED:
+	case lookUp && answer.GetOutcome() == api.Outcome_APPLIED:
 		tell(report{Heard: answer.Outcome.String()})
-	case answer != nil:
-		tell(report{Heard: answer.Cause.String()})
+	case lookUp:
+		tell(report{Heard: answer.GetCause().String()})
 	}
 	return true
 }

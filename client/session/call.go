@@ -20,6 +20,8 @@ const (
 	Outcome
 	// Map asks for the map and the time. It waits in no queue.
 	Map
+	// Attempt is any request, for a host that makes its own retries (attempt.go). The host sets Call.Request.
+	Attempt
 )
 
 // Call is one request, from Submit to its final answer. The zero value is a Read.
@@ -39,8 +41,9 @@ type Call struct {
 	Save func()
 
 	wrapper  api.Request_Write
-	minAfter uint64 // the After of a saved write
-	number   uint64 // counts the calls that have started
+	lastSend time.Duration // after which an Attempt is not sent
+	minAfter uint64        // the After of a saved write
+	number   uint64        // counts the calls that have started
 	shard    uint32
 
 	state  callState
@@ -70,7 +73,8 @@ type Call struct {
 	charged             bool          // the next attempt comes out of the budget
 }
 
-// Init makes w a call of any kind but Read and Map. The session keeps ops, which must never change.
+// Init makes w a call of any kind but Read, Map and Attempt. The session keeps ops, which must never change.
+// An id's lineage must be in w.Write already.
 func (w *Call) Init(kind Kind, client string, seq, after uint64, key string, ops []*api.Op) {
 	w.Kind, w.minAfter = kind, after
 	w.Write.Client, w.Write.Seq, w.Write.After, w.Write.Key, w.Write.Ops = client, seq, after, key, ops
@@ -91,13 +95,13 @@ func (w *Call) askAs(kind Kind) {
 }
 
 func (w *Call) id() *api.WriteID {
-	return &api.WriteID{Client: w.Write.Client, Seq: w.Write.Seq, Key: w.Write.Key}
+	return &api.WriteID{Client: w.Write.Client, Seq: w.Write.Seq, Key: w.Write.Key, Lineage: w.Write.Lineage}
 }
 
 // Check refuses what a node would, so that a malformed write need never take a place in a lane.
 func (w *Call) Check() *api.Answer {
 	switch w.Kind {
-	case Map:
+	case Map, Attempt:
 		return nil
 	case Write:
 		const someTime = 1_800_000_000_000_000

@@ -92,6 +92,8 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		return ErrClosed
 	case w.Kind == Map:
 		s.start(w)
+	case w.Kind == Attempt:
+		s.startAttempt(w)
 	case s.calls.lists[queued].size+max(s.calls.inFlight()-s.config.MaxInFlight, 0) >= s.config.MaxQueued+s.window.withheld(s.now):
 		return ErrQueueFull
 	case w.Kind == Retry && s.cluster.shards != 0:

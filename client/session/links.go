@@ -42,6 +42,8 @@ type Dial struct {
 	Patient bool
 	// Cluster is set by the host before Dialled, to the id that the node gave. Nodes of version 1.0 give none.
 	Cluster string
+	// Lineage is set likewise.
+	Lineage string
 
 	node     *node
 	at       time.Duration
@@ -97,6 +99,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		ls.failed(d.node, s.now)
 		return nil
 	}
+	s.stamper.takeLineage(d.Lineage)
 	ls.reachedListed = ls.reachedListed || d.node.listed
 	afterOutage := len(ls.open) == 0 && ls.search.dials > eagerDials
 	if afterOutage {

@@ -146,7 +146,7 @@ func (s *Session) takeStatus(link *Link, r *api.Response) {
 		// The node's next notice may be a little late, and a ping would only lie in front of it.
 		p.quietUntil = s.now + min(micros(r.RetryAfterMicros), longBackoff) + cleanProbe
 	}
-	if r.Tag == 0 && r.Response == nil {
+	if r.Tag == 0 && r.Response == nil && r.Lineage == "" {
 		p.answeredAt = s.now // A large request is still arriving, so no answer is due.
 	}
 	if notice := r.GetAnswer(); notice != nil {

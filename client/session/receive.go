@@ -20,6 +20,9 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	if limit, stale := s.cluster.takeHint(r.Hint); stale {
 		s.refreshWithin(limit)
 	}
+	if r.Lineage != "" {
+		s.stamper.takeLineage(r.Lineage)
+	}
 	if answer := r.GetAnswer(); answer.GetCause() == api.Cause_UNAUTHENTICATED && s.config.RenewsToken {
 		link.lapsed = errors.New(answer.Reason)
 	}
@@ -79,6 +82,10 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		if latest && w.link == link {
 			s.sendAt(w, s.now) // It waits for the next connection.
 		}
+	case w.Kind == Attempt && !isFinal(w, r, answer):
+		if latest && w.link != nil {
+			s.attemptRefused(w, r, answer)
+		}
 	case lapsed && w.isWrite():
 		// That settles nothing, so it keeps its place in the lane, as any write whose outcome is unknown.
 		s.resend(w, s.now+maxBackoff)
@@ -109,7 +116,7 @@ func isFinal(w *Call, r *api.Response, answer *api.Answer) bool {
 	case api.Outcome_INVALID:
 		return true
 	case api.Outcome_APPLIED, api.Outcome_NOT_APPLIED, api.Outcome_EXPIRED:
-		return w.Write.Seq != 0
+		return w.Write.Seq != 0 || w.Kind == Attempt
 	}
 	if answer != nil {
 		return w.Kind == Outcome && answer.Cause == api.Cause_STILL_OPEN
@@ -121,7 +128,7 @@ func isFinal(w *Call, r *api.Response, answer *api.Answer) bool {
 func (s *Session) noteService(w *Call, link *Link) {
 	s.trouble = nil
 	// A node needs no peer and no disk for a map, so that says little if other calls are open.
-	if w.Kind != Map || s.calls.inFlight() == 0 {
+	if w.Request.GetMap() == nil || w.Kind == Map && s.calls.inFlight() == 0 {
 		s.links.served(link, s.now)
 		s.pace.silences = 0
 		s.budget.earn(w.Attempts > 1)

@@ -111,7 +111,7 @@ func (s *Session) alternate(w *Call, r *api.Response, cause api.Cause) {
 
 // resend is for an attempt that was refused or lost.
 func (s *Session) resend(w *Call, due time.Duration) {
-	w.charged = w.Kind != Map
+	w.charged = w.Request.GetMap() == nil
 	s.sendAt(w, max(due, s.now))
 }
 

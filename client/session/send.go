@@ -69,6 +69,10 @@ func (s *Session) sendFrom(w *Call) {
 
 // send makes an attempt at w, or else puts it where it waits for what stands in its way.
 func (s *Session) send(w *Call) bool {
+	if w.Kind == Attempt && s.now > w.lastSend {
+		s.giveUp(w, nil, errTooLate)
+		return false
+	}
 	if !s.isNext(w) {
 		s.calls.bench.freePlace(w)
 		return false
@@ -92,6 +96,8 @@ func (s *Session) send(w *Call) bool {
 		return false
 	}
 	switch link := s.pick(w); {
+	case link == nil && w.Kind == Attempt && w.lastSend != never:
+		s.sendAt(w, s.now+4*shortPause) // It must end in time.
 	case link == nil:
 		s.stalled.add(w, 0)
 	case link.lapsed != nil:

@@ -96,6 +96,9 @@ func New(config Config, host Host) *Session {
 // Identity returns the `client` of the next write.
 func (s *Session) Identity() string { return s.stamper.identity }
 
+// Lineage returns that of the next write, or "" until a node has told it.
+func (s *Session) Lineage() string { return s.stamper.lineage }
+
 // Shards returns the number of shards, or 0 until a node has told it.
 func (s *Session) Shards() int { return s.cluster.shards }
 

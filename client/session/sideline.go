@@ -53,7 +53,7 @@ func (cs *calls) putOnBench(w *Call) {
 
 // benchIfDead is for a read that has had no refusal of its own: it is new, or the client hung up on its attempt.
 func (cs *calls) benchIfDead(w *Call) {
-	if w.lane == nil && !w.benched && w.takesPlace() && cs.bench.dead[w.shard] != nil {
+	if w.lane == nil && w.Kind != Attempt && !w.benched && w.takesPlace() && cs.bench.dead[w.shard] != nil {
 		cs.putOnBench(w)
 		cs.bench.awaitOwner(w)
 	}
@@ -103,7 +103,7 @@ func (b *bench) leaveShard(w *Call) {
 // recall follows w's final answer, which shows that its shard serves.
 func (s *Session) recall(w *Call) {
 	b, l := &s.calls.bench, w.lane
-	if w.Kind != Map {
+	if w.Request.GetMap() == nil {
 		delete(b.dead, w.shard)
 	}
 	if l == nil || !l.stuck {

@@ -22,6 +22,7 @@ type stamper struct {
 	name     string
 	rand     *rand.Rand
 	identity string
+	lineage  string // of all the identity's ids
 	last     uint64 // the identity's highest seq
 	followed uint64 // the latest time of an answer, which a new identity keeps above too
 
@@ -45,6 +46,17 @@ func (s *stamper) newIdentity() {
 		suffix[i] = digits[s.rand.IntN(len(digits))]
 	}
 	s.identity, s.last = s.name+"/"+string(suffix[:]), s.followed
+}
+
+// takeLineage draws a new identity after a recovery or a restore, since `after` must not name an id of another lineage.
+func (s *stamper) takeLineage(lineage string) {
+	if lineage == "" || lineage == s.lineage {
+		return
+	}
+	if s.lineage != "" {
+		s.newIdentity()
+	}
+	s.lineage = lineage
 }
 
 func (s *stamper) sample(clusterTime uint64, askedAt, heardAt time.Duration) {

@@ -52,7 +52,7 @@ func (s *Session) dropChain(w *Call) {
 
 // stamp gives w its id, and reports whether it may be sent at once.
 func (s *Session) stamp(w *Call) bool {
-	w.Write.Client, w.Write.Seq = s.stamper.identity, s.stamper.next(s.now)
+	w.Write.Client, w.Write.Seq, w.Write.Lineage = s.stamper.identity, s.stamper.next(s.now), s.stamper.lineage
 	if w.Save != nil {
 		w.saving = true
 		w.Save()
@@ -70,7 +70,7 @@ func (s *Session) Saved(now time.Duration, w *Call, err error) {
 		s.sendAt(w, s.now)
 	default:
 		s.dropChain(w)
-		w.Write.Client, w.Write.Seq = "", 0
+		w.Write.Client, w.Write.Seq, w.Write.Lineage = "", 0, ""
 		s.end(w, nil, err)
 		s.forget(w, false)
 	}

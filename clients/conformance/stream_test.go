@@ -26,8 +26,8 @@ func (n *network) relay(online context.Context, w http.ResponseWriter, upgraded 
 		device.Close()
 		node.Close()
 	})
-	fmt.Fprintf(device, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
-		api.StreamProtocol, api.ClusterHeader, upgraded.Header.Get(api.ClusterHeader))
+	fmt.Fprintf(device, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+		api.StreamProtocol, api.ClusterHeader, upgraded.Header.Get(api.ClusterHeader), api.LineageHeader, upgraded.Header.Get(api.LineageHeader))
 
 	go func() {
 		defer hangUp()

@@ -1,6 +1,6 @@
 //go:build linux || darwin
 
-package client
+package uptime
 
 import (
 	"sync/atomic"
@@ -25,9 +25,9 @@ type anchor struct {
 
 var lastAnchor atomic.Pointer[anchor]
 
-// deviceClock counts through sleep, which Go's monotonic clock does not. That takes a system
+// Now counts through sleep, which Go's monotonic clock does not. That takes a system
 // call, so it is made only now and then, and whenever the wall clock shows that the device may have slept.
-func deviceClock() time.Duration {
+func Now() time.Duration {
 	if now, good := lastAnchor.Load().read(time.Now()); good {
 		return now
 	}

@@ -1,4 +1,4 @@
-package client
+package uptime
 
 import "golang.org/x/sys/unix"
 

@@ -1,6 +1,6 @@
 //go:build linux || darwin
 
-package client
+package uptime
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestTheClockNeverRunsAheadOfTheDevice(t *testing.T) {
 	for range 1000 {
-		before, got := sleeplessNow(), deviceClock()
+		before, got := sleeplessNow(), Now()
 		require.Greater(t, got, before-2*maxDrift)
 		require.Less(t, got, sleeplessNow()+maxDrift)
 	}
