@@ -87,7 +87,14 @@ func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
 		return err == nil
 	}, patience, 100*time.Millisecond)
 
-	require.Equal(t, sent.ID, requireTotal(t, open(t, restored), 1, 4000).ID)
+	// The survivor may not have known that the write was committed. Its effect is kept either way.
+	box = open(t, restored)
+	again := await(t, box, 1)
+	require.Equal(t, sent.ID, again.ID)
+	if refusal, inDoubt := again.Err.(*client.RefusedError); inDoubt {
+		require.Equal(t, api.Cause_LOST, refusal.Cause)
+	}
+	requireTotal(t, box, collect(t, box, "parcel"), 8000)
 }
 
 func TestAnOutboxTakesNoWritesBehindThoseThatItsTokenCannotSend(t *testing.T) {

@@ -116,7 +116,11 @@ var ruleCases = []testCase{
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5}
 
 func runCases(t *testing.T, language, driver string) {
-	for i, c := range slices.Concat(cases, ruleCases) {
+	all := slices.Concat(cases, ruleCases)
+	if !slices.Contains(withoutClaims, language) {
+		all = append(slices.DeleteFunc(all, func(c testCase) bool { return slices.Contains(beforeClaims, c.name) }), claimCases...)
+	}
+	for i, c := range all {
 		t.Run(c.name, func(t *testing.T) {
 			if i >= len(cases) && *languages == "go" && *another == "" {
 				effort.SkipUnlessThorough(t)

@@ -33,6 +33,9 @@ type writeID struct {
 	Client string `json:"client"`
 	Seq    string `json:"seq"`
 	Key    string `json:"key"`
+	// A library may keep these in its ids.
+	Lineage string `json:"lineage,omitempty"`
+	Seal    uint32 `json:"seal,omitempty"`
 }
 
 type event struct{ Position, Event, Client, Seq string }

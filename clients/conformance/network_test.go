@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,8 @@ type network struct {
 	traps  map[moment]func()
 	// meddle sees each HTTP request first. It may change it, or answer it and return true.
 	meddle func(http.ResponseWriter, *http.Request) (answered bool)
+	// decide, if set, gives each write, cancel and look-up its fate, also on the stream.
+	decide func(item) fate
 	// onAnswer is called as a node's answer to an HTTP request is about to be passed on.
 	onAnswer func(path string, status int)
 }
@@ -213,14 +216,21 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 	if meddle != nil && meddle(w, r) {
 		return
 	}
-	isWrite := r.URL.Path == "/v1/write"
 	body, err := io.ReadAll(r.Body)
 	hangUpIf(err != nil)
-	hangUpIf(isWrite && n.springs(leaving))
-	if isWrite {
-		n.mayCopy(body, authorization)
+	items := itemsOfRequest(r, body)
+	fate, refusals := n.fatesOf(items, authorization)
+	hangUpIf(fate.lost || n.loses())
+	refused := slices.ContainsFunc(refusals, func(a *api.Answer) bool { return a != nil })
+	switch {
+	case fate.garbled:
+		body, refused = garbleBody(body), false
+	case refused && batchFields[r.URL.Path] == "":
+		refuseAlone(w, items[0], refusals[0])
+		return
+	case refused:
+		body = withoutRefused(r, body, refusals)
 	}
-	hangUpIf(n.loses())
 	response, err := n.send(context.WithValue(online, meantFor{}, r.Header.Get(api.ClusterHeader)), node.URL()+r.URL.RequestURI(), authorization, body)
 	hangUpIf(err != nil)
 	defer response.Body.Close()
@@ -228,9 +238,13 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		n.relay(online, w, response, authorization)
 		return
 	}
-	hangUpIf(isWrite && response.StatusCode == http.StatusOK && n.springs(answered) || n.loses())
 	body, err = io.ReadAll(response.Body)
-	hangUpIf(err != nil)
+	hangUpIf(err != nil || fate.unheard)
+	applied := slices.ContainsFunc(items, item.isWrite) && bytes.Contains(body, []byte(`"APPLIED"`))
+	hangUpIf(applied && n.springs(answered) || n.loses())
+	if refused {
+		body = withRefused(response, body, refusals)
+	}
 	if onAnswer != nil {
 		onAnswer(r.URL.Path, response.StatusCode)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,9 +41,14 @@ type rig struct {
 	prefix, environment string
 }
 
+// newRig keeps outcomes for an hour, or only for the window if the case's name says that they are forgotten.
 func newRig(t *testing.T, command string, window time.Duration, nodes int) *rig {
+	keep := time.Hour
+	if strings.HasSuffix(t.Name(), "-forgotten") {
+		keep = window
+	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{
-		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: shards, Secure: true, Window: window, KeepOutcomes: time.Hour,
+		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: shards, Secure: true, Window: window, KeepOutcomes: keep,
 		Flags: []string{"--memory", "256MiB"},
 	})
 	require.NoError(t, err)
