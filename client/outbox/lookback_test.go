@@ -56,6 +56,38 @@ func TestAnOutboxOfVersion1Opens(t *testing.T) {
 	requireTotal(t, box, collect(t, box, "parcel"), 12000)
 }
 
+// The releases made these files, less most of the zeros at their ends. The first write is forgotten, the second
+// has its result, the third has an id that never arrived, and two wait behind it.
+func TestOutboxesOfEarlierReleasesOpenWithNothingLost(t *testing.T) {
+	t.Parallel()
+	addrs := startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: 100 * 365 * 24 * time.Hour}).Addresses()
+	for _, release := range []string{"1.0.0", "1.1.0"} {
+		config := configFor(t, addrs...)
+		require.NoError(t, os.CopyFS(filepath.Dir(config.Path), os.DirFS("testdata/"+release+"-in-flight")))
+		backup := backUp(t, config)
+		box := open(t, config)
+		_, err := box.Wait(patient(t), 1)
+		require.ErrorIs(t, err, outbox.ErrNoResult)
+		kept := requireTotal(t, box, 2, 8000)
+		require.Equal(t, "stop 2", string(kept.Write.Note))
+		require.NotZero(t, kept.ID.Seq)
+		third := requireTotal(t, box, 3, 4000)
+		requireTotal(t, box, 4, 8000)
+		require.Equal(t, "stop 5", string(requireTotal(t, box, 5, 12000).Write.Note))
+		requireTotal(t, box, collect(t, box, kept.Write.Key), 16000)
+		require.NoError(t, box.Close())
+		require.Equal(t, third.ID, requireTotal(t, open(t, config), 3, 4000).ID)
+
+		// Only 1.1.0 gave its writes identities, by which a backup comes to the same ids.
+		if release == "1.1.0" {
+			box = open(t, backup)
+			require.Equal(t, third.ID, requireTotal(t, box, 3, 4000).ID)
+			requireTotal(t, box, 5, 12000)
+			requireTotal(t, box, collect(t, box, kept.Write.Key), 20000)
+		}
+	}
+}
+
 func TestARecoveryDoesNotHideAWriteFromFilesThatWentBack(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
