@@ -84,6 +84,8 @@ type write struct {
 	Key    string     `json:"key"`
 	Ops    []op       `json:"ops,omitempty"`
 	Then   []followUp `json:"then,omitempty"`
+
+	Lineage string `json:"lineage,omitempty"`
 }
 
 type op map[string]map[string]any

@@ -107,6 +107,7 @@ func isAbsent(m *machine) bool { return m.absent }
 func (w *world) endCopy() {
 	for _, m := range w.machines {
 		m.disk.fuse = -1
+		m.stop(killed) // A replica may be stopped for a snapshot.
 		if m.start(); m.process == nil {
 			continue
 		}

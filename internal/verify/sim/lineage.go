@@ -40,15 +40,20 @@ func (m *machine) learn(layout *cluster.Map) {
 		w.reach(OldDiskGivenUp)
 		closed := *m.layout
 		closed.Retired, p.input.Map, p.halted = true, &closed, true
-		p.after(w.dice.upTo(3*time.Second), m.decideReal)
+		p.after(w.dice.upTo(3*time.Second), func() { m.decide(slices.Contains(w.layouts, layout)) })
 	default:
 		return
 	}
 	p.wake()
 }
 
-// decideReal plays the operator, who knows that the catalog's lineage is the real one.
-func (m *machine) decideReal() {
+// decide plays the operator, who knows whether a rival map is the catalog's.
+func (m *machine) decide(isReal bool) {
+	if !isReal {
+		m.process.halted, m.process.input.Map = false, m.layout
+		m.refreshLayout()
+		return
+	}
 	m.world.logf("the operator gives up the history of %v", m)
 	m.restart(killed, 0)
 	m.disk.harmed = true

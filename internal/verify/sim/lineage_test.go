@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,19 +8,8 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// recoverFrom forces a recovery, once the other machines of the shard run on empty disks.
-func (s script) recoverFrom(survivor *machine) {
-	for _, m := range s.machines {
-		if m != survivor {
-			s.wipe(m)
-		}
-	}
-	s.startAll()
-	s.awaitThat("the shard is whole", func() bool {
-		s.recoverLost()
-		return !slices.ContainsFunc(s.ledgers, s.isShort)
-	})
-	s.rest()
+func TestRehearsalSeeds(t *testing.T) {
+	checkSeeds(t, RehearsalSeeds, *seedCount/10).checkReached(t, seedsToReachAll/10, RehearsalMarks...)
 }
 
 // An owner logs a write that never commits. The others decide its id anew, and then lose their disks.
@@ -42,6 +30,7 @@ func TestWriteInDoubtSaysLost(t *testing.T) {
 				s.apply(first)
 
 				s.recoverFrom(owner)
+				s.rest()
 				for _, request := range []*api.Request{wr.copy(), wr.cancel(), wr.lookUp(), wr.reuse()} {
 					s.Equal(api.Cause_LOST, s.ask(owner, request, wr).Cause)
 				}
@@ -64,6 +53,7 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 		writes := []*write{ahead(founded), ahead(cluster.LineageName{Cluster: 1}), ahead(cluster.LineageName{Cluster: founded.Cluster, Recovery: 2})}
 		due := s.now + time.Minute
 		s.recoverFrom(owner)
+		s.rest()
 		s.runFor(due - s.now)
 		for i, cause := range []api.Cause{api.Cause_LOST, api.Cause_NEVER_ARRIVED, api.Cause_RESTORING} {
 			wr := writes[i]
@@ -80,6 +70,16 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 func init() { plantedBugs = append(plantedBugs, plantedLineageBugs...) }
 
 var plantedLineageBugs = []plantedBug{
+	{
+		name: "packets-cross-lineages", breaks: SameEntries, seeds: RehearsalSeeds,
+		file: "base/cluster/meeting.go",
+		old:  "return g.Last == m.recoveryID(1) ||", new: "return true ||",
+	},
+	{
+		name: "unlisted-disk-takes-the-map", breaks: Liveness, seeds: RehearsalSeeds,
+		file: "base/cluster/meeting.go",
+		old:  " && ran(other.Answered[self])", new: "",
+	},
 	{
 		name: "lineage-passes-a-recovery", breaks: TrueRefusals, script: "TestLineageFencesIDsFromAnyClock",
 		file: "engine/once/origin.go",

@@ -53,7 +53,7 @@ func (w *world) loseMostDisks() {
 
 	w.awaitThat("all shards are whole", func() bool {
 		w.recoverLost()
-		return !slices.ContainsFunc(w.ledgers, w.isShort)
+		return w.allWhole()
 	})
 	w.recoveryIsDue = false
 	if m := victims[0]; w.dice.chance(0.5) {

@@ -82,7 +82,7 @@ func (w *world) restore(copies []copied, cut uint64, old *world) {
 	w.startClients()
 	w.hauntAll()
 	w.strikeFor(pick(w.dice, 0, w.dice.between(0, 3*time.Second)))
-	w.awaitThat("all shards are whole", func() bool { return !slices.ContainsFunc(w.ledgers, w.isShort) })
+	w.awaitThat("all shards are whole", w.allWhole)
 
 	_, now := w.clusterTimes()
 	w.edit(func(layout *cluster.Map) {

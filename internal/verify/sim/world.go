@@ -60,6 +60,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
 		return runDisaster(seed, log)
 	}
+	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds && seed >= RehearsalSeeds {
+		return runRehearsal(seed, log)
+	}
 	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds {
 		return runFork(seed, log)
 	}
