@@ -34,7 +34,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [recovery-changes-a-result](recovery-changes-a-result.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
@@ -73,12 +72,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md). Fixed, but for a remnant.
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md). Fixed for pauses of up to a thirtieth of the window. The rest is [a longer pause](long-pause-stops-a-minority.md).
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
-- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
 - [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md). Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
-- [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md). Fixed, on right clocks. 1.0.0 has it.
-- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
-- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
+- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
+- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
 - [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md). Fixed, but for 3 s, in format 4. 1.0.0 has it.
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
@@ -86,8 +84,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
 - [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
-- [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md). Fixed, for two catalogs. 1.0.0 has it.
-- [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md). Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
 - [unread-answers](unread-answers.md). Fixed, but for a remnant.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 - [witness-moved-once-waits](witness-moved-once-waits.md). Fixed in part: the advice that lost a write is, and the wait is open.
@@ -324,6 +320,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
+- [recovery-changes-a-result](recovery-changes-a-result.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
@@ -354,6 +351,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
+- [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
@@ -450,6 +448,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
+- [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md)
+- [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md)
 - [two-restores-never-end](two-restores-never-end.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-drops-then](typescript-drops-then.md)

@@ -1,6 +1,6 @@
 # recovery-applies-a-refused-write
 
-**State.** Open: no fix is possible without losing acknowledged writes that the survivor holds. The writes are listed, and a flag drops them.
+**State.** Its id now says `LOST`. For the effect no fix is possible without losing acknowledged writes that the survivor holds. The writes are listed, and a flag drops them.
 
 **Found by** an independent test of disasters, after 1.0.0.
 
@@ -18,11 +18,9 @@ A follower is no better off: the entry that it got last may have been acknowledg
 **Fix.** None can be right in both. `shard recover` now lists each such write as **in doubt**, by its id and key, and the operator chooses. With `--drop-in-doubt` they are given up, their ids get `EXPIRED` with `LOST`,
 and no refusal is ever overturned. That is the choice if the survivor is known to have been cut off while the others went on.
 The list leaves out [what a surviving owner knows to have committed](drop-in-doubt-loses-known-write.md).
-The same cause [can change a result](recovery-changes-a-result.md). The reverse, [an applied write that turns out refused](recovery-refuses-an-applied-write.md), is fixed.
+Either way the id [gets `LOST`](recovery-changes-a-result.md). The reverse, [an applied write that turns out refused](recovery-refuses-an-applied-write.md), is fixed.
 
 We tried dropping by default what the survivor had proposed and never answered. That lost the write of the first history, and [was undone](recovery-drops-a-write-it-holds.md).
 Dropping all that is in doubt would be worse: after a plain loss of power nearly every busy shard has acknowledged writes in doubt, while a refused one takes a cut-off survivor besides.
-
-**Cost.** `--drop-in-doubt` needs format 4.
 
 **Test.** `TestRecoveryListsTheWritesInDoubtAndCanDropThem` in `test`. `test/known/recovery-applies-a-refused-write` plays the second history without the flag, and is expected to fail.

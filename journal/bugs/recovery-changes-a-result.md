@@ -1,6 +1,6 @@
 # recovery-changes-a-result
 
-**State.** Open: no fix is possible without taking their results from acknowledged writes that the survivor holds. The writes are listed, and a flag drops them. 1.0.0 has it.
+**State.** Fixed.
 
 **Found by** an independent test of the operator's tools, with [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md).
 
@@ -9,8 +9,9 @@ Their disks are then lost, and `shard recover` revives the shard from the old ow
 
 **Cause.** That of [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md). The survivor's disk and memory are the same if the others did get the entry, and acknowledged 4040.
 
-**Fix.** None can be right in both: there the id is owed 4040, and here 4140 or `LOST`. To keep the effect and answer `LOST`, as is done for a refusal, would hide writes that stand, and a caller that reissued one would double it.
-After a plain loss of power nearly every busy shard has such writes. `APPLIED` without results would break every client, as each operation is owed one.
-`shard recover` lists the write as in doubt, and says that it may have got other results. With `--drop-in-doubt` its id gets `LOST`.
+**Fix.** A recovery keeps the effect of a write in doubt, and rewrites its completion record to `LOST` (`shard/remains.go`). That answer is true in both histories.
+We first rejected this, as it hides writes that stand. But `LOST` has always meant "may have applied", and a wrong result is worse than none.
 
-**Test.** `test/known/recovery-changes-a-result`, which is expected to fail.
+**Cost.** After a plain loss of power nearly every busy shard has acknowledged writes in doubt. A retry of one now gets `LOST`, where its result would have been right.
+
+**Test.** `TestWriteInDoubtSaysLost` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # recovery-on-mended-clocks
 
-**State.** Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+**State.** Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -20,6 +20,8 @@ A survivor whose machine stayed up could ask its boot clock. That is not done, a
 **Cost.** Such a recovery waits for as long as the survivor was away, and at most for the error. One on clocks that are all slow is refused, where it was unsafe.
 Before format 4 nothing is noted, so only clocks that are behind the survivor's log are noticed. A survivor that runs 1.0.0 ignores the flag.
 
-**Test.** `TestAFenceCoversTheTimeAwayOnMendedClocks`, `TestClocksThatWentBackWhileTheNodeWasAwayLeaveItNoFence` and `TestSlowClocksThatWereMendedDoNotPutAFenceAhead` in `internal/engine/clock`,
-and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`. `test/known/recovery-on-mended-clocks` shows the rest, and is expected to fail.
+**With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
+
+**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRecoveryFencesEarlierIDsWhateverTheirClock` in `test`. `TestAFenceCoversTheTimeAwayOnMendedClocks`, `TestClocksThatWentBackWhileTheNodeWasAwayLeaveItNoFence` and `TestSlowClocksThatWereMendedDoNotPutAFenceAhead` in `internal/engine/clock`,
+and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`.
 With the first fix, one run of 15 on real processes got no answer at all after the recovery. Its logs were not kept, and the cause is not known.

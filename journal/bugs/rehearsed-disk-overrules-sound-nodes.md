@@ -11,8 +11,8 @@
 **Fix.** They no longer guess (`catalog/dispute.go`). They stop serving, keep their data and their map, also across restarts, and name the step: `waybill catalog decide real` or `rehearsal`. `shard recover` refuses meanwhile.
 So that a real recovery stops no sound node, that verb issues a generation only once all nodes follow the catalog that it has rebuilt.
 
-**Cost.** Availability: one disk from a rehearsed recovery stops all nodes that hear of it, and a majority of old disks needs that step after a real one. Nodes take up to 2 s longer to stop, as they first try the other catalog.
-A catalog that works, with two nodes on it, still counts as proof, [unless more run on the node's own](two-rehearsed-disks-overrule-most-nodes.md). A node now takes a recovery or a restore by its own catalog only from that catalog, and disputes it if that gives no answer for 6 s.
+**Cost.** Availability: one disk from a rehearsed recovery stops all nodes that hear of it, and every old disk needs that step after a real one.
+A working catalog with two nodes on it counted as proof for a while. Since [the lineage](../lineage.md), only a node's own answer to the recovery does.
 
 **Test.** `TestRehearsedDiskOverrulesNobody` in `test`. `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` and its story in `internal/control/catalog`.
 `test/known/rehearsed-disk-overrules-sound-nodes` shows that the sound nodes stop, and is expected to fail.

@@ -1,6 +1,6 @@
 # restore-of-mended-clocks
 
-**State.** Fixed wherever anything shows that the clocks have gone back. Open where nothing does: the operator must then give `--was-ahead`.
+**State.** Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -15,4 +15,6 @@ It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s sinc
 
 **Cost.** Such a restore waits for up to the error. If that is over half a window, the time jumps to the cut, and the wait is no longer than the cut's age.
 
-**Test.** `TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells` in `internal/control/backup`. `test/known/restore-of-mended-clocks` shows the rest, and is expected to fail.
+**With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
+
+**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells` in `internal/control/backup`.

@@ -1,6 +1,6 @@
 # restore-on-slow-clocks
 
-**State.** Fixed, unless the operator's clock is slow too, and by less than the last cut's age. The backup and all clocks are then the same as in an earlier restore on right ones, so no fix is possible.
+**State.** Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -14,4 +14,7 @@ promised, and a write that the old cluster answered NOT_APPLIED ("none ever will
 
 **Cost.** An operator's fast clock delays a restore, or has to be mended first.
 
-**Test.** `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`. `test/known/restore-on-slow-clocks` shows the rest, and is expected to fail.
+**With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
+
+**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
+`test/known/restore-on-slow-clocks` sends an id without a lineage, and is expected to fail.

@@ -7,7 +7,7 @@
 **How it showed.** A recovery is rehearsed on a copy at other addresses. The copy then runs with flags that name real nodes, and can reach them. Those stop serving within seconds, and with two of three stopped no read is answered.
 No data is lost, and `waybill catalog decide rehearsal` ends it.
 
-**Cause.** A recovery is disputed on the word of any caller that runs on its map (`shownBy` in `catalog/choice.go`, and `callersOffer` in `catalog/spread.go`).
+**Cause.** A node halts for any map whose [lineage](../lineage.md) has a recovery that it did not answer, also a caller's (`callersOffer` in `catalog/spread.go`).
 
 **Fix.** None. To the nodes that it calls, such a copy looks just like the survivor of a real recovery that has moved since. They used to ignore both, and lost the writes that they then acknowledged.
 Keep a copy on a network that can't reach the cluster.

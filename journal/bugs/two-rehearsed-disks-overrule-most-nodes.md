@@ -1,6 +1,6 @@
 # two-rehearsed-disks-overrule-most-nodes
 
-**State.** Fixed, but for what the two disks themselves answer. They see just what the survivors of a real recovery see when old machines return.
+**State.** Fixed.
 
 **Found by** reading the code, and then shown on five nodes.
 
@@ -9,12 +9,14 @@ n1, n4 and n5 took its map within seconds, and an acknowledged 4040 read 40.
 
 **Cause.** Two nodes on a working catalog were proof that a recovery is real, however many ran on the node's own map.
 
-**Fix.** No fewer nodes must run on the other map than on the node's own, itself included (`catalog/choice.go`). Otherwise it is [disputed](rehearsed-disk-overrules-sound-nodes.md).
+**First fix.** No fewer nodes must run on the other map than on the node's own, itself included (`catalog/choice.go`). Otherwise it is [disputed](rehearsed-disk-overrules-sound-nodes.md).
 
-**Cost.** After a real recovery, old machines that return together and outnumber the rest need `waybill catalog decide real`, also if the new catalog works.
+**Its cost.** After a real recovery, old machines that return together and outnumber the rest need `waybill catalog decide real`, also if the new catalog works.
 
-**Left.** Two such disks are believed by one or two sound nodes that reach no others: a real recovery looks the same. And if they are a majority of a shard in the rehearsal, they serve it from the rehearsal's data until they are stopped,
+**What that left.** Two such disks are believed by one or two sound nodes that reach no others: a real recovery looks the same. And if they are a majority of a shard in the rehearsal, they serve it from the rehearsal's data until they are stopped,
 also to the clients of a sound node that holds no replica of it and has yet to hear of their map.
 
-**Test.** Its story in `TestStoriesOfRivalMaps` in `internal/control/catalog`.
-`test/known/two-rehearsed-disks-overrule-most-nodes` shows what is left, and is expected to fail.
+**Fix.** [The lineage](../lineage.md) counts no heads: a node follows a recovery only if its own disk answered it. The two disks get no packet from the sound node, so after their start they wait for it for good.
+If they never stopped, and clients are sent to them, they are simply the rehearsal.
+
+**Test.** `TestTwoRehearsedDisksServeNothing` in `test`, its story in `internal/control/catalog`, and `TestRehearsalSeeds` in `internal/verify/sim`.
