@@ -14,7 +14,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
-- [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
@@ -173,6 +172,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
+- [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-expires-queued-write](gateway-expires-queued-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)

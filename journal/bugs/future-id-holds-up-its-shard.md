@@ -1,6 +1,6 @@
 # future-id-holds-up-its-shard
 
-**State.** Open in part. An outage that ends on slow clocks no longer leaves a library with such an id. A restore to before a start on fast clocks still can. With ids as they are, each way out then gives a wrong answer or a wrong order in place of the wait.
+**State.** Fixed, for ids that carry a lineage.
 
 **Found by** the fix of [a start on slow clocks](cold-start-on-slow-clocks.md), of which this is what is left.
 
@@ -31,11 +31,13 @@ A client can't do it alone either, whatever it asks or keeps:
 So a new id for the write may double it, a later write to its key may overtake it, and to report it as not applied may be false. Three libraries [did let a write go past](write-passes-a-future-id.md), and no longer do.
 A direct write fails at once, and its program can choose to make a new client.
 
-What could work is a new protocol, in which each attempt is good only for one term of its shard, so that a cancel needs no record. That has not been tried.
+What could work is a new protocol, in which each attempt is good only for one history of its shard, so that a refusal needs no record.
 
-**Fix.** Of how such ids came about. Cluster time never goes below what is logged, and nodes log it each second. So an id can be far in the future only if it was made from an old sample, or if the log is lost, as in a restore.
+**First fix.** Of how such ids came about. Cluster time never goes below what is logged, and nodes log it each second. So an id can be far in the future only if it was made from an old sample, or if the log is lost, as in a restore.
 The outboxes and the three HTTP libraries use samples of about a second. The Go library used one for half an hour, so a device that slept through an outage woke with ids up to that far ahead. It now uses one for the grace and 5 s, so a write waits about 5 s at most.
 
-**Cost.** In Go, the first write after a sleep of over 65 s, by default, takes one more round trip.
+**Its cost.** In Go, the first write after a sleep of over 65 s, by default, takes one more round trip.
 
-**Test.** `TestNoIDIsInTheFutureAfterTimeHasStoodStill` in `client`. `test/known/future-id-holds-up-its-shard` is expected to fail. The conformance cases `time-steps-back` and `outbox-time-steps-back` show that all four libraries keep the order, and that other shards go on.
+**Fix.** That protocol is [the lineage in an id](../lineage.md#ids). A restored cluster answers such an id `NEVER_ARRIVED` at once, whatever its `seq`, and the client takes a new one.
+
+**Test.** `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`, and the outbox's transcript `restored-cluster`. `TestNoIDIsInTheFutureAfterTimeHasStoodStill` in `client`. The conformance cases `time-steps-back` and `outbox-time-steps-back` show that all four libraries keep the order, and that other shards go on.
