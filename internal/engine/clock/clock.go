@@ -78,7 +78,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet. The nonce tells this run of the node from any other.
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
-	c.own = &row{node: self, reading: reading{boot: uint32(nonce), logged: c.floor}}
+	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
 	c.fence.ahead = int64(saved.Ahead)
 	c.random = rand.New(rand.NewPCG(nonce, 0))
 	c.TakeMap(layout)
@@ -96,7 +96,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	if c.stopwatch.step = step; first || step > slack {
 		c.stopwatch.step, c.waryUntil = 0, own.mono+wariness
 	}
-	own.uptime += c.stopwatch.step
+	own.uptime, own.heldSince = own.uptime+c.stopwatch.step, own.mono
 	if step-walled > slack {
 		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
 		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+c.stopwatch.step))

@@ -22,20 +22,15 @@ func scaleOf(nodes int) int64 {
 	return 4
 }
 
-// A reading is what one node's clocks showed at one moment. It is zero if none has been heard.
-type reading struct {
+// A row is the newest that one node's clocks are known to have shown. Its guess is 0 if none has been heard.
+type row struct {
+	node                      cluster.NodeID
 	boot                      uint32
 	mono, uptime, wall, guess int64
 	// logged is the latest time that the node has told, or has in a log.
 	logged int64
 	// Its map had so many nodes, at that revision.
 	nodes, revision int64
-}
-
-// A row is a node's newest reading.
-type row struct {
-	node cluster.NodeID
-	reading
 	// It has been in tables since heldSince, by our monotonic clock. Travel bounds its time on the way.
 	heldSince, travel int64
 	// tally is how far its uptime has risen, in the terms of our stopwatch.
@@ -84,12 +79,7 @@ func (t *table) TakeMap(layout *cluster.Map) {
 	}
 }
 
-func (t *table) held(r *row) int64 {
-	if r == t.own {
-		return 0
-	}
-	return t.own.mono - r.heldSince
-}
+func (t *table) held(r *row) int64 { return t.own.mono - r.heldSince }
 
 // age is the most that a row may be old.
 func (t *table) age(r *row) int64 { return t.held(r) + r.travel }
