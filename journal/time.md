@@ -63,7 +63,3 @@ A vote is now of a majority if one is heard, and a doubtful one waits 2 s after 
 
 Formats 2 to 4 have no odometer, and their idle shards logged nothing. Had the first new entry skipped all since the last old one, a month of idleness would have put each deadline off by a month.
 So a shard's first step counts up to the time that its node had noted by the upgrade, less all that the note doubted or owed. Formats 2 and 3 have no note, and go by the latest time in any of the node's logs.
-
-## What it costs
-
-IDLE
