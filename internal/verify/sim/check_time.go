@@ -144,6 +144,7 @@ func (w *world) checkTime(p *process) {
 		w.logf("%v tells the time: %v, ahead by %v", m, p.toldTime, w.ahead(max(now, epoch)))
 	}
 	if !p.toldTime {
+		p.unheardFrom = 0
 		return
 	}
 	p.toldAt = w.now
@@ -168,7 +169,8 @@ func (w *world) checkTime(p *process) {
 	// A slow clock makes a word look a tenth younger, and one that stands still by any amount.
 	oldest := w.now - w.shape.lease()*10/9 - watchPeriod
 	heard := func(other *machine) bool { return other == m || p.heard[other.id] > max(oldest, 0) }
-	if w.load == nil && w.time.wokeAt < max(oldest, 1) && !w.half(p.core.Map().Present(m.id), heard) {
+	w.since(&p.unheardFrom, w.load == nil && w.time.wokeAt < max(oldest, 1) && !w.half(p.core.Map().Present(m.id), heard))
+	if p.unheardFrom != 0 && w.now > p.unheardFrom+2*watchPeriod { // A new map counts from the next vote.
 		w.violate(TrueTime, "%v tells the time, though it has not lately heard from half of the nodes", m)
 	}
 }

@@ -86,7 +86,8 @@ func (w *world) tooOld(wr *write) bool {
 }
 
 func (w *world) checkInWindow(a *attempt) {
-	if a.tooOld && a.request.GetOutcome() == nil {
+	// A clock may have gone wrong while the call waited.
+	if a.tooOld && (!w.time.spoilt || w.tooOld(a.write)) && a.request.GetOutcome() == nil {
 		w.violate(FullWindow, "the %v is not rejected, though it is past its window", a)
 	}
 }

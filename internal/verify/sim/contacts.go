@@ -23,6 +23,8 @@ func (n *news) add(more *news) {
 // contacts is how a process has been in touch with the others.
 type contacts struct {
 	heard news
+	// unheardFrom is since when it has told the time without a word from half of the nodes, or 0.
+	unheardFrom time.Duration
 	// linkedFrom has since when each link has been good, or 0. That to itself is good while the node runs.
 	linkedFrom [maxNodes + 1]time.Duration
 	// steadyFrom is since when it has had warm links to half of the nodes, or 0.

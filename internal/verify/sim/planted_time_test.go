@@ -11,7 +11,7 @@ var plantedTimeBugs = []plantedBug{
 		old:  "(t.voters+1)/2)", new: "1)",
 	},
 	{
-		name: "rows-count-for-ever", breaks: TrueTime,
+		name: "rows-count-for-ever", breaks: TrueTime, script: "TestFewerThanHalfServeNothing",
 		file: "engine/clock/table.go",
 		old:  "t.held(r) <= t.patience && t.age(r) <= t.lease", new: "true",
 	},

@@ -316,18 +316,17 @@ func TestSteppedClocksAreFollowedSlowly(t *testing.T) {
 	}
 }
 
-// The time that a cluster has logged stands, whatever its clocks show when it starts again.
+// The time that a cluster has reached stands, though its idle shard has not logged it, and it starts again on slow clocks.
 func TestStartOnSlowClocksResumesFromTheLog(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, _, _ := s.cast()
 		s.runFor(40 * time.Second)
-		first, next := s.applyFor(owner, 10*time.Second), s.stamped(owner)
+		next := s.stamped(owner)
 		s.restartAllOn(-time.Hour)
 		if _, now := s.clusterTimes(); s.ahead(now) < -10*time.Second {
 			s.violate(TrueTime, "the time has gone back by %v", -s.ahead(now))
 		}
 		s.runFor(5 * time.Second)
-		s.replays(owner, first)
 		s.Equal(api.Outcome_APPLIED, s.ask(owner, next.copy(), next).Outcome)
 	})
 }
