@@ -71,6 +71,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |
 | [gRPC](grpc.md) | A second protocol on the same port |
+| [Batches](batches.md) | Many writes in a request, at the stream's cost. What a lone one still pays |
 | [Libraries for other languages](other-languages.md) | Small ones over HTTP, and one suite for all |
 | [The outbox](outbox.md) | When a queued write gets its id |
 | [Feeds](feeds.md) | Reads that wait without a new path, and cursors that cost writes nothing |

@@ -20,7 +20,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
-- [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
@@ -54,7 +53,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md). Fixed, but for fast clocks that are not mended in time, which nothing can tell from an outage.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
-- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
+- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md). Fixed, but for a remnant. No release has it.
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md). Fixed in format 4, but for a remnant. No release has it.
@@ -122,6 +121,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
+- [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
@@ -233,6 +233,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
+- [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)

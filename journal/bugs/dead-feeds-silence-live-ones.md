@@ -1,6 +1,6 @@
 # dead-feeds-silence-live-ones
 
-**State.** Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
+**State.** Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 
 **Found by** an independent test of the fix of [dead-feeds-starve-writes](dead-feeds-starve-writes.md), which caused it.
 

@@ -1,6 +1,6 @@
 # many-dead-shards-silence-live-feeds
 
-**State.** Open. It is what is left of [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md).
+**State.** Fixed. It was what was left of [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md).
 
 **Found by** reading, in the fix of that bug.
 
@@ -11,6 +11,7 @@ In a cluster of thousands of shards, that is nearly each dead feed. A token for 
 
 **Tried.** Polls without a bound [starved the writes](dead-feeds-starve-writes.md). `/v1/route` needs the owner too.
 A short time-out for polls was not built: it would put a live feed that was slow once behind all the dead ones, and on a slow link every feed.
-A full fix needs a node to say at once that a shard has long had no owner, as [the outbox's](many-dead-shards-stop-sqlite-outbox.md) does.
 
-**Test.** `test/known/many-dead-shards-silence-live-feeds`, which is expected to fail.
+**Fix.** A node says at once that a shard [has long had no owner](../batches.md#stuck-shards), and the first such shard has it ask about all. So all dead shards together delay the other feeds by about 8 s, once. The client above then heard its event in time.
+
+**Test.** `TestOneStuckShardLeadsToAllTheOthers` in `internal/transport/server`, and `TestAShardWithoutAMajorityHoldsBackNoBatch` in `test`.

@@ -106,6 +106,10 @@ func by(client, key string, seq, after uint64, ops ...*api.Op) *api.WriteRequest
 
 // applyAsOwner answers as an owner does, with the write's seq and after as its results.
 func applyAsOwner(c *call.Call) {
+	if !c.Brief().IsWrite() {
+		reply(c, &api.Response{Response: &api.Response_Route{Route: &api.Route{}}})
+		return
+	}
 	// What would be forwarded must say the same as the brief.
 	forwarded, err := api.DecodeRequest(c.AppendRequest(nil))
 	if b := c.Brief(); err != nil || forwarded.GetWrite().After != b.After || call.New(forwarded, nil).Brief().Fingerprint != b.Fingerprint {
@@ -281,6 +285,31 @@ func (h *holder) letGo(answer func(*call.Call)) {
 	}
 }
 
+func callStuck(c *call.Call) {
+	reply(c, (&api.Answer{Outcome: api.Outcome_UNKNOWN, Cause: api.Cause_TIMED_OUT, Stuck: true}).Response())
+}
+
+func TestOneStuckShardLeadsToAllTheOthers(t *testing.T) {
+	dead := func(key string) bool { return api.ShardOf(key, testShards)%2 == api.ShardOf("k", testShards)%2 }
+	var asked sync.Map
+	waiting := make(chan *call.Call, testShards)
+	r := startRig(t, transport{}, func(c *call.Call) {
+		if _, again := asked.Swap(c.Shard(testShards), true); !dead(c.Request().Key()) {
+			applyAsOwner(c)
+		} else if again {
+			waiting <- c
+		} else {
+			callStuck(c)
+		}
+	})
+	require.True(t, r.fetch("/v1/record?key=k", "").answer(t).Stuck)
+	r.await("the door waits for each dead shard", func() bool { return len(waiting) == testShards/2 })
+	for i := range 100 {
+		key := fmt.Sprint("parcel/", i)
+		require.Equal(t, dead(key), way((*rig).byHTTP).writes(r, by("a", key, 1, 0))[0].Stuck)
+	}
+}
+
 func TestADeadShardHoldsBackNoOtherAnswer(t *testing.T) {
 	eachWay(t, func(t *testing.T, send way) {
 		h := &holder{key: "far", other: applyAsOwner}
@@ -290,11 +319,8 @@ func TestADeadShardHoldsBackNoOtherAnswer(t *testing.T) {
 		r.await("only that write is open", func() bool { return r.calls.work.Load() == 1 })
 
 		// Once the backend calls the shard stuck, only the door's own call waits for it.
-		stuck := func(c *call.Call) {
-			reply(c, (&api.Answer{Outcome: api.Outcome_UNKNOWN, Cause: api.Cause_TIMED_OUT, Stuck: true}).Response())
-		}
 		for range 2 {
-			h.letGo(stuck)
+			h.letGo(callStuck)
 			r.await("the door asks for the owner", func() bool { return h.count() == 1 })
 			answers := send.writes(r, mixed...)
 			require.Equal(t, []string{"1 after 0", "NO_OWNER", "3 after 1"}, summary(answers))
@@ -302,7 +328,7 @@ func TestADeadShardHoldsBackNoOtherAnswer(t *testing.T) {
 			require.True(t, r.fetch("/v1/history?field=f&wait=1m&key="+keyBeside("far"), "").answer(t).Stuck)
 			require.Equal(t, 1, h.count())
 		}
-		h.letGo(func(c *call.Call) { reply(c, &api.Response{Response: &api.Response_Route{Route: &api.Route{}}}) })
+		h.letGo(applyAsOwner)
 		r.await("the shard is tried again", func() bool { return r.door.stuck.count.Load() == 0 })
 		require.Equal(t, []string{"4 after 0"}, summary(send.writes(r, by("a", keyBeside("far"), 4, 0))))
 	})

@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ import (
 // A request for a shard without an owner waits for one, so that a failover is only a pause. But over HTTP it holds a
 // connection meanwhile, and holds back the answer to its batch. So once the backend has called a shard stuck, the door
 // refuses that shard's requests at once. One call of its own waits in their place, and ends this as soon as there is an owner.
+//
+// Shards seldom die alone, and a client would wait once for each. So the first that is stuck has the door ask about all.
 
 // stuckMemory is how long that goes on after the last request for the shard. It outlasts any client's pause between attempts.
 const stuckMemory = time.Minute
@@ -24,6 +27,8 @@ type stuckShards struct {
 	mu    sync.Mutex
 	// asked has, for each stuck shard, when a client last wanted it.
 	asked map[uint32]time.Time
+	// surveyed is when the door last asked about all shards.
+	surveyed time.Time
 }
 
 // list lets an outbox give no id to a write that could only wait.
@@ -63,14 +68,37 @@ func (d *door) noteStuck(c *call.Call, response *api.Response) {
 		s.asked[shard] = time.Now()
 		s.count.Add(1)
 		go d.awaitOwner(shard, string(c.Brief().Key()))
+		if time.Since(s.surveyed) > stuckMemory/2 {
+			s.surveyed = time.Now()
+			go d.survey(shard)
+		}
 	}
+}
+
+// survey asks for the owner of every shard but one, as far as there is room. Their replies go to noteStuck as any do.
+func (d *door) survey(but uint32) {
+	asked := make([]bool, d.shards.Load())
+	asked[but] = true
+	var calls []*call.Call
+	replies := make(chan *httpCall, len(asked))
+	for i := 0; len(calls) < len(asked)-1 && !d.quota.full(); i++ {
+		key := strconv.Itoa(i)
+		if shard := api.ShardOf(key, len(asked)); !asked[shard] {
+			asked[shard], calls = true, append(calls, &d.newCall(new(pass), routeOf(key), replies).call)
+		}
+	}
+	d.backend.Submit(calls...)
+}
+
+func routeOf(key string) *api.Request {
+	return &api.Request{Request: &api.Request_Route{Route: &api.KeyRequest{Key: key}}}
 }
 
 // awaitOwner does not spin, as the backend says that a shard is stuck only of a call that has waited its whole time.
 func (d *door) awaitOwner(shard uint32, key string) {
 	s := &d.stuck
 	for stuck := true; stuck; {
-		response := d.ask(new(pass), &api.Request{Request: &api.Request_Route{Route: &api.KeyRequest{Key: key}}})
+		response := d.ask(new(pass), routeOf(key))
 		s.mu.Lock()
 		if stuck = response.GetAnswer().GetStuck() && time.Since(s.asked[shard]) < stuckMemory && !d.hasStopped(); !stuck {
 			delete(s.asked, shard)
