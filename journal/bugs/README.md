@@ -13,7 +13,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
-- [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-outbox-backup](old-outbox-backup.md)
@@ -38,7 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
-- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) still delay the others.
+- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
@@ -103,6 +102,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
+- [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
@@ -222,6 +222,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
+- [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
