@@ -58,7 +58,7 @@ var plantedTimeBugs = []plantedBug{
 		old:  "c.borneOut() - own.mono", new: "own.guess - own.mono",
 	},
 	{
-		name: "floor-takes-a-logs-lead", breaks: TrueTime,
+		name: "floor-takes-a-logs-lead", breaks: TrueTime, script: "TestSmallLeapsDoNotAddUp",
 		file: "engine/clock/clock.go",
 		old:  "int64(time)-Lead(len(c.rows)).Microseconds()", new: "int64(time)",
 	},
@@ -129,7 +129,7 @@ var plantedTimeBugs = []plantedBug{
 		old:  "return window + window/15, ", new: "return 2 * window, ",
 	},
 	{
-		name: "jumps-age-ids", breaks: FullWindow, seeds: ClockSeeds,
+		name: "jumps-age-ids", breaks: FullWindow, script: "TestAJumpAgesNoIdAndRevivesNone",
 		file: "engine/once/times.go",
 		old:  "minus(step, s.Jumped), window)", new: "step, window)",
 	},

@@ -174,16 +174,19 @@ func TestSmallLeapsDoNotAddUp(t *testing.T) {
 	for _, leap := range []time.Duration{900 * time.Millisecond, 1800 * time.Millisecond} {
 		t.Run(leap.String(), func(t *testing.T) {
 			tellOn(t, shape, func(s script) {
-				owner, _, _ := s.cast()
+				owner, follower, _ := s.cast()
 				for apart := 5 * time.Millisecond; apart < 200*time.Millisecond; apart += 15 * time.Millisecond {
 					for range 4 {
 						owner.leap(leap, true)
+						s.submitWrite(owner, s.stamped(follower))
 						s.runFor(apart)
 						if p := owner.process; p.tellsTime() && s.ahead(p.clusterTime()) > 3*time.Second {
 							s.violate(TrueTime, "one clock has put the time of %v ahead by %v", owner, s.ahead(p.clusterTime()))
 						}
 					}
-					s.runFor(time.Second)
+					// Others may be misled by the ages of the rows that it passes on, but not for long.
+					s.runFor(1500 * time.Millisecond)
+					s.keepsTrueTime(time.Second / 2)
 				}
 			})
 		})
