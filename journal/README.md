@@ -99,6 +99,7 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
 - [One all-clear](all-clear.md): what a replica must be to count, for `settled`, `/readyz` and `status`
 - [Last copies, cold copies and untrue reports](last-copies.md): one bad bit on each node founded a new cluster
 - [Time that names, and time that destroys](time.md): the design that replaced these two
+- [Judging time by true time](judging-time.md): its checks in the simulator
   - [A minority's clocks set the time](minority-clocks.md)
   - [No one clock is believed](wrong-clocks.md)
 - [Calls that did not find their owner](finding-the-owner.md)

@@ -39,20 +39,16 @@ func (s script) lives(m *machine, wr *write, life, mayBeLate time.Duration) {
 // putOffBy is how late an outage may make a record: by its length, the start, and the time since its idle shard last logged.
 func putOffBy(down time.Duration) time.Duration { return down + 8*time.Second }
 
-// A new owner has counted since it got the last entry. One that has restarted can't have, and an idle shard logs only every 5 s.
+// A new owner has counted since it got the last entry. One that has restarted is given one that is a tick old at most.
 func TestAFailoverPutsOffNoDeadline(t *testing.T) {
-	for name, down := range map[string]time.Duration{"the owner stays down": forGood, "it comes back": 20 * time.Second} {
+	for name, c := range map[string]struct{ down, late time.Duration }{"the owner stays down": {forGood, 0}, "it comes back": {20 * time.Second, 2 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 3, func(s script) {
 				owner, follower, _ := s.cast()
 				wr := s.applyFor(owner, time.Minute)
 				s.runFor(9 * time.Second)
-				owner.restart(powerCut, down)
-				late := 5 * time.Second
-				if down == forGood {
-					late = 0
-				}
-				s.lives(follower, wr, time.Minute, late)
+				owner.restart(powerCut, c.down)
+				s.lives(follower, wr, time.Minute, c.late)
 			})
 		})
 	}

@@ -25,7 +25,7 @@ func TestOneClockExpiresNothingEarly(t *testing.T) {
 		s.rest()
 		s.runFor(sent + 19*time.Second - s.now)
 		s.Equal(1, s.count(follower))
-		s.runFor(2*time.Second + 3*time.Second) // The new process has not counted the time before it.
+		s.runFor(2 * time.Second)
 		s.Zero(s.count(follower))
 		s.replays(follower, wr)
 		s.Zero(s.count(follower))
