@@ -1,3 +1,63 @@
 # CI
 
-The stages, and why they are laid out so.
+**The problem.** `.ci/run` took 36 minutes on 32 cores, and its first failure ended it. It also had blind spots: no whole node ran under
+the race detector, nothing ran `-planted` or `-guards`, and an expected failure that went wrong in a new way counted as a skip.
+
+**The choice.** Stages run side by side in lanes. A lane with real nodes has cores of its own, and the others run at idle priority on all cores.
+
+## What each stage costs
+
+Measured on the code of 1.1.0 or just after, on six cores of a 32-core machine whose load was 20 to 70. Two or three stages often shared
+those six, so the times are high. `.ci/run` prints such a table for each run.
+
+| Stage | CPU, s | Took, s | Its longest chain |
+|---|---|---|---|
+| Compiling all three ways, with an empty cache | 1,200 and more | 130, eight packages at once | SQLite for Node.js, 80 s |
+| `race-nodes` | 1,650 | 525, six tests at once | following a backup through faults, up to 370 s |
+| `race` | 1,050 | | the store, 240 s of CPU |
+| `plain` | 780 | 390, six at once | the catalog, 150 s |
+| `readme` | 630 | 180 | |
+| `conformance` | 1,280 | 660, six at once | Java's 200 kills, 320 s |
+| `known` and `known-waits` | about 500 | 1,400 and 670, one at a time | 100 s and 150 s |
+| `waits`, `race-waits` | 110, 340 | 95, 300 | the drills |
+| `simulator`, `race-simulator` | 790, 1,130 | 230, 340 | the hard scenarios, 130 s |
+| `known-simulator` | about 900 | | the sweep's seed 1420, 290 s |
+| `guards`, all 141 | 470 | 80 | |
+| `planted`, all 250 | 5,700 | | a hunt that finds nothing, 1,000 s of CPU |
+
+With a sixth of the planted bugs that is about 12,000 s, or six minutes of 32 cores. So the 36 minutes were no want of CPU: most tests of real nodes wait for timers,
+and each pass waited for its one slowest package. The lanes are cut so that each should end within about nine minutes.
+Two cores need an hour and a half or more for the same work.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Start everything at once on all cores | `go test` sizes itself to the machine, so five stages would start 160 clusters together. Starved nodes were behind most tests that failed now and then. |
+| Give every stage cores of its own | The simulator's stages are a third of the CPU and read no clock, while the real nodes' cores are idle half of the time. |
+| Run the simulator's expected failures beside the other scripts, at a lower priority | Tried. At nice 19 on full cores one got no CPU, and passed its time limit. They now have a lane, and the sweep's seeds play side by side: 290 s in place of about 600. |
+| Run a script again if it comes to no verdict | That hides a node that fails now and then. No script on real nodes needed it, even on crowded cores. |
+| Draw the share of planted bugs from the commit, or at random | A change to a document could then fail where the commit before it passed, and mending one bug's test would draw others. It is drawn from the engine's source. |
+| Tell new code from old by a list of files | New functions in old files would go unchecked. The linters judge the lines that differ from 1.1.0, which needs the history. |
+| Linters from conda-forge, for ruff | Debian's come with the installer that CI already needs, and their versions stay put. |
+
+`go test ./...` is the only thing that runs twice, since the thorough tests include it. It is what a newcomer runs, at other sizes and with cgo.
+The Go library's conformance no longer runs in the plain and the race passes, where the detector saw only the suite, and neither the library nor the nodes.
+
+## What the new checks found
+
+- **The race detector found no race** in whole nodes, through all of `./test` and the drills. A planted race did end its node and fail the test.
+  A slow node showed something else: `waybill init` returned while 64 of 2,000 shards were short of a replica, so the manual's next command,
+  `waybill status`, exited 2. `init` now waits for them. The drills have no room under the detector, so there they judge answers and not waits.
+- **Two of 141 guards were missed by no test**: that a heartbeat tells of no entry beyond the commit, and that a request for a vote waits for no sync. Each now has one.
+- **Three of 250 planted bugs get away.** They are named in `planted_test.go`, and reported as skipped.
+  - `copy-not-noticed` survives 20,000 seeds. A second defence probably hides it.
+  - `voter-campaigns-at-once` and `idle-nodes-follow-each-other` pass their scripts.
+
+  Six more need from 1,500 to 6,000 seeds, and a change of the dice could lose them. They want scripts.
+- **A script of the simulator took a broken promise for its expected miss**, if the same run had both. That now exits 3, as does a node's panic in any script.
+
+## Ports
+
+The release's tests ran nodes on their usual ports at fixed loopback addresses, and two runs clashed. They now draw the addresses.
+All other tests already asked for free ports.
