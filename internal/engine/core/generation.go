@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -50,7 +51,8 @@ func (c *Core) Survivor(shard uint32, generation uint64) *shard.Replica {
 	return r
 }
 
-// Recover is refound for a survivor's data. The lost replicas may have decided any id up to now.
+// Recover is refound for a survivor's data. All nodes have the new lineage by now, so machines that were given up get no more rows.
+// Their time can still run on by the lead, and they can serve for a cluster lease.
 // WasAhead, if not nil, is an operator's word for how far their time was ahead of the wall clocks.
 func (c *Core) Recover(summary shard.Summary, generation uint64, wasAhead *time.Duration, data state.Staged, reply func(installed bool)) {
 	latest, err := c.clock.Latest(wasAhead)
@@ -62,8 +64,10 @@ func (c *Core) Recover(summary shard.Summary, generation uint64, wasAhead *time.
 	if times.Fence == entry.Closed {
 		times.Fence = c.layout.Restore.Fence // It had not heard that its restore ended.
 	}
-	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(latest, times.Time)))
-	times.Fence = max(times.Fence, times.Lost)
+	lead, lease := uint64(clock.Lead(len(c.layout.Nodes)).Microseconds()), uint64(clock.Lease(c.layout.Window).Microseconds())
+	times.Lost = max(times.Lost, once.Policy{Window: c.layout.Window}.FenceAt(max(latest, times.Time)+lead))
+	// The tenth is for clocks that are being steered.
+	times.Fence = max(times.Fence, times.Lost, max(latest, times.Time)+lease+lease/10)
 	c.refound(c.layout.ID, summary, generation, data, reply)
 }
 

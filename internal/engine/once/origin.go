@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // Origin is how the lineage in an id stands to a shard. Every copy of the id carries the same lineage,
@@ -11,8 +12,10 @@ import (
 type Origin int
 
 const (
-	// Here: the id has no lineage, or one that has all of the shard's recoveries.
-	Here Origin = iota
+	// Untold: the id has no lineage, so only the fence by time can tell.
+	Untold Origin = iota
+	// Here: its lineage has all of the shard's recoveries, so no replica that was given up has decided it.
+	Here
 	// OtherCluster: a cluster that this one replaces may have decided it.
 	OtherCluster
 	// BeforeRecovery: the replicas that the shard's recovery gave up may have decided it.
@@ -20,6 +23,11 @@ const (
 	// UnknownRecovery: this node's map lacks the id's recovery, which may have given this very replica up.
 	UnknownRecovery
 )
+
+// mayBeLost reports whether an unrecorded id may have applied in entries that a forced recovery gave up.
+func (a Attempt) mayBeLost(t entry.Times) bool {
+	return a.Origin == BeforeRecovery || a.Origin != Here && a.Seq < t.Lost
+}
 
 // Origins finds the origins of ids under one map.
 type Origins struct {
@@ -36,7 +44,10 @@ func (o *Origins) Use(layout *cluster.Map) {
 
 // Of returns the origin of an id with the given lineage.
 func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
-	if lineage.IsZero() || lineage == o.name {
+	switch lineage {
+	case cluster.LineageName{}:
+		return Untold
+	case o.name:
 		return Here
 	}
 	return o.ofOther(lineage, shard)

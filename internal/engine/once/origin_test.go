@@ -24,7 +24,7 @@ func TestOriginsGoByEachShardsOwnRecovery(t *testing.T) {
 	var origins Origins
 	origins.Use(layout)
 	for lineage, want := range map[cluster.LineageName][3]Origin{
-		{}:                         {Here, Here, Here},
+		{}:                         {Untold, Untold, Untold},
 		ours(0):                    {Here, BeforeRecovery, BeforeRecovery},
 		ours(70):                   {Here, BeforeRecovery, BeforeRecovery},
 		ours(20):                   {Here, Here, BeforeRecovery},
@@ -50,4 +50,12 @@ func TestLineageFencesAnIDWhateverItsSeq(t *testing.T) {
 			require.Equal(t, api.Outcome_APPLIED, LookUp(attempt, record, times, times.KeptFrom).Outcome)
 		}
 	}
+}
+
+// A device goes on queueing while a recovered shard is closed. No lost replica can have seen those ids.
+func TestIDWithTheNewLineageIsNeverLost(t *testing.T) {
+	times := entry.Times{Time: 500, Horizon: 100, KeptFrom: 50, Lost: 200, Fence: 300}
+	attempt := Attempt{Seq: 150, Origin: Here}
+	require.Equal(t, Fenced, Policy{Window: time.Minute}.Judge(attempt, times, state.Found{}))
+	require.Equal(t, api.Cause_NEVER_ARRIVED, LookUp(attempt, state.Found{}, times, times.KeptFrom).Cause)
 }

@@ -83,7 +83,7 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Recorded
 	case a.Origin == UnknownRecovery:
 		return Elsewhere
-	case a.Seq < t.Lost, a.Origin == BeforeRecovery:
+	case a.mayBeLost(t):
 		return Lost
 	case found.Latest > a.Seq:
 		return Superseded
@@ -113,7 +113,7 @@ func (v Verdict) Answer() *api.Answer {
 	case Lost:
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
 	case Fenced:
-		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the cluster was restored, and the restored data does not have it")
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the shard was opened after a restore or a recovery, and its data does not have it")
 	case ClockAhead:
 		return api.Refusal(api.Cause_CLOCK_AHEAD, "seq is ahead of cluster time: take new seqs from `now`")
 	case Waiting:
@@ -132,7 +132,7 @@ func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.A
 		return call.DecodeAnswer(found.Record.Answer)
 	case a.Origin == UnknownRecovery:
 		return Elsewhere.Answer()
-	case seq < t.Lost, a.Origin == BeforeRecovery:
+	case a.mayBeLost(t):
 		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.
 		answer := Lost.Answer()
 		if found.Latest > seq {

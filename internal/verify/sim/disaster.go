@@ -166,6 +166,7 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, re
 	w.rewind(l, was, append(kept, c.entries...))
 	if recovers {
 		w.resettle(l, was)
+		l.closedUntil = w.now + max(w.shape.window/15, 10*time.Second)
 	}
 	l.last = &loggedEntry{index: c.summary.Applied.Index, times: c.summary.Times}
 	l.groups[0].from = l.last.index
@@ -240,6 +241,14 @@ func (w *world) rewind(l, was *ledger, kept [][]byte) {
 	}
 }
 
+// closedFor is some seconds more than a new generation waits.
+func (w *world) closedFor() time.Duration {
+	if w.layout().Restore != nil {
+		return w.shape.window/15 + 6*time.Second
+	}
+	return max(w.shape.window/15, 10*time.Second) + 6*time.Second
+}
+
 // hauntAll sends the ids from before a disaster again, from now until well after its fence.
 func (w *world) hauntAll() {
 	byID := func(a, b *write) int {
@@ -247,7 +256,7 @@ func (w *world) hauntAll() {
 	}
 	for _, wr := range slices.SortedFunc(maps.Values(w.writes), byID) {
 		for range 2 {
-			w.after(w.dice.between(0, w.shape.window/15+6*time.Second), func() {
+			w.after(w.dice.between(0, w.closedFor()), func() {
 				w.transmit(pick(w.dice, wr.copy, wr.copy, wr.cancel, wr.lookUp)(), wr, func(*api.Response) {})
 			})
 		}

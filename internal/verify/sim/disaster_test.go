@@ -36,18 +36,18 @@ var plantedDisasterBugs = []plantedBug{
 	},
 	{
 		name: "lost-id-called-not-applied", breaks: TrueRefusals, seeds: DisasterSeeds,
-		file: "engine/once/table.go",
-		old:  "case a.Seq < t.Lost, ", new: "case ",
+		file: "engine/once/origin.go",
+		old:  " || a.Origin != Here && a.Seq < t.Lost", new: "",
 	},
 	{
 		name: "lost-id-called-superseded", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/once/table.go",
-		old:  "case seq < t.Lost, ", new: "case seq < t.Lost && found.Latest <= seq, ",
+		old:  "case a.mayBeLost(t):\n\t\t//", new: "case a.mayBeLost(t) && found.Latest <= seq:\n\t\t//",
 	},
 	{
 		name: "recovery-fences-only-the-survivors-time", breaks: TrueRefusals, seeds: DisasterSeeds,
 		file: "engine/core/generation.go",
-		old:  "FenceAt(max(latest, times.Time))", new: "FenceAt(min(latest, times.Time))",
+		old:  "FenceAt(max(latest, times.Time)+lead)", new: "FenceAt(times.Time+lead*0)",
 	},
 	{
 		name: "recovery-drops-the-tail", breaks: NothingLost, seeds: DisasterSeeds,

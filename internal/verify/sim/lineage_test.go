@@ -71,6 +71,11 @@ func init() { plantedBugs = append(plantedBugs, plantedLineageBugs...) }
 
 var plantedLineageBugs = []plantedBug{
 	{
+		name: "recovered-shard-opens-within-the-lease", breaks: OneOwner, seeds: DisasterSeeds,
+		file: "engine/core/generation.go",
+		old:  "+lease+lease/10", new: "+lease/10",
+	},
+	{
 		name: "packets-cross-lineages", breaks: SameEntries, seeds: RehearsalSeeds,
 		file: "base/cluster/meeting.go",
 		old:  "return g.Last == m.recoveryID(1) ||", new: "return true ||",

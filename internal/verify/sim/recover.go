@@ -63,7 +63,7 @@ func (w *world) loseMostDisks() {
 		m.disk, m.layout, oldDisk.gone = oldDisk, w.layouts[0], false
 	}
 	w.hauntAll()
-	w.strikeFor(w.shape.window/15 + 6*time.Second)
+	w.strikeFor(w.closedFor())
 	w.settle()
 	if w.shape.followUps > 0 {
 		w.reconcileAll()

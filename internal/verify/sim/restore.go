@@ -98,8 +98,11 @@ func (w *world) isShort(l *ledger) bool {
 	return owner == nil || !owner.process.core.Replica(l.shard).Describe().Settled
 }
 
-// checkOpen demands that a restore serves nobody before it has ended.
+// checkOpen demands that a restore serves nobody before it has ended, nor a recovered shard while old machines still could.
 func (w *world) checkOpen(a *attempt, response *api.Response) {
+	if l := w.ledgerOf(a.request.Key()); w.now < l.closedUntil && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
+		w.violate(OneOwner, "the %v gets %v within a cluster lease of its shard's recovery", a, response.Response)
+	}
 	if w.layout().Restoring() && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 		w.violate(TrueRefusals, "the %v gets %v from a restore that has not ended", a, response.Response)
 	}
