@@ -289,3 +289,30 @@ func TestRefusalsThatComeAndGoNeitherLoseNorAddPlaces(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesFindThatTheirShardIsBackBehindThousandsOfDeadReads(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		c := f.dial(config)
+		f.with(func() { f.nodes[1].health, f.nodes[2].health = killed, killed })
+		var waiting []*future
+		for range 300 {
+			waiting = append(waiting, issue(t.Context(), c, keyOn(1), "a"))
+		}
+		time.Sleep(5 * time.Second)
+		var read atomic.Int64
+		for range 2000 {
+			require.NoError(t, c.GetAsync(t.Context(), keyOn(2), func(*api.Record, error) { read.Add(1) }))
+		}
+		time.Sleep(15 * time.Second)
+		f.with(func() { f.nodes[1].health = healthy })
+		began := time.Now()
+		for _, w := range waiting {
+			w.applied(t)
+		}
+		require.Less(t, time.Since(began), 2*fakePark)
+
+		f.with(func() { f.nodes[2].health = healthy })
+		time.Sleep(2 * fakePark)
+		require.EqualValues(t, 2000, read.Load())
+	})
+}

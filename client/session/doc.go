@@ -30,7 +30,7 @@
 //	out      on a link, until an answer or evidence
 //	timed    until its delay is over, or a retry has a place in flight
 //	held     until its link's throttle has a place for it
-//	benched  until its turn among the calls whose refusals will last
+//	benched  until its turn among the calls whose refusals will last, or until its dead shard's scout is answered
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
 //	behind   until its predecessor in the lane is answered, or out on the same link

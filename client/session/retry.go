@@ -67,6 +67,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		}
 	case api.Cause_RESTORING, api.Cause_QUEUE_FULL:
 		s.sideline(w)
+		s.calls.bench.leaveShard(w) // The refusal may be of its record alone, so it is no scout for the others.
 		s.calls.bench.keepPlace(w)
 	}
 

@@ -77,7 +77,9 @@ func (s *Session) send(w *Call) bool {
 		s.calls.bench.freePlace(w)
 		return false
 	}
-	s.calls.benchIfDead(w)
+	if s.calls.benchIfDead(w); s.calls.bench.holdsBack(w) {
+		return false
+	}
 	if w.charged {
 		unpaid := &s.unpaid
 		if w.stuck() {

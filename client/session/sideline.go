@@ -22,6 +22,22 @@ type deadShard struct {
 	reads int
 	// triedAt is their place in the line. So the shard gets its turn even if each read gives up sooner.
 	triedAt time.Duration
+	// One read, the scout, asks for all, so that shards take turns and not calls. The others are in behind.
+	scout  *Call
+	behind callHeap
+}
+
+// holdsBack reports whether w, a read that is about to be sent, must leave that to its shard's scout.
+func (b *bench) holdsBack(w *Call) bool {
+	if w.dead == nil || b.dead[w.shard] != w.dead {
+		return false
+	}
+	if w.dead.scout == nil {
+		w.dead.scout = w
+	} else if w.dead.scout != w {
+		w.dead.behind.add(w, 0)
+	}
+	return w.dead.scout != w
 }
 
 // sideline follows a refusal that is likely to last. No later write of w's lane can end sooner.
@@ -82,6 +98,9 @@ func (b *bench) seated() int { return b.out + b.kept }
 
 // awaitOwner is for a benched call without a lane, whose shard has no owner.
 func (b *bench) awaitOwner(w *Call) {
+	if w.dead != nil && w.dead == b.dead[w.shard] {
+		return
+	}
 	b.leaveShard(w)
 	if b.dead[w.shard] == nil {
 		b.dead[w.shard] = &deadShard{triedAt: w.sentAt}
@@ -97,14 +116,22 @@ func (b *bench) leaveShard(w *Call) {
 	if w.dead.reads--; w.dead.reads == 0 && b.dead[w.shard] == w.dead {
 		delete(b.dead, w.shard)
 	}
+	if w.dead.scout == w {
+		if w.dead.scout = w.dead.behind.first(); w.dead.scout != nil {
+			b.line.add(w.dead.behind.take(), w.dead.triedAt)
+		}
+	}
 	w.dead = nil
 }
 
 // recall follows w's final answer, which shows that its shard serves.
 func (s *Session) recall(w *Call) {
 	b, l := &s.calls.bench, w.lane
-	if w.Request.GetMap() == nil {
+	if dead := b.dead[w.shard]; dead != nil && w.Request.GetMap() == nil {
 		delete(b.dead, w.shard)
+		for dead.behind.first() != nil {
+			b.line.add(dead.behind.take(), 0)
+		}
 	}
 	if l == nil || !l.stuck {
 		return
