@@ -167,6 +167,11 @@ func manyFeeds(t *testing.T, r *rig) {
 
 // killShard kills the majority of the parcel's shard. It returns a key whose shard serves, and what brings the first back.
 func killShard(t *testing.T, r *rig) (other string, revive func()) {
+	other, kill := aimAtShard(t, r)
+	return other, kill()
+}
+
+func aimAtShard(t *testing.T, r *rig) (other string, kill func() (revive func())) {
 	replicas := func(key string) []string {
 		var route struct{ Replicas []string }
 		r.read("/v1/route", url.Values{"key": {key}}, &route)
@@ -181,17 +186,28 @@ func killShard(t *testing.T, r *rig) (other string, revive func()) {
 			victims = []string{own[0], slices.DeleteFunc(replicas(parcel), func(node string) bool { return node == own[0] })[0]}
 		}
 	}
-	for _, name := range victims {
-		r.cluster.Node(name).Kill()
+	return other, func() func() {
+		for _, name := range victims {
+			r.cluster.Node(name).Kill()
+		}
+		return func() { require.NoError(t, r.cluster.Node(victims[0]).Restart()) }
 	}
-	return other, func() { require.NoError(t, r.cluster.Node(victims[0]).Restart()) }
 }
 
 // outboxDeadShard has one shard's writes wait, in order, while another shard's go on.
 func outboxDeadShard(t *testing.T, r *rig) {
-	other, revive := killShard(t, r)
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
+	other, kill := aimAtShard(t, r)
+	// A write that needs a claim waits for the shard of its stream's record, so that must be one that serves.
+	var d *driver
+	for stream := ""; d == nil || api.ShardOf(api.ClaimKey(stream), shards) != api.ShardOf(other, shards); {
+		if d != nil {
+			d.kill()
+		}
+		settings, _ := withOutbox(t)
+		d = r.start(settings)
+		stream = d.wait(d.put("shows the stream", "")).ID.Client
+	}
+	revive := kill()
 	d.put(parcel, "first")
 	d.put(parcel, "second")
 	requireApplied(t, d.wait(d.put(other, "elsewhere")), collected(1)...)

@@ -9,15 +9,15 @@ import (
 
 // scan is a write as the application knows it, in whichever copy of the file.
 type scan struct {
-	name, key string
-	size      int64
+	name, key, stream string
+	size              int64
 	// Nodes refuse one that is malformed, and a gateway swallows one that is poison. One that fails has a condition that does not hold.
 	malformed, poison, fails bool
 	// earlier has those that were unsettled in its file when it was put.
 	earlier []*scan
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
-	everApplied, mayDouble, cancelled bool
-	results                           []*Answer
+	everApplied, mayDouble, cancelled, old bool
+	results                                []*Answer
 }
 
 // record is an entry of a shard's log: a completion record, and a scan or a claim if it applied one.
@@ -48,6 +48,8 @@ type cluster struct {
 	restores, recoveries int
 	restoredAt           int64
 	lostClaims           bool
+	// missed has each stream, with a shard's number, in which a search has found no sign.
+	missed map[Item]bool
 }
 
 func (c *cluster) lineage() string { return fmt.Sprintf("c%dr%d", c.restores, c.recoveries) }
@@ -218,7 +220,12 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 		case Cancel:
 			r.Answers = append(r.Answers, c.cancel(id, scans[i].key))
 		case Look:
-			r.Answers = append(r.Answers, c.lookUp(c.shardOf(scans[i].key), id))
+			s := c.shardOf(scans[i].key)
+			a := c.lookUp(s, id)
+			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Cause == "LOST" && a.Position == 0) {
+				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true
+			}
+			r.Answers = append(r.Answers, a)
 		}
 	}
 	return r

@@ -24,7 +24,8 @@ func (m *Machine) ShouldWait(now int64, key string) bool {
 // Put queues a write. The next step saves it.
 func (m *Machine) Put(now, number int64, key string, size int64) {
 	m.now = now
-	if m.own.claims >= maxClaims {
+	// If the record's shard is dead, only the writes that are queued already need wait for it.
+	if m.own.claims >= maxClaims || m.own.trouble != nil && m.own.trouble.Stuck {
 		m.own = m.newStream()
 	}
 	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}

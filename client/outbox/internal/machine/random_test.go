@@ -17,7 +17,9 @@ var seeds = flag.Uint64("seeds", 300, "how many seeds to play for each mix of fa
 var mixes = []string{
 	"",
 	"copy",
+	"copy sleep",
 	"copy sleep old",
+	"copy sleep cancel",
 	"copy late sleep forget cancel",
 	"copy late sleep forget restore old",
 	"late sleep forget recover restore cancel old",
@@ -135,10 +137,10 @@ func play(t testing.TB, seed uint64, mix string) *world {
 
 	// The price: a claim is lost, and a copy of the file looks for its write before that has applied, or after it is forgotten.
 	for _, s := range w.scans {
-		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1
+		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1 && w.missed[Item{Client: s.stream, Number: int64(slices.Index(w.shards, w.shardOf(s.key)))}]
 	}
 	w.check()
-	if has("late") || has("old") {
+	if has("late") || slices.ContainsFunc(w.scans, func(s *scan) bool { return s.cancelled || s.old }) {
 		return w
 	}
 	for _, s := range w.scans {
@@ -184,7 +186,7 @@ func (d *device) queueOldWrites(copied bool) {
 			s.everApplied, s.mayDouble = true, d.keep < 7*day
 			d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 		}
-		used[d.shardOf(s.key)] = true
+		used[d.shardOf(s.key)], s.old = true, true
 		d.queue(s, write)
 	}
 }

@@ -77,10 +77,11 @@ func (m *Machine) resolve(l *lane) bool {
 			floor = max(floor, e.Seq)
 		}
 	}
-	// passed says that a later write was decided, or may have been. explained says that a later record is of no such write.
-	passed, explained := false, false
+	// passed says that a later write was decided, and doubted that one may have been.
+	// explained says that the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+	passed, doubted, explained := false, false, false
 	for _, e := range ids {
-		explained = explained || e.listedSeq > e.Seq
+		explained = explained || e.listedSeq > e.Seq || e.Floor > e.Seq
 	}
 	for _, e := range slices.Backward(ids) {
 		a := e.answer
@@ -90,17 +91,20 @@ func (m *Machine) resolve(l *lane) bool {
 			explained = true
 		case !isDecision(a) && e.listedSeq > e.Seq:
 			m.void(e, floor)
-		case isDecision(a) || a.Outcome == "EXPIRED" || passed:
+		case a.Outcome == "EXPIRED":
+			m.finish(e, a)
+			doubted = true
+		case isDecision(a) || passed:
 			m.finish(e, a)
 			passed = true
 		case neverArrived(e):
 			m.void(e, floor)
-		case explained || e.Floor > e.Seq:
+		case explained && !doubted:
 			m.void(e, floor)
 			e.Lineage = "" // It must be looked for above the floor.
 		default:
 			m.finish(e, sentElsewhere)
-			passed = true
+			doubted = true
 		}
 	}
 	if len(l.writes) > len(ids) && l.writes[len(ids)].stream == ids[0].stream {

@@ -34,6 +34,13 @@ func (d *device) scanOffline(keys ...string) {
 	d.offline = false
 }
 
+func (d *device) keyApartFromClaims() (key string, claims *shard) {
+	if claims = d.shardOf(api.ClaimKey(d.life.machine.own.name)); claims == d.shardOf(here) {
+		return there, claims
+	}
+	return here, claims
+}
+
 func (w *world) expect(calls string, count int) {
 	w.t.Helper()
 	if w.calls[calls] != count {
@@ -144,6 +151,15 @@ var stories = []story{
 		w.shardOf(here).downUntil = 0
 		w.recover(w.shardOf(here), w.now)
 	}, "APPLIED APPLIED"},
+	{"dead-claims", "A backlog waits while the shard of its claims is dead. New writes get another stream.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		claims.downUntil = w.now + 8*second
+		d.scanOffline(key)
+		w.run(second)
+		if d.scan(key); d.trouble == nil || d.rows[2].Stream == d.rows[1].Stream {
+			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
+		}
+	}, "APPLIED APPLIED"},
 	{"refused-token", "No write gets an id while its token is refused, may only read, or is about to end.", func(w *world, d *device) {
 		w.refuses = api.Cause_UNAUTHENTICATED
 		d.scan(here)
@@ -176,16 +192,120 @@ var stories = []story{
 		d.open()
 	}, "APPLIED APPLIED APPLIED"},
 	{"lost-claim", "A recovery loses a claim and keeps its write. A backup finds the write's record, and does not send it again.", func(w *world, d *device) {
-		key := here
-		if w.shardOf(key) == w.shardOf(api.ClaimKey(d.life.machine.own.name)) {
-			key = there
-		}
+		key, claims := d.keyApartFromClaims()
 		d.scanOffline(key)
 		backup := d.copy()
 		w.drain(5 * second)
-		w.recover(w.shardOf(api.ClaimKey(d.life.machine.own.name)), 0)
+		w.recover(claims, 0)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED"},
+	{"lost-claim-and-shard", "As lost-claim, but the write's own shard was recovered too, so LOST names its record.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(claims, 0)
+		w.recover(w.shardOf(key), w.now)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
+	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
+		withIDs(d, here, here, here)
+		w.sleep(hour)
+		older := w.newDevice(d.file)
+		delete(older.rows, 2)
+		delete(older.rows, 3)
+		older.open()
+		w.drain(5 * second)
+		d.open()
+	}, "APPLIED,APPLIED APPLIED APPLIED"},
+	{"behind-a-renewed-write", "The file has the first write's new id, and the old ones of two more. That write's record is no sign of theirs.", func(w *world, d *device) {
+		seq := w.now - hour
+		for _, id := range []int64{w.now - second, seq + 1, seq + 2} {
+			d.queue(w.newScan(here), Write{Stream: "van/a", Seq: id, Lineage: w.lineage()})
+		}
+		d.open()
+	}, "APPLIED APPLIED APPLIED"},
+	{"superseded-unexplained", "Ids are superseded by a record that neither the file nor the claims have. Nobody knows what became of their writes.", func(w *world, d *device) {
+		withIDs(d, here, here)
+		w.shardOf(here).add(record{client: d.rows[1].Stream, seq: w.now + second, answer: Answer{Outcome: "APPLIED"}})
+		d.open()
+	}, "EXPIRED EXPIRED"},
+	{"ids-expire-together", "A put gets no id beside one that is over half the grace old, of another lineage, or behind a write that has none.", func(w *world, d *device) {
+		w.window = minute
+		d.scan(there)
+		w.run(second)
+		putBeside := func(meanwhile func()) {
+			w.roundTrip = 6 * second
+			d.scan(here)
+			w.roundTrip = 30 * millisecond
+			meanwhile()
+			d.scan(here, here)
+			if d.rows[d.last-2].Seq == 0 || d.rows[d.last-1].Seq != 0 || d.rows[d.last].Seq != 0 {
+				w.t.Fatalf("the file has %v", d.rows)
+			}
+			w.drain(minute)
+		}
+		putBeside(func() { w.run(2500 * millisecond) })
+		putBeside(func() {
+			w.recover(w.shardOf(there), w.now)
+			d.life.token(0, 0)
+			d.step()
+			w.run(100 * millisecond)
+		})
+	}, strings.TrimSpace(strings.Repeat("APPLIED ", 7))},
+	{"no-id-past-a-waiting-write", "The limit leaves a write without an id. The next to its shard gets none, though there is room again.", func(w *world, d *device) {
+		w.maxInFlight = 2
+		d.open().scan(there)
+		w.run(second)
+		w.roundTrip = 3 * second
+		d.scan(here)
+		w.roundTrip = 30 * millisecond
+		w.intercept = func(call Call) (*Reply, bool) {
+			return &Reply{Refusal: new(refusal(api.Cause_OVERLOADED))}, call.Kind == Claim || call.Kind == Read
+		}
+		d.scan(there, here)
+		w.run(100 * millisecond)
+		d.scan(here)
+		w.run(second)
+		w.intercept = nil
+	}, "APPLIED APPLIED APPLIED APPLIED APPLIED"},
+	{"behind-a-fenced-id", "A fence by time shuts the first id out. The second is only looked up, so that it does not pass.", func(w *world, d *device) {
+		w.window, w.restoredAt = 3*second, w.now
+		d.queue(w.newScan(here), Write{Stream: "van/a", Seq: w.now - 1})
+		d.queue(w.newScan(here), Write{Stream: "van/a", Seq: w.now + 1})
+		w.intercept = func(call Call) (*Reply, bool) {
+			return &Reply{Answers: []Answer{refusal(api.Cause_NEVER_ARRIVED), refusal(api.Cause_OVERLOADED)}}, call.Kind == Send && w.calls[Send] == 1
+		}
+		d.open()
+		w.run(2 * second)
+		w.expect(Send, 1)
+	}, "APPLIED APPLIED"},
+	{"many-claims", "Once a stream has 1,000 claims, new writes get another.", func(w *world, d *device) {
+		stream := d.life.machine.own.name
+		w.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind == Claim && w.calls[Claim] == 1 {
+				return nil, true
+			}
+			return &Reply{Events: make([]string, maxClaims)}, call.Kind == Read
+		}
+		d.scanOffline(here)
+		w.drain(5 * second)
+		if d.scan(here); d.rows[d.last].Stream == stream {
+			w.t.Fatal("the stream goes on")
+		}
+	}, "APPLIED APPLIED"},
+	{"failed-commit-of-a-read", "A commit fails as a read is to leave. The next step has the read again.", func(w *world, d *device) {
+		w.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind == Claim && w.calls[Claim] == 1 {
+				w.diskErrors, d.waiting = 100, []waitingPut{{w.newScan(there), 0}}
+				w.after(w.roundTrip, func() { w.diskErrors = 0 })
+			}
+			return &Reply{Answers: []Answer{refusal(api.Cause_TIMED_OUT)}}, call.Kind == Claim && w.calls[Claim] == 1
+		}
+		d.scanOffline(here)
+		w.drain(5 * second)
+		w.expect(Read, 1)
+	}, "APPLIED "},
 	{"older-libraries", "Writes of 1.0.0 and 1.1.0: unsent, with an id, with a noted cancel, and sent since the file was saved.", func(w *world, d *device) {
 		seq, done := w.now-hour, Answer{Outcome: "APPLIED"}
 		d.queue(w.newScan(here), Write{Stream: "van/derived", Client: "van/1.0.0", Seq: seq})

@@ -46,7 +46,7 @@ type timer struct {
 
 func newWorld(t testing.TB, seed uint64, shards int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), roundTrip: 30 * millisecond, maxInFlight: 1000, calls: map[string]int{}}
-	w.cluster = cluster{now: 1_800_000_000 * second, window: 15 * minute, keep: day}
+	w.cluster = cluster{now: 1_800_000_000 * second, window: 15 * minute, keep: day, missed: map[Item]bool{}}
 	for range shards {
 		w.shards = append(w.shards, &shard{latest: map[string]int64{}, byID: map[Item]int{}})
 	}
@@ -165,7 +165,7 @@ func (d *device) put(scans ...*scan) {
 func (d *device) queue(s *scan, w Write) {
 	d.last++
 	w.Number, w.Key, w.Size = d.last, s.key, s.size
-	s.earlier = d.unsettledOf(s.key)
+	s.stream, s.earlier = w.Stream, d.unsettledOf(s.key)
 	d.rows[d.last] = row{w, s}
 }
 
@@ -211,6 +211,7 @@ func (d *device) step() {
 	}
 	for _, save := range out.Saves {
 		s := d.rows[save.Number].scan
+		s.stream = save.Stream
 		if d.rows[save.Number] = (row{save.Write, s}); save.Result != nil {
 			s.results = append(s.results, save.Result)
 			delete(d.rows, save.Number)
