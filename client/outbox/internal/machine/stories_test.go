@@ -155,7 +155,7 @@ var stories = []story{
 		key, claims := d.keyApartFromClaims()
 		claims.downUntil = w.now + 8*second
 		d.scanOffline(key)
-		w.run(second)
+		w.run(2 * second)
 		if d.scan(key); d.trouble == nil || d.rows[2].Stream == d.rows[1].Stream {
 			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
 		}
