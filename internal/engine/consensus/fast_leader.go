@@ -101,7 +101,11 @@ func (r *Raft) replicate(data []byte) {
 // feed sends a follower the entries that it has not been sent, for as long as there is room.
 func (r *Raft) feed(f *follower) {
 	for f.sent < r.Last().Index && !r.isFull(f) && r.host.HasRoom(f.id) {
-		entries := r.entries(f.sent+1, r.Last().Index+1, uint64(r.env.Limits.Of(limit.MessageBytes)))
+		size := r.env.Limits.Of(limit.MessageBytes)
+		if f.sent+1 < r.Last().Index {
+			size = min(size, r.host.Portion(f.id))
+		}
+		entries := r.entries(f.sent+1, r.Last().Index+1, uint64(size))
 		if len(entries) == 0 {
 			return
 		}

@@ -34,6 +34,8 @@ type Host interface {
 	// HasRoom reports whether a follower may be sent more entries now. If not, the
 	// fast path asks again at the next proposal or answer, or at SendMore.
 	HasRoom(id membership.ReplicaID) bool
+	// Portion returns how many bytes of entries one message to a follower should have at most.
+	Portion(id membership.ReplicaID) int
 	// Excuses reports whether a follower that has answered nothing sent since a time is only slow, or away.
 	Excuses(id membership.ReplicaID, since time.Duration) bool
 }

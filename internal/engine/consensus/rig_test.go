@@ -118,7 +118,9 @@ func (m *member) must(ok bool, format string, args ...any) {
 	}
 }
 
-func (m *member) Live(id membership.ReplicaID) bool    { return !m.member(id).away }
+func (m *member) Live(id membership.ReplicaID) bool { return !m.member(id).away }
+func (m *member) Portion(membership.ReplicaID) int  { return 1 << 30 }
+
 func (m *member) HasRoom(id membership.ReplicaID) bool { return !m.member(id).full }
 func (m *member) RoleChanged(raft.StateType)           {}
 func (m *member) MayVote(*pb.Message) bool             { return true }

@@ -71,6 +71,12 @@ func (h host) HasRoom(id membership.ReplicaID) bool {
 	return h.leader.ownership.hasRoomFor(id)
 }
 
+// Portion keeps one message from filling a thin link, on which heartbeats would wait behind it.
+func (h host) Portion(id membership.ReplicaID) int {
+	const least = 2 << 10
+	return max(h.roster.env.Peers.Room(id.Node()), least)
+}
+
 // Excuses spares the library a follower that it could do nothing for: one that is
 // not live, or that has lost nothing and has not had its packets for as long as it takes.
 func (h host) Excuses(id membership.ReplicaID, since time.Duration) bool {
