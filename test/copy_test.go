@@ -63,10 +63,14 @@ func TestCopyThatRanAtTheSameAddressesLeavesTheMapAlone(t *testing.T) {
 	require.NoError(t, errors.Join(n1.Restart(), n2.Restart()))
 	// Nothing shows that a map was refused, so n2 is given the time to ask for it, and to find the catalog down.
 	time.Sleep(10 * time.Second)
-	c.restart(n3)
+	require.NoError(t, n3.Restart())
+	c.awaitStatus("the disk of n1 has forked")
 	var view admin.Whereabouts
 	require.Eventually(t, func() bool { return getJSON(n2.URL()+admin.Prefix+"whereabouts", &view) }, patience, 50*time.Millisecond)
 	require.Less(t, view.Revision, copied)
+	n1.Kill()
+	require.NoError(t, n1.Wipe())
+	c.restart(n1)
 	begin(t, nil, "shard", "move", "0", "--to", "n3,n2,n1", c.addr()).succeeds()
 	require.Equal(t, "8000", c.record(n1, parcel).Counters["cod_cents"])
 }
@@ -95,21 +99,15 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	putIn(n3)
 	require.NoError(t, errors.Join(n1.Restart(), n2.Restart(), n3.Restart()))
-	for _, node := range []*devcluster.Node{n1, n2} {
-		c.awaitLogged(node, "n3 remembers more of this disk")
-	}
 	// The nodes can't tell this from two disks that have gone back, with n3 as the last to hold a write.
-	c.awaitStatus("n3 remembers more of the disk of n1,n2")
-	require.Eventually(t, func() bool {
-		return strings.Contains(c.verb(n1, "node", "do-without", "n3"), "n3 runs")
-	}, patience, 100*time.Millisecond)
+	c.awaitStatus("n3 remembers more of a waiting disk")
 	n3.Kill()
-	// The latest survey may still have it up.
 	require.Eventually(t, func() bool {
+		c.verb(n1, "node", "do-without", "n1", "n2", "--accept-loss")
 		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss"), "Give --anyway only if")
 	}, patience, 100*time.Millisecond)
 	require.Eventually(t, func() bool {
-		c.verb(n1, "node", "do-without", "n3", "--accept-loss", "--anyway")
+		c.verb(n1, "node", "do-without", "n1", "n2", "n3", "--accept-loss", "--anyway")
 		return !strings.Contains(readiness(n1)+readiness(n2), "do-without")
 	}, patience, 100*time.Millisecond)
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])

@@ -216,11 +216,13 @@ func TestSalvageRemembersThatOnlyAPeerKnewTheLogToBeShort(t *testing.T) {
 	c.restart(n1)
 	c.collect(n1, parcel)
 	reboot(n1)
-	c.Node("n3").Kill() // What is set aside then stays.
+	c.Node("n3").Kill() // It then stays in doubt.
 	require.NoError(t, os.RemoveAll(data))
 	require.NoError(t, os.Rename(old, data))
-	c.awaitSetAside(n1)
+	require.NoError(t, n1.Restart())
+	c.awaitLogged(n1, "this disk has gone back in time")
 	n1.Kill()
+	require.NoError(t, os.Rename(data, filepath.Join(n1.Dir, "set-aside-1")))
 	c.salvage(n1).fails("give --accept-loss")
 	c.salvage(n1, "--accept-loss").succeeds()
 }

@@ -25,7 +25,7 @@ func (d *disks) init(n *Node) {
 // noteRuns is for while no round runs, as the identity is the core's.
 func (d *disks) noteRuns() {
 	id := d.node.directory.Identity
-	d.own.Store(&identity.Identity{Disk: id.Disk, Runs: slices.Clone(id.Runs)})
+	d.own.Store(&identity.Identity{Disk: id.Disk, Runs: slices.Clone(id.Runs), Missed: id.Missed})
 }
 
 func (d *disks) Own() *identity.Identity { return d.own.Load() }

@@ -35,7 +35,7 @@ type Report struct {
 	Disputes bool `json:"disputes,omitempty"`
 	// Waits are those of its replicas that are in doubt, and its own for an accuser.
 	Waits []Wait `json:"waits,omitempty"`
-	// Accuser last showed a mark that its disk fails, and that it can neither believe nor refute.
+	// Accuser last showed a mark from which its disk has forked.
 	Accuser NodeID `json:"accuser,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool `json:"searching,omitempty"`

@@ -14,12 +14,16 @@ type Wait struct {
 	Silent bool `json:"silent,omitempty"`
 	// Accuses is set if that node is silent, and has shown that it remembers more of the waiting disk than that does.
 	Accuses bool `json:"accuses,omitempty"`
+	// Witness is a node whose mark has shown that the waiting disk is behind, or 0.
+	Witness NodeID `json:"witness,omitempty"`
 }
 
 // DescribeWaits tells an operator who is waited for, and how to end that.
 func (m *Map) DescribeWaits(waits []Wait) string {
 	var parts, names, accusers []string
+	var witness NodeID
 	for _, w := range waits {
+		witness = max(witness, w.Witness)
 		names = append(names, m.NameOf(w.For))
 		parts = append(parts, fmt.Sprintf("%s for %s", describeWaiting(w.Shards), m.NameOf(w.For)))
 		if w.Accuses {
@@ -32,7 +36,17 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 		return fmt.Sprintf("%s. %s has shown that a waiting disk lacks something, so unless it is from a copy of the cluster, "+
 			"`waybill node do-without %s` is likely to lose acknowledged writes, and refuses", text, strings.Join(accusers, " and "), strings.Join(accusers, " "))
 	}
-	return fmt.Sprintf("%s, or if that is gone for good or damaged too, give up any such writes with `waybill node do-without %s --accept-loss`", text, strings.Join(names, " "))
+	text += fmt.Sprintf(", or if that is gone for good or damaged too, give up any such writes with `waybill node do-without %s --accept-loss`", strings.Join(names, " "))
+	if witness != 0 {
+		text += fmt.Sprintf(". %s remembers more of a waiting disk than that does, and its history would prevail: if it is from a copy of the cluster, first stop it, and do without it too", m.NameOf(witness))
+	}
+	return text
+}
+
+// DescribeFork tells an operator that the witness remembers other runs of some nodes' disks than those have made, and how to choose.
+func DescribeFork(witness, forked string) string {
+	return fmt.Sprintf("the disk of %[2]s has forked: it has served, and so has another copy of it, which %[1]s remembers. They ignore each other, and both keep their data. "+
+		"To choose, stop either %[1]s or %[2]s, whichever has the history to give up, move its directory away, and start it on an empty one", witness, forked)
 }
 
 func describeWaiting(shards []uint32) string {

@@ -132,11 +132,17 @@ func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent 
 	return checks.Wait()
 }
 
-// runUnheard returns the nodes that are up, and yet silent to one that waits for them.
+// runUnheard returns the nodes that are up, and yet silent to one that waits for them, or on one side of a fork.
 func runUnheard(state *catalog.State, seen *survey.Survey) (nodes []cluster.NodeID) {
+	inFork := map[cluster.NodeID]bool{}
+	for id, report := range seen.Reports {
+		if seen.Answered(report.Accuser) {
+			inFork[id], inFork[report.Accuser] = true, true
+		}
+	}
 	for _, node := range state.Nodes {
 		for _, w := range seen.Reports[node.ID].Waits {
-			if w.Silent && seen.Answered(w.For) {
+			if (w.Silent || inFork[w.For]) && seen.Answered(w.For) {
 				nodes = append(nodes, w.For)
 			}
 		}
@@ -169,25 +175,24 @@ func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
 		}
 	}
 	for _, by := range slices.Sorted(maps.Keys(accused)) {
-		list = append(list, fmt.Sprintf("%[1]s remembers more of the disk of %[2]s than that does, so they ignore each other. "+
-			"Either the disk of %[2]s has gone back in time, or %[1]s is from a copy of the cluster that was tried out: "+
-			"start the bad one on an empty disk, and keep its directory", state.NameOf(by), strings.Join(names(state, accused[by]), ",")))
+		list = append(list, cluster.DescribeFork(state.NameOf(by), strings.Join(names(state, accused[by]), ",")))
 	}
 	return list
 }
 
 // allWaits puts the nodes' waits together.
 func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
-	shards, accuses := map[cluster.NodeID][]uint32{}, map[cluster.NodeID]bool{}
+	merged := map[cluster.NodeID]cluster.Wait{}
 	for _, report := range seen.Reports {
 		for _, w := range report.Waits {
-			shards[w.For] = append(shards[w.For], w.Shards...)
-			accuses[w.For] = accuses[w.For] || w.Accuses
+			m := merged[w.For]
+			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness)}
 		}
 	}
-	for _, node := range slices.Sorted(maps.Keys(shards)) {
-		slices.Sort(shards[node])
-		waits = append(waits, cluster.Wait{For: node, Shards: slices.Compact(shards[node]), Accuses: accuses[node]})
+	for _, node := range slices.Sorted(maps.Keys(merged)) {
+		w := merged[node]
+		w.Shards = slices.Compact(slices.Sorted(slices.Values(w.Shards)))
+		waits = append(waits, w)
 	}
 	return waits
 }

@@ -52,7 +52,7 @@ func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 		1: {Node: 1, Waits: []cluster.Wait{{For: 2, Silent: true}, {For: 3, Silent: true}}},
 		2: {Node: 2, Waits: []cluster.Wait{{For: 1, Silent: true}}, Accuser: 1},
 	}}
-	const accusation = "n1 remembers more of the disk of n2"
+	const accusation = "the disk of n2 has forked: it has served, and so has another copy of it, which n1 remembers"
 	require.Contains(t, describeWaits(state, seen), accusation)
 	require.Contains(t, describeWaits(state, seen), "do-without n3 --accept-loss")
 	require.NoError(t, checkNoneRunsUnheard(state, seen, []string{"n3"}))
@@ -72,4 +72,9 @@ func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 
 	seen.Reports[2] = cluster.Report{Node: 2, Ready: true, Accuser: 3}
 	require.Empty(t, describeWaits(state, seen))
+
+	// A third node hears both sides of a fork. To do without one would choose the other, and keep both running.
+	seen.Reports[2] = cluster.Report{Node: 2, Accuser: 1}
+	seen.Reports[3] = cluster.Report{Node: 3, Waits: []cluster.Wait{{For: 1}, {For: 2}}}
+	require.ErrorContains(t, checkNoneRunsUnheard(state, seen, []string{"n2"}), accusation)
 }

@@ -2,13 +2,13 @@ package core
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -23,13 +23,16 @@ const (
 	ExcusedWarning = "a peer has lost its disk, so this one is taken on trust: if it has gone back in time as well, writes may be lost"
 )
 
-// AccusedWarning is logged when a node can't tell whether its own disk is the bad one, or a peer's.
+// AccusedWarning is logged when a peer's mark shows that the disk has forked.
 const AccusedWarning = "this node and a peer ignore each other, and both keep their data"
 
 // doubt is what the node as a whole does about a start that was not proven.
 type doubt struct {
-	// open is set until the disk has it that every replica has made up for all that it may have lost.
-	open bool
+	// saving is set while a change of the identity is on its way to the disk. Verdict is the next to be accepted, or Sound.
+	saving   bool
+	verdict  identity.Verdict
+	evidence identity.Evidence
+	relapses uint64
 	// waived are the nodes that an operator has said to do without.
 	waived []cluster.NodeID
 	// waiting describes the waits as of checked, and is nil if there are none.
@@ -60,32 +63,102 @@ func (c *Core) beginRun(end uint64) error {
 			config.Logger.Warn(DoubtWarning, "reason", "the disk falls short of the mark that this machine has kept")
 		}
 	}
-	if len(id.Runs) == 0 {
-		id.Since = lastRecovery(c.layout)
-	}
 	if err := id.Begin(config.Nonce, end); err != nil {
 		return err
 	}
 	if config.Leads == nil {
 		config.Leads = make([]identity.Lead, c.layout.Shards)
-	} else if id.Doubted() {
-		for i := range config.Leads {
-			config.Leads[i].Forget()
-		}
 	}
+	c.forgetLeads()
 	c.keep(kept, config.Nonce)
 	if err := config.SaveIdentity(*id); err != nil {
 		return err
 	}
-	c.doubt.open = id.Doubted()
 	c.syncs = syncs{requested: end}
 	c.setSynced(end)
 	return nil
 }
 
+func (c *Core) forgetLeads() {
+	for i := 0; i < len(c.config.Leads) && c.config.Identity.Doubted(); i++ {
+		c.config.Leads[i].Forget()
+	}
+}
+
+// amend changes the identity once the change is durable, and then runs then. No other may be under way.
+func (c *Core) amend(change func(*identity.Identity), then func()) {
+	next := *c.config.Identity
+	change(&next)
+	c.doubt.saving = true
+	c.host.Go(func() error { return c.config.SaveIdentity(next) }, func() {
+		*c.config.Identity, c.doubt.saving = next, false
+		then()
+	})
+}
+
+// judge weighs our disk against a peer's mark. A verdict that must be saved first leaves the peer unheeded until then.
+func (c *Core) judge(from cluster.NodeID, h *liveness.Heartbeat) identity.Verdict {
+	id, evidence := c.config.Identity, c.peers.Evidence(from, h)
+	evidence.Empty = !c.peers.InContact(from) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.replica != nil || s.replacing })
+	verdict := id.Judge(evidence)
+	if verdict == identity.Behind || verdict == identity.Unsure {
+		c.doubt.verdict, c.doubt.evidence = verdict, evidence
+	}
+	return verdict
+}
+
+// tendVerdict puts all replicas in doubt, if a peer's packet has called for that.
+func (c *Core) tendVerdict() {
+	d := &c.doubt
+	if d.verdict == identity.Sound || d.saving {
+		return
+	}
+	verdict, evidence := d.verdict, d.evidence
+	if d.verdict = identity.Sound; c.config.Identity.Judge(evidence) == identity.Sound {
+		return // It came again while it was being saved.
+	}
+	// Shards that serve are not stopped to wait for a third node. The peer stays unheeded, and its next packet comes here again.
+	away := func(node cluster.NodeID) bool {
+		return !c.peers.InContact(node) && !c.knocks(node) && !slices.Contains(d.waived, node)
+	}
+	if id := c.config.Identity; id.TakesPart() && !id.Doubted() && c.Trusted() && !c.standing.health.ownerless && slices.ContainsFunc(c.standing.watched, away) {
+		return
+	}
+	c.amend(func(id *identity.Identity) { id.Accept(verdict, evidence) }, func() {
+		d.relapses++
+		c.forgetLeads()
+		c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
+			return c.peers.Agreed(node) != 0 || c.knocks(node)
+		}))
+		for _, l := range c.lanes {
+			l.shards.Nonce++
+		}
+		for _, s := range c.slots {
+			if replica := s.flushedReplica(); replica != nil {
+				replica.Relapse()
+				s.touch()
+			}
+		}
+	})
+}
+
+// knocks reports whether a node is unheeded only until a verdict is accepted.
+func (c *Core) knocks(node cluster.NodeID) bool {
+	verdict := c.peers.Verdict(node)
+	return verdict == identity.Behind || verdict == identity.Unsure
+}
+
 func (c *Core) tendDoubt() {
 	d := &c.doubt
-	if !d.open {
+	unnoted, skipping := false, []cluster.DiskID(nil)
+	for _, l := range c.lanes {
+		unnoted, skipping = unnoted || l.shards.Unnoted, append(skipping, l.shards.Skipping...)
+		l.shards.Unnoted, l.shards.Skipping = false, nil
+	}
+	if unnoted && !d.saving {
+		c.amend(func(id *identity.Identity) { id.TakePart(skipping...) }, c.peers.Rely)
+	}
+	if !c.config.Identity.Doubted() {
 		return
 	}
 	if !d.warned && slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.Excused }) {
@@ -106,22 +179,15 @@ func (c *Core) tendDoubt() {
 
 // liftDoubt clears the disk's name once every replica has made up for whatever it may have lost.
 func (c *Core) liftDoubt() {
-	id := c.config.Identity
 	inDoubt := func(s *slot) bool { return s.replica != nil && s.replica.InDoubt() }
-	if !id.Doubted() || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
+	if c.doubt.saving || !c.Trusted() || c.storeJobs.running || slices.ContainsFunc(c.slots, inDoubt) {
 		return
 	}
-	id.Clear()
-	for _, l := range c.lanes {
-		l.shards.Doubted, l.shards.Suspect, l.shards.Cut = false, false, false
-	}
-	cleared := *id
-	c.afterSync(func() {
-		c.host.Go(func() error { return c.config.SaveIdentity(cleared) }, func() { c.doubt = doubt{} })
-	})
+	c.doubt.saving = true
+	c.afterSync(func() { c.amend((*identity.Identity).Clear, func() { c.doubt.waiting = nil }) })
 }
 
-// accusation is a peer's mark that this disk fails, and that is neither believed nor refuted.
+// accusation is a peer's mark from which this disk has forked.
 type accusation struct {
 	by    cluster.NodeID
 	since time.Duration
@@ -134,15 +200,15 @@ func (c *Core) tendAccusation() {
 	case by != a.by:
 		*a = accusation{by: by, since: c.now.Mono}
 	case by != 0 && a.err == nil && c.now.Mono-a.since >= timeout.Longest:
-		a.err = fmt.Errorf("%s remembers more of this disk than the disk does. Either this one has gone back in time, or that one is from a copy "+
-			"of the cluster that was tried out: start the bad one on an empty disk, and keep its directory", c.layout.NameOf(by))
+		a.err = errors.New(cluster.DescribeFork(c.layout.NameOf(by), c.layout.NameOf(c.config.Self)))
 		c.config.Logger.Warn(AccusedWarning, "because", a.err)
 	}
 }
 
-// accused reports whether a disk that passed for proven must not begin to take part. No replica's doubt covers what it may have lost.
-func (c *Core) accused() bool {
-	return !c.Trusted() && !c.config.Identity.Doubted() && c.peers.Accuser() != 0
+// outvoted reports whether the disk has forked, and most of the node's peers may be of the other branch.
+func (c *Core) outvoted() bool {
+	away := func(node cluster.NodeID) bool { return !c.peers.InContact(node) }
+	return c.peers.Accuser() != 0 && 2*len(slices.DeleteFunc(slices.Clone(c.standing.watched), away)) < len(c.standing.watched)
 }
 
 // Vet weighs another node's disk. It is refuted if it does not live up to our marks of it,
@@ -159,10 +225,7 @@ func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
-	if c.accused() && c.hasWaited() {
-		return []cluster.Wait{{For: c.peers.Accuser(), Silent: true, Accuses: true}}
-	}
-	if !c.doubt.open || !c.hasWaited() {
+	if !c.config.Identity.Doubted() || !c.hasWaited() {
 		return nil
 	}
 	shards := map[cluster.NodeID][]uint32{}
@@ -178,9 +241,17 @@ func (c *Core) waits() (waits []cluster.Wait) {
 			}
 		}
 	}
+	isWitness := func(node cluster.NodeID) bool {
+		return slices.Contains(c.config.Identity.Witnesses, c.peers.Mark(node).Disk)
+	}
+	var witness cluster.NodeID
+	if i := slices.IndexFunc(c.standing.watched, isWitness); i >= 0 {
+		witness = c.standing.watched[i]
+	}
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
 		silent := node != c.config.Self && !c.peers.Live(node)
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && c.peers.Accuses(node)})
+		accuses := c.peers.Verdict(node) == identity.Forked || isWitness(node)
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Witness: witness})
 	}
 	return waits
 }
@@ -194,7 +265,7 @@ func (c *Core) unheard() []cluster.NodeID {
 
 // Witnesses returns the peers that may yet show that a disk in doubt has gone back, or that ignore it as a copy's.
 func (c *Core) Witnesses() []cluster.NodeID {
-	if !c.doubt.open {
+	if !c.config.Identity.Doubted() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
@@ -202,8 +273,8 @@ func (c *Core) Witnesses() []cluster.NodeID {
 	})
 }
 
-// WentBack reports whether one has, and the disk is kept all the same.
-func (c *Core) WentBack() bool { return c.peers.WentBack() }
+// WentBack reports whether one has, and the replicas have yet to make up for it.
+func (c *Core) WentBack() bool { return len(c.config.Identity.Witnesses) > 0 }
 
 // DoWithout is an operator's leave to go on without a node's word, for as long as this process
 // runs. It reports whether the node was waited for, and otherwise changes nothing.
@@ -211,13 +282,13 @@ func (c *Core) DoWithout(node cluster.NodeID) bool {
 	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
 		return false
 	}
-	if c.accused() {
-		c.peers.Dismiss(node)
-		return true
-	}
-	c.doubt.waived, c.doubt.checked = append(c.doubt.waived, node), 0
-	for _, l := range c.lanes {
-		l.shards.Waived = c.doubt.waived
-	}
+	c.waive(append(c.doubt.waived, node))
 	return true
+}
+
+func (c *Core) waive(nodes []cluster.NodeID) {
+	c.doubt.waived, c.doubt.checked = nodes, 0
+	for _, l := range c.lanes {
+		l.shards.Waived = nodes
+	}
 }

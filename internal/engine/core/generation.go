@@ -87,20 +87,6 @@ func (c *Core) issuedByRestore(shard uint32) bool {
 	return c.layout.Restore != nil && c.layout.Generation(shard) <= c.layout.Restore.Last
 }
 
-func isRecovery(m *cluster.Map, generation uint64) bool {
-	return generation > 0 && (m.Restore == nil || generation > m.Restore.Last)
-}
-
-// lastRecovery returns the latest generation that a recovery has issued, or 0.
-func lastRecovery(m *cluster.Map) (last uint64) {
-	for _, generation := range m.Generations {
-		if isRecovery(m, generation) {
-			last = max(last, generation)
-		}
-	}
-	return last
-}
-
 func (c *Core) retireSuperseded() {
 	for _, l := range c.lanes {
 		l.shards.Map = c.layout

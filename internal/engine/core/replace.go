@@ -17,6 +17,8 @@ type replacement struct {
 	// log and doubt are the replica's own, if it is being replaced by a later state of itself.
 	log   *raftlog.Log
 	doubt shard.Doubt
+	// relapses is the node's count by then.
+	relapses uint64
 	// purge is set if the state that is replaced may hold records that expire.
 	purge bool
 	// founds is set for the first replica of a generation.
@@ -96,7 +98,7 @@ func (c *Core) accept(r *replacement) bool {
 		c.decline(*r, false)
 		return false
 	case ours && exists:
-		r.log, r.doubt = s.replica.Log(), s.replica.Doubt()
+		r.log, r.doubt, r.relapses = s.replica.Log(), s.replica.Doubt(), c.doubt.relapses
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {
 			// The log may hold acknowledged entries beyond the snapshot, so it must stay.
 			c.decline(*r, true)
@@ -142,7 +144,7 @@ func (c *Core) replaced(r replacement) {
 	log.Restart(r.summary.Applied)
 	c.slots[r.summary.Shard].start(r.summary, log)
 	// A generation is offered only once, so its first replica has no past that a disk in doubt could have forgotten.
-	if r.log != nil || r.founds {
+	if r.log != nil && r.relapses == c.doubt.relapses || r.founds {
 		c.slots[r.summary.Shard].replica.Resume(r.doubt)
 	}
 	c.retireIfSuperseded(c.slots[r.summary.Shard])

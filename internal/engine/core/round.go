@@ -67,9 +67,7 @@ func (c *Core) Round(in *Input) error {
 		done()
 	}
 	for _, packet := range in.Packets {
-		if err := c.receive(packet); err != nil {
-			return err
-		}
+		c.receive(packet)
 	}
 	for _, node := range in.Gone {
 		c.peers.Gone(node, in.Mono)

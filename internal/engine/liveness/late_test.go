@@ -18,8 +18,7 @@ func (p *pair) talkLate(d, limit time.Duration, others ...*node) bool {
 		p.wait(timeout.Heartbeat)
 		queue = append(queue, p.a.heartbeat())
 		if beat%2 == 0 || time.Duration(len(queue))*timeout.Heartbeat > limit {
-			_, err := p.deliver(p.b, queue[0])
-			p.NoError(err)
+			p.deliver(p.b, queue[0])
 			queue = queue[1:]
 		}
 		p.send(p.b, p.a)
@@ -36,8 +35,7 @@ func (p *pair) exchange(a, b *node) {
 	b.Advance(p.now, b.own, b.pace)
 	for _, way := range [][2]*node{{a, b}, {b, a}} {
 		h := way[0].Heartbeat(way[1].id, 0)
-		_, err := way[1].Receive(way[0].id, &h, p.now)
-		p.NoError(err)
+		way[1].Receive(way[0].id, &h, identity.Sound, p.now)
 	}
 }
 

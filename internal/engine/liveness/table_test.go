@@ -60,19 +60,15 @@ func (n *node) heartbeat() []byte {
 	return h.Append(nil)
 }
 
-func (p *pair) deliver(to *node, packet []byte) (liveness.Receipt, error) {
+func (p *pair) deliver(to *node, packet []byte) liveness.Receipt {
 	r := codec.NewReader(packet)
 	h := liveness.ReadHeartbeat(&r)
 	p.NoError(r.Err())
 	defer p.wait(0)
-	return to.Receive(3-to.id, &h, p.now)
+	return to.Receive(3-to.id, &h, to.disk.Judge(to.Evidence(3-to.id, &h)), p.now)
 }
 
-func (p *pair) send(from, to *node) liveness.Receipt {
-	receipt, err := p.deliver(to, from.heartbeat())
-	p.NoError(err)
-	return receipt
-}
+func (p *pair) send(from, to *node) liveness.Receipt { return p.deliver(to, from.heartbeat()) }
 
 func (p *pair) talk() {
 	for range 4 {
@@ -120,8 +116,7 @@ func TestASleeperGivesItsPeersTheRestOfTheirTime(t *testing.T) {
 	p.wait(20 * time.Second)
 	p.True(p.a.InContact(2), "it was not listening")
 
-	receipt, err := p.deliver(p.a, queued)
-	p.NoError(err)
+	receipt := p.deliver(p.a, queued)
 	p.GreaterOrEqual(receipt.Age, 20*time.Second)
 	for range timeout.Contact / timeout.Heartbeat {
 		p.wait(timeout.Heartbeat)
@@ -150,8 +145,7 @@ func TestGoneEndsContactAtOnceDespiteLastWords(t *testing.T) {
 	p := livePair(t)
 	last := p.b.heartbeat()
 	p.a.Gone(2, p.now)
-	_, err := p.deliver(p.a, last)
-	p.NoError(err)
+	p.deliver(p.a, last)
 	p.False(p.a.InContact(2))
 
 	p.boot(p.b)
@@ -164,8 +158,7 @@ func TestUnfitNodeIsInContactAndNotLive(t *testing.T) {
 	overtaken := p.b.heartbeat()
 	p.b.own.Fit = false
 	p.talk()
-	_, err := p.deliver(p.a, overtaken)
-	p.NoError(err)
+	p.deliver(p.a, overtaken)
 	p.True(p.a.InContact(2))
 	p.False(p.a.Live(2) || p.b.Live(2))
 }
@@ -201,8 +194,8 @@ func TestRollBackIsProvedByAWitnessThatHasItselfRestarted(t *testing.T) {
 	p.b.synced = 899
 	p.boot(p.b)
 	p.False(p.send(p.b, p.a).Trusted)
-	_, err := p.deliver(p.b, p.a.heartbeat())
-	p.ErrorIs(err, identity.ErrStale)
+	p.False(p.send(p.a, p.b).Trusted)
+	p.Equal(identity.Behind, p.b.Verdict(p.a.id))
 }
 
 func TestALostPacketShowsAtBothEnds(t *testing.T) {

@@ -80,7 +80,15 @@ func (t *Table) Disk(id cluster.NodeID) cluster.DiskID {
 }
 
 // Mark returns the latest that we have believed of a node.
-func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witnessed }
+func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witnessed.Mark }
+
+// Agreed returns the nonce of the last run of a node that has passed our marks, and we its, since we started. It is 0 if none has.
+func (t *Table) Agreed(id cluster.NodeID) uint64 { return t.lookUp(id).agreed }
+
+// Estranged reports whether a node has sent us packets since we started, and we have agreed with none of its runs.
+func (t *Table) Estranged(id cluster.NodeID) bool {
+	return t.lookUp(id).claims.Disk != 0 && t.Agreed(id) == 0
+}
 
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }

@@ -13,16 +13,25 @@ import (
 // maxFormerDisks bounds what is remembered of a node besides its present disk.
 const maxFormerDisks = 4
 
+// trailFollows is added to a node's id in the log, if its mark has a trail. None has before format 5.
+const trailFollows = 1 << 16
+
+// sighting is a mark, and the trail that its run showed us.
+type sighting struct {
+	identity.Mark
+	trail identity.Trail
+}
+
 // witness is what we remember of one node's disks.
 type witness struct {
 	// witnessed is the node's latest mark. It moves to another boot only when that boot has seen our mark of its disk, and lives up to it.
-	witnessed identity.Mark
+	witnessed sighting
 	// former has the last marks of its earlier disks, oldest first. A run on an empty one must not erase the evidence against an old one.
-	former []identity.Mark
+	former []sighting
 }
 
 // against returns the mark that a boot of the node must live up to.
-func (w *witness) against(boot identity.Mark) identity.Mark {
+func (w *witness) against(boot identity.Mark) sighting {
 	for _, m := range w.former {
 		if m.Disk == boot.Disk && m.Boot != boot.Boot {
 			return m
@@ -32,99 +41,53 @@ func (w *witness) against(boot identity.Mark) identity.Mark {
 }
 
 // see takes a later mark. An empty one, which format 4 logged, forgets all.
-func (w *witness) see(mark identity.Mark) {
-	if mark == (identity.Mark{}) {
+func (w *witness) see(s sighting) {
+	if s.Disk == 0 {
 		*w = witness{}
 	}
-	if was := w.witnessed; was.Disk != mark.Disk && was.Disk != 0 {
-		w.former = append(slices.DeleteFunc(w.former, func(m identity.Mark) bool { return m.Disk == mark.Disk }), was)
+	if was := w.witnessed; was.Disk != s.Disk && was.Disk != 0 {
+		w.former = append(slices.DeleteFunc(w.former, func(m sighting) bool { return m.Disk == s.Disk }), was)
 		w.former = w.former[max(len(w.former)-maxFormerDisks, 0):]
 	}
-	w.witnessed = mark
+	w.witnessed = s
 }
 
-// weigh checks our disk against a peer's mark of it, and reports whether to heed the packet. The peer may be
-// a copy that has run with copies of the others, and remembers runs that we never made. So its word alone condemns
-// us only if that is ruled out. Otherwise neither counts for the other, which is safe whichever disk is the bad one.
-func (t *Table) weigh(p *peer, h *Heartbeat) (heed bool, stale error) {
-	stale = t.identity.Check(h.Witnessed)
-	if p.accuses = false; stale == nil {
-		return true, nil
-	}
-	id := t.identity
-	passed := h.Mark.SameBoot(p.witnessed) || h.Cleared == p.against(h.Mark)
-	genuine := t.rulesOutRehearsal(p, h)
-	if passed && genuine && h.Witnessed.Boot.Count < id.Mended {
-		return true, nil // The replicas have made up for it since.
-	}
-	if h.Since < t.Recovered && p.witnessed.Disk != 0 && p.witnessed.Disk != h.Mark.Disk {
-		// It may be a disk that the recovery gave up, whose marks are of the history that went with it.
-		return false, nil
-	}
-	p.accuses = true
-	switch {
-	case t.outvoted():
-		return false, stale
-	case !id.Doubted():
-		// A run of this disk elsewhere needed the word of all its peers, so others will say the same.
-		// That leaves no need to rely on Strayed alone, which some rehearsals don't show.
-		if passed && genuine && (id.Remembers(h.Witnessed.Boot) || h.Mark.Boot.Count <= p.against(h.Mark).Boot.Count+1) {
-			return false, stale
-		}
-	case h.Suspect:
-		// A suspect peer needs our replicas' word, and would wait for ever if we ignored it or
-		// gave up our disk. Their doubt covers what either of us has lost.
-		heed = id.InDoubt || passed && genuine
-	case genuine && passed, id.InDoubt && id.Remembers(h.Witnessed.Boot):
-		// Strayed tells nothing of a peer that fails our mark: its boots are not those that we have counted.
-		return false, stale
-	}
-	t.wentBack = t.wentBack || heed
-	return heed, nil
+func (p *peer) noteTookPart() {
+	p.witnessed.trail = append(slices.Clip(p.witnessed.trail), identity.Mark{Disk: p.witnessed.Disk, Boot: p.witnessed.Boot})
+	p.tookPart, p.unlogged, p.trailUnlogged = true, true, true
 }
 
-// outvoted reports whether more peers accuse us than there are nodes that stand by us, this one included. None stands by a disk in doubt.
-func (t *Table) outvoted() bool {
-	margin := -1
+// Rely counts the present runs of our peers as having taken part. Our replicas are about to go on by their word.
+func (t *Table) Rely() {
 	for _, p := range t.peers {
-		if p.accuses {
-			margin++
-		} else if p.inContact && !t.identity.Doubted() {
-			margin--
+		if p.agreed != 0 && !p.tookPart {
+			p.noteTookPart()
 		}
 	}
-	return margin > 0
 }
 
-// Accuser returns a peer that shows a mark which our disk fails, or 0.
+// Evidence returns what a heartbeat says of our disk.
+func (t *Table) Evidence(from cluster.NodeID, h *Heartbeat) identity.Evidence {
+	passed := h.Cleared == t.peer(from).against(h.Mark).Mark
+	return identity.Evidence{From: h.Mark.Disk, Passed: passed, Seen: h.Witnessed, Trail: h.WitnessedTrail}
+}
+
+// Accuser returns a peer whose mark shows that our disk has forked, or 0.
 func (t *Table) Accuser() cluster.NodeID {
 	for _, p := range t.peers {
-		if p.accuses {
+		if p.verdict == identity.Forked {
 			return p.id
 		}
 	}
 	return 0
 }
 
-// Accuses reports whether a node's last packet showed such a mark.
-func (t *Table) Accuses(id cluster.NodeID) bool { return t.lookUp(id).accuses }
-
-// Dismiss forgets a peer's accusation, until it makes that again.
-func (t *Table) Dismiss(id cluster.NodeID) { t.peer(id).accuses = false }
-
-// WentBack reports whether we keep a disk that has failed a peer's mark. Only the replicas can make up for that.
-func (t *Table) WentBack() bool { return t.wentBack }
-
-// rulesOutRehearsal reports whether a peer can't have its mark of us from a run among copies. That would have added a boot to the
-// copy of our disk, and one to its own. A disk in the place of one that we knew may be one that a rehearsal added.
-func (t *Table) rulesOutRehearsal(p *peer, h *Heartbeat) bool {
-	seen := p.against(h.Mark)
-	return t.identity.Remembers(h.Witnessed.Boot) || (seen.Disk == 0 || seen.Disk == h.Mark.Disk) && h.Strayed <= seen.Boot.Count
-}
+// Verdict returns that on our disk, by a node's last packet.
+func (t *Table) Verdict(id cluster.NodeID) identity.Verdict { return t.lookUp(id).verdict }
 
 // Refutes reports whether another node's disk fails a mark that we have of it. Nothing is said against one whose runs are not known.
 func (t *Table) Refutes(other *identity.Identity) bool {
-	fails := func(m identity.Mark) bool { return other.Check(m) != nil }
+	fails := func(s sighting) bool { return other.Lacks(s.Mark) }
 	return len(other.Runs) > 0 && slices.ContainsFunc(t.peers, func(p *peer) bool {
 		return fails(p.witnessed) || slices.ContainsFunc(p.former, fails)
 	})
@@ -134,16 +97,23 @@ func (t *Table) Refutes(other *identity.Identity) bool {
 func (t *Table) AppendMarks(buf []byte, all bool) []byte {
 	for _, p := range t.peers {
 		if all {
-			for _, m := range p.former {
-				buf = m.Append(codec.AppendUint(buf, p.id))
+			for _, s := range p.former {
+				buf = s.append(buf, p.id, true)
 			}
 		}
 		if all || p.unlogged {
-			buf = p.witnessed.Append(codec.AppendUint(buf, p.id))
-			p.unlogged = false
+			buf = p.witnessed.append(buf, p.id, all || p.trailUnlogged)
+			p.unlogged, p.trailUnlogged = false, false
 		}
 	}
 	return buf
+}
+
+func (s sighting) append(buf []byte, id cluster.NodeID, withTrail bool) []byte {
+	if !withTrail {
+		return s.Append(codec.AppendUint(buf, id))
+	}
+	return s.trail.Append(s.Append(codec.AppendUint(buf, trailFollows+uint64(id))))
 }
 
 // BeginRecord returns what to call once the marks that are appended next are durable, or nil if that is seen to already.
@@ -153,7 +123,7 @@ func (t *Table) BeginRecord(id cluster.NodeID) (done func()) {
 		return nil
 	}
 	p.recording = true
-	mark := p.witnessed
+	mark := p.witnessed.Mark
 	return func() { p.recorded = p.recorded || p.witnessed.SameBoot(mark) }
 }
 
@@ -167,10 +137,15 @@ type Marks map[cluster.NodeID]witness
 func (m Marks) Replay(data []byte) error {
 	r := codec.NewReader(data)
 	for r.More() {
-		id := cluster.NodeID(r.Uint())
-		w := m[id]
-		w.see(identity.ReadMark(&r))
-		m[id] = w
+		id := r.Uint()
+		w, s := m[cluster.NodeID(id)], sighting{Mark: identity.ReadMark(&r)}
+		if id >= trailFollows {
+			s.trail = identity.ReadTrail(&r)
+		} else if s.trail = w.witnessed.trail; !s.SameBoot(w.witnessed.Mark) {
+			s.trail = identity.Trail{s.Mark} // All runs before format 5 count as having taken part.
+		}
+		w.see(s)
+		m[cluster.NodeID(id)] = w
 	}
 	return r.Err()
 }

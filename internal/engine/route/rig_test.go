@@ -73,8 +73,7 @@ func (r *rig) wait(d time.Duration) {
 
 // losePacket has a node's next packet show a gap in its numbers.
 func (r *rig) losePacket(from cluster.NodeID) {
-	_, err := r.env.Peers.Receive(from, &liveness.Heartbeat{Number: 2}, r.env.Now.Mono)
-	r.NoError(err)
+	r.env.Peers.Receive(from, &liveness.Heartbeat{Number: 2}, identity.Sound, r.env.Now.Mono)
 }
 
 // overrun has this node's rounds run late beside those of two busy peers, until it sends clients away.
@@ -94,10 +93,8 @@ func (r *rig) overrun() {
 		for i, peer := range peers {
 			node := cluster.NodeID(2 + i)
 			peer.Advance(now, sound, liveness.Pace{Work: 100})
-			_, err := peer.Receive(1, new(own.Heartbeat(node, 0)), now)
-			r.NoError(err)
-			_, err = own.Receive(node, new(peer.Heartbeat(1, 0)), now)
-			r.NoError(err)
+			peer.Receive(1, new(own.Heartbeat(node, 0)), identity.Sound, now)
+			own.Receive(node, new(peer.Heartbeat(1, 0)), identity.Sound, now)
 		}
 	}
 	r.True(own.Overrun())

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // Node 2 has forwarded a call here, and node 3 turns out to be the owner.
@@ -270,8 +271,7 @@ func TestLossAfterLossSendsFewCopies(t *testing.T) {
 	copies := 0
 	for number := uint64(2); number < 2*uint64(timeout.Call/timeout.Heartbeat); number += 2 {
 		r.wait(timeout.Heartbeat)
-		_, err := r.env.Peers.Receive(2, &liveness.Heartbeat{Number: number}, r.env.Now.Mono)
-		r.NoError(err)
+		r.env.Peers.Receive(2, &liveness.Heartbeat{Number: number}, identity.Sound, r.env.Now.Mono)
 		copies += len(r.forwarded(2))
 	}
 	r.Equal(5, copies)

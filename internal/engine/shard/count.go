@@ -83,8 +83,9 @@ type tally struct {
 type heard struct {
 	id membership.ReplicaID
 	// boot is that of its node when it last answered. A replica that is in doubt, or has lost
-	// its state, is so from its node's start, and answers nothing.
-	boot identity.Mark
+	// its state, is so from its node's start or from a relapse, and answers nothing.
+	boot     identity.Mark
+	relapses uint64
 	// match outlasts Raft's own, which each fall back forgets.
 	match uint64
 }
@@ -102,7 +103,8 @@ func (t *tally) noteAnswer(from membership.ReplicaID) {
 	if t.find(from) == nil {
 		t.heard = append(t.heard, heard{id: from})
 	}
-	t.find(from).boot = t.env.Peers.Mark(from.Node())
+	h := t.find(from)
+	h.boot, h.relapses = t.env.Peers.Mark(from.Node()), t.env.Peers.Condition(from.Node()).Relapses
 }
 
 func (t *tally) tick() {
@@ -122,7 +124,7 @@ func (t *tally) vouchesFor(m membership.Member, index uint64) bool {
 	var match uint64
 	if m.ID != t.state.Replica {
 		h := t.find(m.ID)
-		if h == nil || !h.boot.SameBoot(t.env.Peers.Mark(m.ID.Node())) {
+		if h == nil || !h.boot.SameBoot(t.env.Peers.Mark(m.ID.Node())) || h.relapses != t.env.Peers.Condition(m.ID.Node()).Relapses {
 			return false
 		}
 		match = h.match

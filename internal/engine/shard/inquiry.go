@@ -16,11 +16,12 @@ type inquiry struct {
 	roster
 	words map[cluster.NodeID]Word
 	// group is the latest that anybody has applied. The replica's own may be as old as its disk.
-	group membership.Group
+	group  membership.Group
+	asking bool
 }
 
 func (d *doubt) inquiry() inquiry {
-	q, at := inquiry{roster: d.roster, words: d.words, group: d.state.Group}, d.state.Applied
+	q, at := inquiry{roster: d.roster, words: d.words, group: d.state.Group, asking: d.asking}, d.state.Applied
 	for _, w := range d.words {
 		if w.Holds && at.Before(w.Applied) {
 			q.group, at = w.Group, w.Applied
@@ -34,6 +35,8 @@ type verdict struct {
 	enough, excused bool
 	// awaited are the nodes that it takes, or an operator's leave to do without.
 	awaited []cluster.NodeID
+	// early means that some words came before their nodes had weighed all voters.
+	early bool
 }
 
 func (q inquiry) verdict() verdict {
@@ -68,12 +71,14 @@ func (q inquiry) verdict() verdict {
 	// A voter whose disk is gone is the one bad disk, unless something tells against ours too, or another's log was cut.
 	ours := func(m membership.Member) bool { return m.ID == q.state.Replica }
 	sound := func(m membership.Member) bool {
-		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Suspect
+		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Identity.InDoubt
 	}
-	cut := q.cutWithUs()
+	early, cut := q.early(), q.cutWithUs()
 	switch {
 	case len(absent) > 0:
 		return verdict{awaited: absent}
+	case len(early) > 0:
+		return verdict{awaited: early, early: true}
 	case len(cut) > 0:
 		return verdict{awaited: cut}
 	case len(gone) == 0 || q.group.HasMajority(sound):
@@ -82,6 +87,41 @@ func (q inquiry) verdict() verdict {
 		return verdict{awaited: gone}
 	}
 	return verdict{} // Only a forced recovery can help.
+}
+
+// early returns a node for each voter that spoke before it had weighed the marks of another, in the run that we know.
+// Those may yet show that it is cut, or that the two have forked and we are to choose between them.
+func (q inquiry) early() (nodes []cluster.NodeID) {
+	heard := func(id membership.ReplicaID) bool {
+		m, _ := q.group.Member(id)
+		return q.asking && m.Votes() && q.spoke(m) && q.needsWordOf(id.Node())
+	}
+	for _, m := range q.group.Members {
+		w := q.words[m.ID.Node()]
+		for i, other := range w.Group.Members {
+			switch node := other.ID.Node(); {
+			case !heard(m.ID) || !heard(other.ID) || w.Agreed[i] == q.env.Peers.Agreed(node):
+			case q.env.Peers.Live(node):
+				nodes = append(nodes, m.ID.Node())
+			default:
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// unmet returns the disks of the voters that a voter would go on without, and that are not in contact.
+func (q inquiry) unmet() (disks []cluster.DiskID) {
+	self, _ := q.group.Member(q.state.Replica)
+	for _, m := range q.group.Members {
+		met := q.env.Peers.Disk(m.ID.Node()) == m.Disk
+		if self.Votes() && m.Votes() && (!q.spoke(m) || q.waived(m.ID.Node())) && !met && !slices.Contains(q.env.Identity.Skipped, m.Disk) {
+			disks = append(disks, m.Disk)
+		}
+	}
+	return disks
 }
 
 // mayKnowOfAMove returns the nodes of the placement. But that may be as old as our disk, and a voter
@@ -100,7 +140,7 @@ func (q inquiry) cutWithUs() (nodes []cluster.NodeID) {
 	cut := func(m membership.Member) bool {
 		return m.Votes() && q.spoke(m) && q.words[m.ID.Node()].Cut && q.needsWordOf(m.ID.Node())
 	}
-	if !q.env.Cut || !q.group.HasMajority(func(m membership.Member) bool { return cut(m) || m.ID == q.state.Replica }) {
+	if !q.env.Identity.Cut || !q.group.HasMajority(func(m membership.Member) bool { return cut(m) || m.ID == q.state.Replica }) {
 		return nil
 	}
 	for _, m := range q.group.Members {
@@ -162,7 +202,7 @@ func (q inquiry) reached(node cluster.NodeID) raftlog.EntryID {
 	switch m, _ := q.group.Member(w.Replica); {
 	case q.waived(node) && q.cannotWin(node):
 		return raftlog.EntryID{}
-	case m.Votes() && (!w.Lost || q.env.Suspect):
+	case m.Votes() && (!w.Lost || q.env.Identity.InDoubt):
 		return w.Last
 	}
 	return w.Applied

@@ -19,14 +19,11 @@ import (
 // The rarer parts of a heartbeat go in notes, which are numbered after the sections, and left out if they have nothing to say.
 const (
 	takenNote = Sections + iota
-	suspectNote
 	tableNote
 	retiredNote
 	lineageNote
 	drawnNote
 	linkNote
-	strayedNote
-	sinceNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -131,15 +128,6 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Pace.Link != 0 {
 		buf = codec.AppendUint(append(buf, linkNote), h.Pace.Link)
 	}
-	if h.Suspect {
-		buf = append(buf, suspectNote)
-	}
-	if h.Strayed != 0 {
-		buf = codec.AppendUint(append(buf, strayedNote), h.Strayed)
-	}
-	if h.Since != 0 {
-		buf = codec.AppendUint(append(buf, sinceNote), h.Since)
-	}
 	if g := h.Lineage; g.Last != 0 {
 		buf = codec.AppendFixed(codec.AppendFixed(append(buf, lineageNote), g.Last), g.Welcome)
 	}
@@ -194,12 +182,6 @@ func Unpack(data []byte) (Packet, error) {
 			h.Pace.Taken = r.Uint()
 		case part == linkNote:
 			h.Pace.Link = time.Duration(r.Uint())
-		case part == suspectNote:
-			h.Suspect = true
-		case part == strayedNote:
-			h.Strayed = r.Uint()
-		case part == sinceNote:
-			h.Since = r.Uint()
 		case part == lineageNote:
 			h.Lineage = cluster.Greeting{Last: r.Fixed(), Welcome: r.Fixed()}
 		case part == retiredNote:

@@ -8,7 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-func TestCheck(t *testing.T) {
+func TestLacks(t *testing.T) {
 	id := identity.New()
 	require.NoError(t, id.Begin(11, 0))
 	require.NoError(t, id.Begin(22, 500))
@@ -18,17 +18,17 @@ func TestCheck(t *testing.T) {
 	for _, c := range []struct {
 		name string
 		mark identity.Mark
-		want error
+		want bool
 	}{
-		{"a peer that remembers nothing", identity.Mark{}, nil},
-		{"an earlier disk", identity.Mark{Disk: id.Disk + 1, Boot: identity.Boot{Count: 9}}, nil},
-		{"the present run", id.Mark(9000), nil},
-		{"all that the last run left", mark(1, 11, 500), nil},
-		{"one byte more", mark(1, 11, 501), identity.ErrStale},
-		{"another run from the same copy", mark(2, 33, 0), identity.ErrStale},
-		{"a later run", mark(3, 44, 0), identity.ErrStale},
+		{"a peer that remembers nothing", identity.Mark{}, false},
+		{"an earlier disk", identity.Mark{Disk: id.Disk + 1, Boot: identity.Boot{Count: 9}}, false},
+		{"the present run", id.Mark(9000), false},
+		{"all that the last run left", mark(1, 11, 500), false},
+		{"one byte more", mark(1, 11, 501), true},
+		{"another run from the same copy", mark(2, 33, 0), true},
+		{"a later run", mark(3, 44, 0), true},
 	} {
-		require.ErrorIs(t, id.Check(c.mark), c.want, c.name)
+		require.Equal(t, c.want, id.Lacks(c.mark), c.name)
 	}
 }
 
@@ -48,29 +48,9 @@ func TestHistoryIsBounded(t *testing.T) {
 	}
 	require.Len(t, id.Runs, 256)
 	for _, mark := range marks {
-		require.NoError(t, id.Check(mark))
+		require.False(t, id.Lacks(mark))
 	}
 	oldestKept := marks[1000-256]
 	oldestKept.Position++
-	require.ErrorIs(t, id.Check(oldestKept), identity.ErrStale)
-}
-
-func TestWhichRunsMayHaveBeenAmongCopies(t *testing.T) {
-	id := identity.New()
-	run := func(unproven, copied bool) {
-		id.Unproven, id.InDoubt = unproven, copied
-		require.NoError(t, id.Begin(1, 0))
-	}
-	strayed := func() [2]uint64 { return [2]uint64{id.Strayed(false), id.Strayed(true)} }
-	run(false, false)
-	run(false, true)
-	require.Equal(t, [2]uint64{0, 0}, strayed(), "it has only just been moved")
-	id.Clear()
-	require.Equal(t, [2]uint64{2, 2}, strayed())
-	run(true, false)
-	id.Clear()
-	run(false, false)
-	require.Equal(t, [2]uint64{3, 2}, strayed(), "a reboot is passed over if most peers believe the node")
-	run(false, true)
-	require.Equal(t, [2]uint64{3, 3}, strayed(), "unless the disk is suspect")
+	require.True(t, id.Lacks(oldestKept))
 }

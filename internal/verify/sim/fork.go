@@ -29,6 +29,9 @@ const (
 	ForkNamed          Mark = "a node told the operator of a fork"
 )
 
+// foundingTerm is that of a log that no leader has added to.
+const foundingTerm = 1
+
 // fork is a story with two branches. Before is played twice, so it may share nothing with the other parts.
 type fork struct {
 	before func(*world)
@@ -63,7 +66,7 @@ func (w *world) leave(asFiles bool, copies ...*machine) {
 	*w.dice.Rand = *newDice(w.dice.Uint64()).Rand
 	w.firstDisk = 1000
 	for _, l := range w.ledgers {
-		w.forkedAt = append(w.forkedAt, slices.Max(append(slices.Collect(maps.Keys(l.leaders)), 0)))
+		w.forkedAt = append(w.forkedAt, slices.Max(append(slices.Collect(maps.Keys(l.leaders)), foundingTerm)))
 	}
 	for _, m := range w.machines {
 		m.stop(powerCut)
@@ -175,7 +178,7 @@ func runFork(seed uint64, log io.Writer) Result {
 		return machines
 	}
 	copies := shape.nodes - pick(d, 0, 1, minority)
-	back, stopped := pick(d, 1, minority, minority, copies), pick(d, 0, 1, minority)
+	back, stopped := pick(d, 1, minority, minority, minority+1), pick(d, 0, 1, minority)
 	return fork{
 		before: func(w *world) {
 			w.shape.faultTime = 0
@@ -192,7 +195,9 @@ func runFork(seed uint64, log io.Writer) Result {
 		after: func(w, copied *world) {
 			w.noteFork()
 			w.serveOn()
-			w.divided = back > minority
+			if back > minority && !w.divide(first(copied, back)) {
+				back = minority
+			}
 			for _, m := range first(w, back) {
 				w.bringBack(m, copied, w.dice.chance(0.6))
 			}
@@ -237,6 +242,21 @@ func (w *world) serveOn() {
 	}
 }
 
+// divide gets ready for most of the copy's disks, and reports whether they have all served. Otherwise they are only a majority that went back.
+func (w *world) divide(copies []*machine) bool {
+	if w.shape.nodes > w.shape.replicas || slices.ContainsFunc(copies, func(m *machine) bool { return len(m.disk.foreign) < w.shape.shards }) {
+		return false
+	}
+	w.awaitThat("all the others have served too", func() bool {
+		w.doWithout(isAbsent)
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+			return !m.absent && (m.process == nil || m.process.core.Ready() != nil)
+		})
+	})
+	w.divided = true
+	return true
+}
+
 // meetCopies runs the original with the disks that have come back. If they are a minority, the operator then gives up those that nodes complain of.
 func (w *world) meetCopies() {
 	for _, m := range w.machines {
@@ -248,7 +268,7 @@ func (w *world) meetCopies() {
 		w.reach(MostCopiesCameBack)
 		return
 	}
-	gaveUp := map[*machine]bool{}
+	gaveUp, since := map[*machine]bool{}, w.now
 	giveUp := func(m *machine) {
 		if m.disk.harmed {
 			w.logf("the operator gives up the disk of %v", m)
@@ -266,6 +286,12 @@ func (w *world) meetCopies() {
 				w.reach(ForkNamed)
 				giveUp(m)
 				giveUp(w.machine(by))
+			}
+			if m.process != nil && w.now > since+10*time.Second {
+				// A sound disk that has not served since the copy takes itself for behind, and two that are behind wait.
+				for _, wait := range m.process.core.Report().Waits {
+					giveUp(w.machine(wait.For))
+				}
 			}
 		}
 		w.doWithout(func(m *machine) bool { return gaveUp[m] })

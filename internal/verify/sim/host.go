@@ -274,15 +274,23 @@ func (c complaints) WithGroup(string) slog.Handler                  { return c }
 func (c complaints) Handle(_ context.Context, record slog.Record) error {
 	switch m := c.machine; {
 	case record.Message == core.ExcusedWarning:
-	case record.Message == core.AccusedWarning && slices.ContainsFunc(m.world.machines, func(m *machine) bool { return m.disk.harmed }):
+	case record.Message == core.AccusedWarning && m.world.ledgers[0].beforeFork != 0: // Only a true fork may pass for one.
 	case record.Message != core.DoubtWarning:
-		m.world.violate(NoPanic, "%v warns: %s", m, record.Message)
+		m.world.violate(NoPanic, "%v warns: %s%s", m, record.Message, causeOf(record))
 	case !m.disk.harmed && !m.disk.garbled:
 		m.world.violate(HealthyDisks, "%v doubts a disk that has at worst torn a write", m)
 	default:
 		m.world.reach(DoubtedLog)
 	}
 	return nil
+}
+
+func causeOf(record slog.Record) (cause string) {
+	record.Attrs(func(a slog.Attr) bool {
+		cause += ": " + a.Value.String()
+		return true
+	})
+	return cause
 }
 
 func must(err error) {

@@ -200,6 +200,9 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 
 func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	wr := w.writes[writeID{client: string(logged.Client), seq: logged.Seq}]
+	if wr == nil {
+		w.violate(SameEntries, "entry %d of shard %d has a write that only a copy of the cluster was sent", e.index, l.shard)
+	}
 	answer := &api.Answer{}
 	must(answer.UnmarshalVT(logged.Answer))
 	if w.log != nil {

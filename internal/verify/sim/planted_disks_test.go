@@ -51,7 +51,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-excuses-a-second-bad-disk", breaks: SameEntries, script: "TestEmptyDiskDoesNotSpeakForTheLostOne",
 		file: "engine/shard/inquiry.go",
-		old:  "ours(m) && !q.env.Suspect", new: "ours(m)",
+		old:  "ours(m) && !q.env.Identity.InDoubt", new: "ours(m)",
 	},
 	{
 		name: "reboot-excuses-a-tombstone", breaks: OneOwner, script: "TestDiskGoesBackToAShardThatHasLeft",
@@ -81,7 +81,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-waits-for-a-bad-block", breaks: Liveness, script: "TestAllRebootAndTheLongestLogHasABadBlock",
 		file: "engine/shard/inquiry.go",
-		old:  " && (!w.Lost || q.env.Suspect)", new: "",
+		old:  " && (!w.Lost || q.env.Identity.InDoubt)", new: "",
 	},
 	{
 		name: "reboot-waits-on-for-the-longest-log", breaks: Liveness, script: "TestLongestLogAnswersAndDies",
@@ -91,7 +91,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-ignores-the-operator", breaks: Liveness, script: "TestOperatorEndsTheWait",
 		file: "engine/core/doubt.go",
-		old:  "l.shards.Waived = c.doubt.waived", new: "_ = l",
+		old:  "l.shards.Waived = nodes", new: "_ = l",
 	},
 	{
 		name: "reboot-answered-before-it-is-logged", breaks: SameEntries, script: "TestOldMachineMeetsAPeerThatHadNoTimeToLog",
@@ -104,21 +104,6 @@ var plantedDiskBugs = []plantedBug{
 		old:  "const maxFormerDisks = 4", new: "const maxFormerDisks = 0",
 	},
 	{
-		name: "any-witness-believed", breaks: HealthyDisks, script: "TestRehearsedCopyCondemnsNobody",
-		file: "engine/liveness/witness.go",
-		old:  "case t.outvoted():", new: "case true:",
-	},
-	{
-		name: "witness-that-passes-believed", breaks: HealthyDisks, script: "TestCopyOfAStoppedNodeCondemnsNobody",
-		file: "engine/liveness/witness.go",
-		old:  "h.Mark.Boot.Count <= p.against(h.Mark).Boot.Count+1", new: "true",
-	},
-	{
-		name: "moved-witness-ignored", breaks: Liveness, script: "TestDiskGoesBackAndItsWitnessIsACopy",
-		file: "engine/liveness/witness.go",
-		old:  "heed = id.InDoubt || passed && genuine", new: "heed = id.InDoubt",
-	},
-	{
 		name: "reboot-trusts-its-old-placement", breaks: SameEntries, script: "TestDiskGoesBackAndAFormerMemberIsEmpty",
 		file: "engine/shard/inquiry.go",
 		old:  "range q.env.Map.Nodes {", new: "range q.env.Map.Nodes[:0] {",
@@ -129,8 +114,78 @@ var plantedDiskBugs = []plantedBug{
 		old:  " && !q.newerThanMap(node)", new: "",
 	},
 	{
-		name: "mended-disk-given-up", breaks: HealthyDisks, script: "TestWitnessReturnsAfterTheDiskIsMended",
-		file: "engine/liveness/witness.go",
-		old:  "h.Witnessed.Boot.Count < id.Mended", new: "false",
+		name: "fork-heeded", breaks: SameEntries, seeds: ForkSeeds,
+		file: "storage/identity/judge.go",
+		old:  "return Forked\n}", new: "return Sound\n}",
+	},
+	{
+		name: "fork-taken-for-an-old-disk", breaks: Liveness, script: "TestCopyOfAStoppedNodeStopsNobody",
+		file: "storage/identity/judge.go",
+		old:  "case id.tookPartOnlyIn(e.marks()):", new: "case true:",
+	},
+	{
+		name: "fork-of-a-running-volume-unseen", breaks: Liveness, script: "TestCopyOfAStoppedNodeStopsNobody",
+		file: "storage/identity/judge.go",
+		old:  "i+1 < len(id.Runs) && t.has(id.end(i))", new: "t.has(Mark{Disk: id.Disk, Boot: id.Runs[i].Boot})",
+	},
+	{
+		name: "fork-feared-of-an-old-disk", breaks: NoPanic, script: "TestOldDiskIsSeenOnlyByANewOne",
+		file: "storage/identity/judge.go",
+		old:  "case id.tookPartOnlyIn(e.marks()):", new: "case false:",
+	},
+	{
+		name: "fork-feared-of-an-empty-node", breaks: NoPanic, script: "TestEmptyNodeGoesBackAndItsWitnessRestarts",
+		file: "storage/identity/judge.go",
+		old:  "e.Passed && e.Empty", new: "false",
+	},
+	{
+		name: "fork-feared-of-an-idle-run", breaks: Liveness, script: "TestCopyThatNeverServedNeedsNoOperator",
+		file: "storage/identity/judge.go",
+		old:  "!slices.ContainsFunc(e.Trail, lack):", new: "false:",
+	},
+	{
+		name: "fork-feared-of-a-later-mark", breaks: NoPanic, script: "TestStrangerSawFurtherThanTheVoters",
+		file: "storage/identity/judge.go",
+		old:  "e.Passed && !skipped &&", new: "false &&",
+	},
+	{
+		name: "fork-skipped-node-heeded", breaks: SameEntries, seeds: ForkSeeds,
+		file: "storage/identity/judge.go",
+		old:  "case !lacks && !skipped:", new: "case !lacks:",
+	},
+	{
+		name: "fork-given-up-witness-heeded", breaks: SameEntries, script: "TestOperatorChoosesTheOriginalsThatHadNotServed",
+		file: "storage/identity/judge.go",
+		old:  "case slices.Contains(id.GivenUp, e.From):", new: "case false:",
+	},
+	{
+		name: "fork-of-an-empty-original-unseen", breaks: SameEntries, seeds: ForkSeeds,
+		file: "storage/identity/judge.go",
+		old:  " && !id.provenSince(e.marks())", new: "",
+	},
+	{
+		name: "fork-run-not-noted", breaks: SameEntries, seeds: ForkSeeds,
+		file: "engine/shard/doubt.go",
+		old:  "len(unmet) > 0 || !d.env.Identity.TakesPart()", new: "false",
+	},
+	{
+		name: "fork-chosen-by-a-third-node", breaks: SameEntries, script: "TestLaggingNodeDoesNotChoose",
+		file: "engine/shard/inquiry.go",
+		old:  "case len(early) > 0:", new: "case false:",
+	},
+	{
+		name: "fork-follows-a-new-member", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
+		file: "engine/shard/doubt.go",
+		old:  " || !d.isVouched()", new: "",
+	},
+	{
+		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk",
+		file: "engine/shard/doubt.go",
+		old:  " && !slices.ContainsFunc(d.state.Group.Members, estranged)", new: " && estranged != nil",
+	},
+	{
+		name: "fork-asks-while-a-third-is-down", breaks: Liveness, script: "TestReturnOfASkippedNodeStopsNoShardThatServes",
+		file: "engine/core/doubt.go",
+		old:  "slices.ContainsFunc(c.standing.watched, away)", new: "away == nil",
 	},
 }

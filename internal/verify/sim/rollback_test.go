@@ -7,10 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/core"
-	"github.com/parcelwise/waybill/internal/engine/liveness"
 	"github.com/parcelwise/waybill/internal/engine/membership"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -172,9 +169,12 @@ func TestDiskGoesBackToReplacedPeers(t *testing.T) {
 func TestHolderAnswersAndIsGone(t *testing.T) {
 	tell(t, 3, func(s script) {
 		wr, victim, holder, lagging := s.leaveOneHolder(powerCut)
+		holder.start()
+		lagging.start()
+		s.runFor(timeout.Contact) // The two weigh each other's marks. The holder is in doubt, and gives nothing away.
 		s.cut(holder, lagging, 5*timeout.Longest)
 		s.cut(lagging, holder, 5*timeout.Longest)
-		s.startAll()
+		victim.start()
 		s.until("it has had every word", func() bool {
 			return victim.process == nil || !victim.process.core.Replica(0).Asks()
 		})
@@ -384,109 +384,6 @@ func TestDiskGoesBackToBeforeItsFirstRun(t *testing.T) {
 		s.forgetMarks(victim)
 		s.putBack(victim)
 		s.waitsForHolder(wr, holder)
-	})
-}
-
-// A copy that has run with copies of the others remembers runs that the originals never made.
-func TestRehearsedCopyCondemnsNobody(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, sound, copied := s.cast()
-		copied.stop(killed)
-		rehearsal := identity.Boot{Count: 2, Nonce: 1}
-		for _, m := range []*machine{owner, sound} {
-			h := liveness.Heartbeat{
-				Mark:      identity.Mark{Disk: copied.disk.id, Boot: identity.Boot{Count: 3, Nonce: 1}},
-				Witnessed: identity.Mark{Disk: m.disk.id, Boot: rehearsal},
-			}
-			m.process.input.Packets = append(m.process.input.Packets, core.Packet{From: copied.id, Data: wire.Pack(m.id, &h, nil)})
-		}
-		s.runFor(time.Second)
-		s.apply(owner)
-		copied.start()
-	})
-}
-
-// accuseAsACopy sends what the copy of a stopped node would, once it has run among copies and has passed our mark of it.
-func (s script) accuseAsACopy(copied, m *machine) {
-	last, err := wire.Unpack(s.network[m.id][copied.id].last)
-	s.NoError(err)
-	seen := last.Heartbeat.Witnessed
-	h := liveness.Heartbeat{
-		Mark:      identity.Mark{Disk: seen.Disk, Boot: identity.Boot{Count: seen.Boot.Count + 2, Nonce: 1}},
-		Witnessed: identity.Mark{Disk: m.disk.id, Boot: identity.Boot{Count: 2, Nonce: 1}},
-		Cleared:   seen,
-	}
-	m.process.input.Packets = append(m.process.input.Packets, core.Packet{From: copied.id, Data: wire.Pack(m.id, &h, nil)})
-}
-
-// Those that serve go on. One that starts may be an old directory on its old machine, and waits until the accuser is gone.
-func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, sound, copied := s.cast()
-		copied.stop(killed)
-		copied.disk.harmed = true
-		s.runFor(time.Second)
-		s.accuseAsACopy(copied, owner)
-		s.accuseAsACopy(copied, sound)
-		s.runFor(time.Second)
-		wr := s.apply(owner)
-
-		sound.stop(killed)
-		sound.start()
-		s.accuseAsACopy(copied, sound)
-		s.staysOwnerless()
-		s.ErrorContains(sound.process.core.Ready(), copied.String()+" remembers more of this disk")
-		s.wipe(copied)
-		copied.start()
-		s.rest()
-		s.replays(sound, wr)
-	})
-}
-
-// The accuser may be the last to hold a write, so its silence ends nothing.
-func TestAccusedNodeGoesOnOnceAnOperatorDoesWithoutTheAccuser(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, sound, copied := s.cast()
-		copied.stop(killed)
-		copied.disk.harmed = true
-		s.runFor(time.Second)
-		wr := s.apply(owner)
-		sound.stop(killed)
-		sound.start()
-		s.accuseAsACopy(copied, sound)
-		s.staysOwnerless()
-
-		report := sound.process.core.Report()
-		s.Equal(copied.id, report.Accuser)
-		s.Equal([]cluster.Wait{{For: copied.id, Silent: true, Accuses: true}}, report.Waits)
-		s.False(sound.process.core.DoWithout(owner.id))
-		s.True(sound.process.core.DoWithout(copied.id))
-		s.until("it is ready", func() bool { return sound.process.core.Ready() == nil })
-		s.replays(sound, wr)
-		s.wipe(copied)
-		copied.start()
-	})
-}
-
-// The disk had lost nothing that mattered, and has made up for it. Then the peer that it did without returns with a mark against it.
-func TestWitnessReturnsAfterTheDiskIsMended(t *testing.T) {
-	tell(t, 3, func(s script) {
-		witness, victim, lagging := s.cast()
-		lagging.stop(killed)
-		s.runFor(time.Second)
-		victim.backUp()
-		s.runFor(2 * time.Second)
-		witness.stop(killed)
-		victim.stop(powerCut)
-		s.runFor(time.Second)
-		s.putBack(victim)
-		victim.start()
-		lagging.start()
-		s.runFor(3 * time.Second)
-		s.True(victim.process.core.DoWithout(witness.id))
-		s.until("the doubt is lifted", func() bool { return victim.process.core.Ready() == nil })
-		victim.disk.harmed = false
-		witness.start()
 	})
 }
 

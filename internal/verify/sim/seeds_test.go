@@ -160,6 +160,8 @@ func TestRecoveredFollowUpSeeds(t *testing.T) { testFamily(t, RecoveredFollowUpS
 
 func TestMixedSeeds(t *testing.T) { testFamily(t, MixedSeeds, nil) }
 
+func TestForkSeeds(t *testing.T) { testFamily(t, ForkSeeds, ForkMarks) }
+
 func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 
 // Forwarded writes that were sent again filled each packet, and so were sent again. No acknowledgement got through.

@@ -53,7 +53,16 @@ func (w *world) settle() {
 func (w *world) await(limit time.Duration, trouble func() error) {
 	for deadline := w.now + limit; trouble() != nil; w.runFor(100 * time.Millisecond) {
 		if w.now > deadline {
+			w.logReadiness()
 			w.violate(Liveness, "after %v, %v", limit, trouble())
+		}
+	}
+}
+
+func (w *world) logReadiness() {
+	for _, m := range w.machines {
+		if m.process != nil {
+			w.logf("%v is ready but for: %v; its identity is %+v", m, m.process.core.Ready(), *m.process.directory.Identity)
 		}
 	}
 }

@@ -1,0 +1,53 @@
+package liveness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+func TestMarksRefuteAnotherNodesDisk(t *testing.T) {
+	own := &identity.Identity{Disk: 1}
+	require.NoError(t, own.Begin(1, 0))
+	table := New(1, own)
+	mark := func(disk cluster.DiskID) identity.Mark {
+		return identity.Mark{Disk: disk, Boot: identity.Boot{Count: 2, Nonce: 2}}
+	}
+	table.Restore(Marks{2: {witnessed: sighting{Mark: mark(2)}, former: []sighting{{Mark: mark(3)}}}})
+	ran := func(disk cluster.DiskID, nonces ...uint64) *identity.Identity {
+		id := &identity.Identity{Disk: disk}
+		for _, nonce := range nonces {
+			require.NoError(t, id.Begin(nonce, 0))
+		}
+		return id
+	}
+	for _, disk := range []cluster.DiskID{2, 3} {
+		require.False(t, table.Refutes(ran(disk, 1, 2, 3)))
+		require.False(t, table.Refutes(ran(disk)), "1.0.0 does not show its runs")
+		require.True(t, table.Refutes(ran(disk, 1)), "an old copy")
+		require.True(t, table.Refutes(ran(disk, 1, 9, 3)), "a copy that has run")
+	}
+	require.False(t, table.Refutes(ran(4, 9)))
+}
+
+func TestMarksOfFormat4CountAsHavingTakenPart(t *testing.T) {
+	mark := identity.Mark{Disk: 2, Boot: identity.Boot{Count: 3, Nonce: 4}, Position: 5}
+	later := mark
+	later.Position++
+	marks := Marks{}
+	require.NoError(t, marks.Replay(later.Append(append(mark.Append([]byte{2}), 2))))
+	require.Equal(t, Marks{2: {witnessed: sighting{Mark: later, trail: identity.Trail{mark}}}}, marks)
+}
+
+func TestPeerThatIgnoresUsHasNotAcceptedUs(t *testing.T) {
+	id := &identity.Identity{Disk: 1}
+	require.NoError(t, id.Begin(1, 0))
+	table := New(1, id)
+	for node, h := range map[cluster.NodeID]Heartbeat{2: {}, 3: {Witnessed: id.Mark(0), Ack: 1}, 4: {Retired: true}} {
+		table.Receive(node, &h, identity.Sound, 2)
+		require.Equal(t, node != 2, table.Accepted(node))
+	}
+}

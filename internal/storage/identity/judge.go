@@ -1,0 +1,145 @@
+package identity
+
+import (
+	"math"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// Verdict is how a disk stands to what one peer remembers of it. None gives data up.
+type Verdict uint8
+
+const (
+	// Sound means that the disk has all that the peer saw, or has made up for it.
+	Sound Verdict = iota
+	// Unsure means that nothing is known to be lost, but that replicas have gone on without this peer, or that it saw
+	// a run of this disk elsewhere. They must ask all voters again before it is heeded.
+	Unsure
+	// Behind means that the disk has gone back, and that the replicas can make up for it.
+	Behind
+	// Forked means that two runs from one disk have both taken part. The nodes ignore each other until an operator chooses.
+	Forked
+	// Unclear means that the packet says too little, and may be an old one. The peer is unheeded until it says more.
+	Unclear
+)
+
+// Evidence is what a peer's packet says, and what else bears on it.
+type Evidence struct {
+	// From is the peer's disk, and Passed is set if that has been shown our mark of it, and lives up to it.
+	From   cluster.DiskID
+	Passed bool
+	// Seen is the peer's mark of us, and Trail the one that it had from the same run.
+	Seen  Mark
+	Trail Trail
+	// Empty is set if we hold no replica.
+	Empty bool
+}
+
+// Judge is the whole table. The first case that fits decides.
+func (id *Identity) Judge(e Evidence) Verdict {
+	skipped, lack := slices.Contains(id.Skipped, e.From), id.Lacks
+	if skipped {
+		lack = id.fails // Nothing was made up for with this peer's word.
+	}
+	lacks, lacksRun := lack(e.Seen), func(m Mark) bool { return lack(m.start()) }
+	switch {
+	case !lacks && !skipped:
+		return Sound
+	case slices.Contains(id.GivenUp, e.From):
+		return Forked
+	case lacks && e.Trail == nil:
+		return Unclear
+	case !lacks || !id.remembers(e.Seen.Boot) && !slices.ContainsFunc(e.Trail, lack): // What we lack never took part.
+		if e.Passed || lacks && !id.TakesPart() {
+			return Unsure
+		}
+		return Unclear
+	case id.tookPartOnlyIn(e.marks()):
+		return Behind
+	case e.Passed && e.Empty && !id.provenSince(e.marks()):
+		return Behind
+	case e.Passed && !skipped && !slices.ContainsFunc(e.Trail, lacksRun):
+		return Behind // It only saw further into a run than did the voters that we asked.
+	}
+	return Forked
+}
+
+func (e Evidence) marks() Trail { return append(slices.Clip(e.Trail), e.Seen) }
+
+// Lacks reports whether the disk neither lives up to a mark, nor has owned up to that.
+func (id *Identity) Lacks(m Mark) bool { return id.fails(m) && !id.Missed.has(m) }
+
+// tookPartOnlyIn reports whether a trail has the last run that took part, up to its end. A running volume may have been copied.
+func (id *Identity) tookPartOnlyIn(t Trail) bool {
+	for i, run := range slices.Backward(id.Runs) {
+		if !run.Idle {
+			return i+1 < len(id.Runs) && t.has(id.end(i))
+		}
+	}
+	return true
+}
+
+// provenSince reports whether the disk can't have gone back since the last of its runs that a trail names.
+func (id *Identity) provenSince(t Trail) bool {
+	for _, run := range slices.Backward(id.Runs) {
+		if named := t.has(Mark{Disk: id.Disk, Boot: run.Boot}); named || !run.Proven {
+			return named
+		}
+	}
+	return true
+}
+
+// end returns the mark at which an earlier run ended.
+func (id *Identity) end(i int) Mark {
+	return Mark{Disk: id.Disk, Boot: id.Runs[i].Boot, Position: id.Runs[i+1].Start}
+}
+
+// Trail returns what a peer needs, beside a mark of the present run, to judge any other copy of this disk.
+func (id *Identity) Trail() Trail {
+	trail := slices.Clone(last(id.Missed, maxTrail/2))
+	for i := 0; i < len(trail) && len(id.Skipped) == 0; i++ {
+		trail[i].Position = math.MaxUint64 // The word of all voters makes up for the whole run.
+	}
+	ends := Trail{{}} // It is never empty.
+	for i, run := range id.Runs[:len(id.Runs)-1] {
+		if !run.Idle {
+			ends = append(ends, id.end(i))
+		}
+	}
+	return append(trail, last(ends, maxTrail/2)...)
+}
+
+// TakePart notes that the present run may vote and acknowledge, without the word of these voters' disks.
+func (id *Identity) TakePart(skipped ...cluster.DiskID) {
+	id.Runs = slices.Clone(id.Runs)
+	id.Runs[len(id.Runs)-1].Idle = false
+	for _, disk := range skipped {
+		if id.Skipped = with(id.Skipped, disk); slices.Contains(id.Witnesses, disk) {
+			id.GivenUp = with(id.GivenUp, disk)
+		}
+	}
+}
+
+func with(disks []cluster.DiskID, disk cluster.DiskID) []cluster.DiskID {
+	return last(append(without(disks, disk), disk), maxRuns)
+}
+
+func without(disks []cluster.DiskID, disk cluster.DiskID) []cluster.DiskID {
+	return slices.DeleteFunc(slices.Clone(disks), func(d cluster.DiskID) bool { return d == disk })
+}
+
+// TakesPart reports whether TakePart was called in the present run.
+func (id *Identity) TakesPart() bool { return !id.Runs[len(id.Runs)-1].Idle }
+
+// Accept puts the disk in doubt for the verdict Unsure or Behind, after which the same evidence is sound.
+func (id *Identity) Accept(v Verdict, e Evidence) {
+	if id.Unproven = true; v == Behind {
+		id.InDoubt, id.Cut, id.Witnesses = true, true, with(id.Witnesses, e.From)
+	}
+	lacked := slices.DeleteFunc(e.marks(), func(m Mark) bool { return !id.Lacks(m) })
+	id.Missed = last(slices.Concat(id.Missed, lacked), maxRuns)
+	id.Skipped = without(id.Skipped, e.From)
+}
+
+func last[S ~[]E, E any](s S, n int) S { return s[max(len(s)-n, 0):] }

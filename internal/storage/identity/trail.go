@@ -1,0 +1,36 @@
+package identity
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// maxTrail bounds a trail. A disk that has gone back by more than half as many such runs passes for a fork.
+const maxTrail = 64
+
+// Trail has marks of one disk: of its last runs that took part, and of those that it has missed.
+type Trail []Mark
+
+func (m Mark) start() Mark { return Mark{Disk: m.Disk, Boot: m.Boot} }
+
+func (t Trail) has(m Mark) bool {
+	return slices.ContainsFunc(t, func(own Mark) bool { return own.SameBoot(m) && own.Position >= m.Position })
+}
+
+// Append appends the trail's encoding to buf.
+func (t Trail) Append(buf []byte) []byte {
+	buf = codec.AppendUint(buf, len(t))
+	for _, m := range t {
+		buf = m.Append(buf)
+	}
+	return buf
+}
+
+// ReadTrail reads what Append wrote.
+func ReadTrail(r *codec.Reader) (t Trail) {
+	for range r.Count() {
+		t = append(t, ReadMark(r))
+	}
+	return t
+}
