@@ -181,7 +181,12 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk",
 		file: "engine/shard/doubt.go",
-		old:  " && !slices.ContainsFunc(d.state.Group.Members, estranged)", new: " && estranged != nil",
+		old:  " && !d.estranged()", new: "",
+	},
+	{
+		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
+		file: "engine/core/replace.go",
+		old:  "case forked, id", new: "case id",
 	},
 	{
 		name: "fork-asks-while-a-third-is-down", breaks: Liveness, script: "TestReturnOfASkippedNodeStopsNoShardThatServes",
