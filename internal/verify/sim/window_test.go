@@ -75,7 +75,7 @@ func TestATieCostsNoIdItsWindowOrItsOutcome(t *testing.T) {
 	}
 }
 
-// The time jumps by an hour under one owner, as the clocks of half leap or are heard at last.
+// The time jumps by a minute under one owner, as the third node ends a tie.
 func TestAJumpAgesNoIdAndRevivesNone(t *testing.T) {
 	shape := calmShape(3)
 	shape.window = 10 * time.Second
@@ -90,8 +90,11 @@ func TestAJumpAgesNoIdAndRevivesNone(t *testing.T) {
 			s.Equal(api.Outcome_EXPIRED, s.ask(owner, old.copy(), old).Outcome)
 		}
 		s.keepsTrueTime(young.stamp.sent + shape.window - time.Second - s.now)
-		s.replays(owner, young)
-		s.Equal(api.Outcome_APPLIED, s.ask(owner, unsent.copy(), unsent).Outcome)
+		for _, wr := range []*write{young, unsent} {
+			if answer := s.ask(owner, wr.copy(), wr); answer.Outcome != api.Outcome_APPLIED {
+				s.violate(FullWindow, "%v gets %v within its window", wr, answer)
+			}
+		}
 
 		// Ids from after the jump have no more than their own window.
 		later := s.apply(owner)
