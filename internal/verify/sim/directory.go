@@ -88,7 +88,8 @@ func (p *process) dropSetAside() {
 	}
 	seen := survey.New(m.layout)
 	for _, other := range w.machines {
-		if other.process != nil && !w.network.isCut(m, other) {
+		// A paused node gives no report before its next round.
+		if other.process != nil && !w.network.isCut(m, other) && other.process.roundWas >= other.process.pausedUntil {
 			seen.Add(other.process.core.Report())
 		}
 	}
