@@ -40,10 +40,10 @@ func Verify(ctx context.Context, from bucket.Bucket, out io.Writer, say func(str
 			fmt.Fprintf(out, "%v: sound; restores %s (read %v)\n", series, archive.Describe(holds.To), read)
 		default:
 			sound++
-			fmt.Fprintf(out, "%v: sound; %d cuts from %s to %s (read %v)\n", series, holds.Cuts, archive.Describe(holds.From), archive.Describe(holds.To), read)
 			for _, gap := range holds.Gaps {
 				fmt.Fprintf(out, "%v: has a gap; no time between %s and %s restores\n", series, archive.Describe(gap.After), archive.Describe(gap.Before))
 			}
+			fmt.Fprintf(out, "%v: sound; %d cuts from %s to %s (read %v)\n", series, holds.Cuts, archive.Describe(holds.From), archive.Describe(holds.To), read)
 		}
 	}
 	if sound == 0 && failures == nil {
