@@ -9,8 +9,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
-- [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
-- [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
@@ -20,7 +18,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
@@ -46,10 +43,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
 - [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md). Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
-- [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, for as long as the cluster keeps the outcomes.
+- [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md). Fixed, but for a remnant.
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
+- [recovery-drops-outbox-write](recovery-drops-outbox-write.md). Fixed, but for writes that are put before their node has found the shard dead.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
 - [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md). Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
@@ -156,6 +154,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
+- [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-expires-queued-write](gateway-expires-queued-write.md)
@@ -165,6 +164,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
+- [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
@@ -319,7 +319,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
-- [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
@@ -345,6 +344,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
+- [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)

@@ -13,4 +13,4 @@ Each write to a shard that serves has its first look-up ended after 2 s, and the
 
 **Cost.** An outbox's client has eight times the outbox's `MaxInFlight` by default, at least 2, and ignores `MaxQueued`: it has one call a shard at most.
 
-**Test.** `TestASlowLookUpIsNotGivenUpBesideDeadShards` in `client/outbox`.
+**Test.** `TestDeadShardsDoNotFillASmallClient` in `client/outbox`. The outbox has no seats any more.

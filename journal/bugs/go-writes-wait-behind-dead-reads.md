@@ -1,6 +1,6 @@
 # go-writes-wait-behind-dead-reads
 
-**State.** Open. It costs time, and nothing is lost or doubled.
+**State.** Fixed.
 
 **Found by** an independent test of the Go library.
 
@@ -9,8 +9,8 @@ In 2 to 4 of 12 clients with one connection they reached their deadlines of 70 s
 
 **Cause.** Calls to dead shards [take turns](dead-reads-starve-go-writes.md), call by call, so a shard's next try comes after all the reads that are in the line. Why some clients waited longer was not traced.
 
-**Tried.** Nothing.
+**Fix.** One read asks for all of a dead shard's, and the others wait in the client until it is answered. So shards take turns, and not calls.
 
-**Way out.** Give reads a deadline.
+**Cost.** Those reads take one more round trip when the shard is back.
 
-**Test.** `test/known/go-writes-wait-behind-dead-reads` is expected to fail.
+**Test.** `TestWritesFindThatTheirShardIsBackBehindThousandsOfDeadReads` in `client`, where the writes waited 24 s.

@@ -8,6 +8,6 @@
 
 **Cause.** An id's record lives in the shard of its key, with the effect. No other shard knows of it.
 
-**Fix.** None has been tried. A home shard for each id would make every write a transaction across two shards, which the brief's design rules out.
+**Fix.** The Go library seals an id with a hash of its key, and refuses it with another (`TestAnIDIsRefusedWithAnotherKey`). Nodes can't. A home shard for each id would make every write a transaction across two shards, which the brief's design rules out.
 
 **Test.** `test/known/id-reused-on-another-shard`, which is expected to fail.

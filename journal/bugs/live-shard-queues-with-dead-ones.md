@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestALookUpWithNoAnswerIsNoTroubleAndGetsNoPause` in `client/outbox`.
+**Test.** `TestDeadShardsHoldUpNoOthers` in `client/outbox`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a token is refused, each shard's first write tries about every 20 s.
 
-**Test.** `TestAWriteThatIsRefusedAnIDPausesInNoSeat` in `client/outbox`.
+**Test.** The outbox's transcript `refused-token`. It has no seats any more.

@@ -9,7 +9,7 @@
 **Cause.** A queued write has no id, so nothing tied it to the id that it got later. No file can know its own future, so only the cluster can tell.
 
 **Fix.** A write gets a random tag as it is queued, and is sent under the identity `NAME/TAG`. Before it gets an id, the outbox looks that identity up with an old `seq`.
-`SUPERSEDED` then means that this very write has been decided. Some fifty look-ups find its id by bisection, and a retry gives the original result. [The steps](../../docs/clients/outbox.md#in-another-language) need nothing new of a node.
+`SUPERSEDED` then means that this very write has been decided. Some fifty look-ups find its id by bisection, and a retry gives the original result. That needed nothing new of a node. [Claims](../outbox-claims.md) have since replaced it.
 One identity for the whole file would have shown only that something was sent, and not what. Telling a copy by its inode would miss a restore in place, and refuse a file that was merely moved.
 
 What is left can't be mended while records are bounded: once the cluster has dropped a write's outcome, a restored file is just like one that was offline for as long. Two copies that look up at the same moment both send,

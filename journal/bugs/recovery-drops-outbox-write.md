@@ -1,6 +1,6 @@
 # recovery-drops-outbox-write
 
-**State.** Fixed.
+**State.** Fixed in 1.1.0, and open again in part, as the price of batches.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -16,6 +16,11 @@ The survivor can't tell that id from one that an exact clock made later, so only
 **Fix.** The outbox first makes a look-up at the shard's owner, and makes an id only once that has answered. A write that is queued in the outage thus has no id until the shard serves again.
 One that was in flight at the loss still ends as `ErrExpired`, as does a plain `Write` that is issued in the outage: nobody knows what became of those.
 
-**Cost.** One more round trip for each write of the outbox.
+That took a round trip for each write, so [it is gone](../outbox-claims.md). In its place:
 
-**Test.** `TestAWriteGetsNoIDWhileItsShardDoesNotServe` in `client/outbox`.
+- An id with the lineage of the recovery is `NEVER_ARRIVED` below the fence, so its write gets another. That mends the writes that are queued while the shard waits for its fence.
+- A node's greeting lists the shards that it has found dead, and a shard that has refused a write gets no more ids.
+
+**What is left.** A node finds a shard dead some 4 s after the first request for it. An outbox that was greeted before then, and has stayed in touch, gives the shard one batch of ids. Those end as `LOST`, unapplied.
+
+**Test.** `TestAWriteGetsNoIDWhileItsShardIsKnownNotToServe` in `client/outbox`, and `test/known/recovery-drops-outbox-write`, which is expected to fail.

@@ -1,6 +1,6 @@
 # renamed-outbox-sends-nothing
 
-**State.** Open in part. The outbox says why it is stuck, but what was queued still needs a token of the old name.
+**State.** Fixed, for a token that lists the former name.
 
 **Found by** an independent test of the second round of fixes to the Go library.
 
@@ -11,10 +11,10 @@
 **Fix.** With a token, `Open` refuses files whose unsettled writes are all of another name, and says which.
 The other three libraries open, and go on with the writes to other shards. Those waited up to 30 s for each round, and now wait 3 s at most. Their trouble says which name a write was queued under.
 
-The rest has no safe fix. A file whose write was never sent is the same, byte for byte, as a backup of it that is restored after the write has applied. Only a look-up under the old name tells them apart,
+The rest has no safe fix in a library. A file whose write was never sent is the same, byte for byte, as a backup of it that is restored after the write has applied. Only a look-up under the old name tells them apart,
 and a write that has an id needs a retry or a cancel under that name. A token of another name may do none of those, and must not: it could then read and cancel any device's writes.
 To send the write under the new name may double it, to drop it may lose it, and to let later writes pass it breaks their order.
 
-**Cost.** A device must send what it has queued before it is renamed. 1.0.0 sent it under the new name, and so could not tell a restored backup.
+So a token may list a former name (`token issue --formerly`), and then covers that name's ids and claims too. Without that, a renamed device and a stranger with its file look the same.
 
-**Test.** `TestAnOutboxTakesNoWritesBehindThoseThatItsTokenCannotSend` in `client/outbox`, the conformance case `outbox-renamed`, and `test/known/renamed-outbox-sends-nothing`, which is expected to fail.
+**Test.** The conformance cases `outbox-formerly` and `outbox-renamed`, and `TestAnOutboxTakesNoWritesBehindThoseThatItsTokenCannotSend` in `client/outbox`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestWritesThatHaveIDsGetThePlacesFirst` in `client/outbox`.
+**Test.** `TestReopeningKeepsTheBoundOnIDs` in `client/outbox/internal/machine`.

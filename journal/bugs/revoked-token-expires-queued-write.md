@@ -5,9 +5,9 @@
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
 **How it showed.** A token is revoked, or its key retired, while an outbox is emptying its queue, and the next comes more than `--keep-outcomes` later. A write that had just got its id ends as `EXPIRED`, which is honest, and never applies.
-A busy Go outbox has up to 16 writes in flight, and 6 to 12 ended so at each of eight revocations. None did when the next token came in time.
+A busy Go outbox had up to 16 writes in flight (it may now have 1,000), and 6 to 12 ended so at each of eight revocations. None did when the next token came in time.
 
-**Cause.** A revocation can't be foreseen, so it may fall between a write's look-up and its first copy.
+**Cause.** A revocation can't be foreseen, so it may fall between a write's id and its first copy.
 
 **Tried.** The Go outbox dropped an id that it had just made, if the token was refused after at most one copy had left. That passed the test below, and doubled writes in two ways:
 

@@ -230,6 +230,27 @@ var stories = []story{
 		w.shardOf(here).add(record{client: d.rows[1].Stream, seq: w.now + second, answer: Answer{Outcome: "APPLIED"}})
 		d.open()
 	}, "EXPIRED EXPIRED"},
+	{"forgotten-id-renewed", "The file's id is forgotten, but the record lists a later one, which has the result.", func(w *world, d *device) {
+		withIDs(d, here)
+		w.sleep(day - hour)
+		w.newDevice(d.file).open()
+		w.drain(5 * second)
+		w.sleep(2 * hour)
+		d.open()
+	}, "APPLIED,APPLIED"},
+	{"superseded-before-a-lost-write", "The second write may have applied, and the third was cancelled. So the first gets no new id.", func(w *world, d *device) {
+		withIDs(d, here, here, here)
+		d.rows[3].scan.cancelled = true
+		w.shardOf(here).add(record{client: d.rows[2].Stream, seq: d.rows[2].Seq, answer: refusal(api.Cause_LOST)})
+		w.cancel((&entry{Write: d.rows[3].Write}).item(0), here)
+		d.open()
+	}, "EXPIRED LOST CANCELLED"},
+	{"invalid-copy", "A stricter node refuses a copy of a write that has applied. The cancel finds its result.", func(w *world, d *device) {
+		withIDs(d, here)
+		w.write((&entry{Write: d.rows[1].Write}).item(0), d.rows[1].scan)
+		d.rows[1].scan.malformed = true
+		d.open()
+	}, "APPLIED"},
 	{"ids-expire-together", "A put gets no id beside one that is over half the grace old, of another lineage, or behind a write that has none.", func(w *world, d *device) {
 		w.window = minute
 		d.scan(there)
@@ -436,4 +457,18 @@ func TestBatchesGetThroughASlowLink(t *testing.T) {
 	w.drain(bytes * second / w.bytesPerSecond * 5 / 4)
 	w.expect(Cancel, 0)
 	w.check()
+}
+
+func TestReopeningKeepsTheBoundOnIDs(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	w.maxInFlight = 1
+	d := w.newDevice(file{})
+	d.queue(w.newScan(here), Write{Stream: "van/a", Lineage: w.lineage()})
+	d.queue(w.newScan(there), Write{Stream: "van/a", Lineage: w.lineage(), Seq: w.now})
+	w.intercept = func(call Call) (*Reply, bool) {
+		return &Reply{Refusal: new(refusal(api.Cause_OVERLOADED))}, call.Kind == Send
+	}
+	d.open()
+	w.run(minute)
+	w.expect(Claim, 0)
 }
