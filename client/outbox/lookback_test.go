@@ -176,7 +176,7 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 		if r.GetOutcome() == nil {
 			return 0
 		}
-		if reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq))); held || reach >= kept {
+		if reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq))); held || reach >= kept*3/2 {
 			return 0
 		}
 		held = true
@@ -185,7 +185,8 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 	requireTotal(t, open(t, config), 2, 8000)
 	mu.Lock()
 	defer mu.Unlock()
-	require.Greater(t, reach, kept/2)
+	require.True(t, held)
+	require.Greater(t, reach, kept*6/10)
 }
 
 // holdingTap stops the whole client for a while before a request leaves, as a sleep would.
