@@ -30,16 +30,11 @@ func (d *disks) noteRuns() {
 
 func (d *disks) Own() *identity.Identity { return d.own.Load() }
 
-func (d *disks) Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error) {
+func (d *disks) Refutes(ctx context.Context, other *identity.Identity) (bool, error) {
 	select {
 	case <-d.opened:
 	case <-ctx.Done():
-		return false, false, ctx.Err()
+		return false, ctx.Err()
 	}
-	type verdict struct{ fellow, refuted bool }
-	v, err := ask(ctx, d.node, func(c *core.Core) (v verdict) {
-		v.fellow, v.refuted = c.Vet(other)
-		return v
-	})
-	return v.fellow, v.refuted, err
+	return ask(ctx, d.node, func(c *core.Core) bool { return c.Refutes(other) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
@@ -30,7 +31,7 @@ type status struct {
 // runRounds is the one goroutine that drives the core.
 func (n *Node) runRounds() {
 	var in core.Input
-	var took time.Duration
+	var took, noteAliveAt time.Duration
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -54,6 +55,10 @@ func (n *Node) runRounds() {
 			return
 		}
 		n.publishStatus()
+		if in.Mono >= noteAliveAt && n.core.TakesPart() {
+			n.mark.NoteAlive(sinceBoot())
+			noteAliveAt = in.Mono + timeout.Heartbeat
+		}
 		n.witnessed.Store(n.core.Witnessed())
 		n.roundMono.Store(int64(in.Mono))
 		n.roundWall.Store(int64(in.Wall))

@@ -35,8 +35,8 @@ type sight struct {
 // answer is who runs at an address, and on which charter. It is empty if nobody there takes part in this cluster.
 type answer struct {
 	name, charter string
-	// fellow means that it runs on a disk which holds a shard together with ours, and refuted on one that fails our mark.
-	fellow, refuted bool
+	// refuted means that it runs on a disk which fails our mark.
+	refuted bool
 }
 
 // judge returns nil if the node is to give up its map for that of another lineage or charter, and errDisputed if it is to stop serving.
@@ -59,13 +59,13 @@ func (s sight) judge() error {
 
 	case theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a retirement or an upgrade")
-	case theirs.retires(ours) && s.runsOnTheirs(func(a answer) bool { return a.fellow || s.theirsWorks }):
+	case theirs.retires(ours) && s.oursRunsOnTheirs():
 		// A retirement costs no data, and can be undone.
 		return nil
 	case !whole && !s.theirsWorks:
 		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
 		return errors.New("it lacks edits that ours has, and its catalog is down")
-	case !descends && !s.runsOnTheirs(func(answer) bool { return true }) && !s.hintOn(theirs):
+	case !descends && !s.oursRunsOnTheirs() && !s.hintOn(theirs):
 		// So it is with a copy that has moved off.
 		return errors.New("no node that this one's map or flags name runs on it")
 	case was.ClientAddr != s.addr && listed:
@@ -139,9 +139,9 @@ func (s sight) runsOn(node cluster.Node, m *State) bool {
 	return a.name == node.Name && a.charter == m.Charter.ID && !a.refuted
 }
 
-// runsOnTheirs reports whether a node of our own map, at the address that we know, runs on the other and passes the test.
-func (s sight) runsOnTheirs(test func(answer) bool) bool {
-	return slices.ContainsFunc(s.others(s.ours), func(n cluster.Node) bool { return s.runsOn(n, s.theirs) && test(s.answers[n.ClientAddr]) })
+// oursRunsOnTheirs reports whether a node of our own map, at the address that we know, runs on the other.
+func (s sight) oursRunsOnTheirs() bool {
+	return slices.ContainsFunc(s.others(s.ours), func(n cluster.Node) bool { return s.runsOn(n, s.theirs) })
 }
 
 func (s sight) hintOn(m *State) bool {

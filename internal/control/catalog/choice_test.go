@@ -72,17 +72,10 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.decide(n1, n3)
 			w.requireOn("first", n1, n3)
 		},
-		"a recovery whose survivor has lost its disk since": func(w *world, n1, n2, n3 *machine) {
-			w.recover(n3, "'", n1, n2)
-			n3.id = -1
-			w.start(n1, n2)
-			w.decide(n1, n2)
-			w.require(n1.replaced && n2.replaced, "old machines serve")
-		},
-		"a retirement on a node that holds no shard": func(w *world, n1, n2, n3 *machine) {
+		"a retirement whose catalog is down": func(w *world, n1, n2, n3 *machine) {
 			rebuiltOnN3(w, n1, n2, n3)
-			n3.id = -1
 			w.retire(n3)
+			w.edit(n3, "seat", func(s *State) { s.Seats = []cluster.NodeID{1, 2, 3} })
 			w.start(n1, n2)
 			w.requireOn(n3.charter(), n1, n2, n3)
 		},
@@ -360,6 +353,7 @@ func TestGeneratedRebuildsEndInOneCatalog(t *testing.T) {
 
 func TestGeneratedJoinsAndRetirementsThrowNobodyOut(t *testing.T) {
 	eachHistory(t, func(w *world, r *rand.Rand) {
+		founders := slices.Clone(w.machines)
 		rarely := func(step func(*machine)) func(*machine) {
 			return func(m *machine) {
 				if r.IntN(4) == 0 {
@@ -371,7 +365,6 @@ func TestGeneratedJoinsAndRetirementsThrowNobodyOut(t *testing.T) {
 		w.start(w.machines...)
 		w.settle()
 		retired := func(m *machine) bool { return m.state.Retired }
-		founders := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.fellows == nil })
 		for _, m := range founders {
 			w.require(retired(m) || !slices.ContainsFunc(founders, retired), fmt.Sprint(m, " serves beside a retired node"))
 		}

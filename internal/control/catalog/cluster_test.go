@@ -49,18 +49,15 @@ type testDisks struct {
 
 func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d.own, Runs: d.runs} }
 
-func (d *testDisks) Vet(_ context.Context, other *identity.Identity) (fellow, refuted bool, _ error) {
-	verdict, known := d.refuted.Load(other.Disk)
-	return known && verdict == false, verdict == true, nil
+func (d *testDisks) Refutes(_ context.Context, other *identity.Identity) (bool, error) {
+	verdict, _ := d.refuted.Load(other.Disk)
+	return verdict == true, nil
 }
 
-// acquaint has nodes take each other for fellows, from their next start.
+// acquaint gives nodes disks with a history, from their next start.
 func acquaint(nodes ...*testNode) {
 	for _, n := range nodes {
 		disks := &testDisks{own: n.cfg.Disk, runs: []identity.Run{{Boot: identity.Boot{Nonce: identity.Random()}, Proven: true}}}
-		for _, other := range nodes {
-			disks.refuted.Store(other.cfg.Disk, false)
-		}
 		n.cfg.Disks = disks
 	}
 }

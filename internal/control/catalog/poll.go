@@ -38,18 +38,8 @@ func (c *Catalog) newSight(theirs *State) sight {
 	}
 }
 
-// toAsk returns a sample of each map and of the hints, and of the nodes that share a shard with this one.
-// It adds the other map's seats, as a new catalog is followed by nobody else at first.
+// toAsk returns a sample of each map and of the hints. It adds the other map's seats, as a new catalog is followed by nobody else at first.
 func (s sight) toAsk() []string {
-	me, _ := s.ours.NodeNamed(s.name)
-	shares := map[cluster.NodeID]bool{}
-	for _, p := range s.ours.Placements {
-		if slices.Contains(p.Nodes, me.ID) {
-			for _, id := range p.Nodes {
-				shares[id] = true
-			}
-		}
-	}
 	sampleOf := func(m *State, counts func(cluster.Node) bool) []string {
 		var addrs []string
 		for _, n := range s.others(m) {
@@ -61,7 +51,6 @@ func (s sight) toAsk() []string {
 	}
 	present := func(n cluster.Node) bool { return !n.Gone }
 	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
-		sampleOf(s.ours, func(n cluster.Node) bool { return shares[n.ID] }),
 		sampleOf(s.theirs, func(n cluster.Node) bool { return s.theirs.Seated(n.ID) }))
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
@@ -83,10 +72,10 @@ func (c *Catalog) ask(ctx context.Context, addr string) answer {
 	if err != nil || json.Unmarshal(body, &h) != nil || h.Cluster != c.State().ID || h.Displaced || h.Name == c.cfg.Name {
 		return answer{}
 	}
-	fellow, err := c.vet(ctx, header, h.Disk)
+	err = c.vet(ctx, header)
 	refuted := errors.Is(err, errRefuted)
 	if err != nil && !refuted {
 		return answer{}
 	}
-	return answer{name: h.Name, charter: h.Charter, fellow: fellow, refuted: refuted}
+	return answer{name: h.Name, charter: h.Charter, refuted: refuted}
 }

@@ -222,10 +222,10 @@ func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
 
 // Whatever is known of that disk, its recovery may be real or rehearsed.
 func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
-	for _, disk := range []string{"a fellow", "refuted", "unknown"} {
+	for _, disk := range []string{"sound", "refuted"} {
 		for _, isReal := range []bool{false, true} {
 			t.Run(fmt.Sprint(disk, ", real ", isReal), func(t *testing.T) {
-				if disk != "a fellow" || isReal {
+				if disk != "sound" || isReal {
 					effort.SkipUnlessThorough(t)
 				}
 				t.Parallel()
@@ -239,8 +239,6 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 				for _, n := range old {
 					if disk == "refuted" {
 						refute(survivor, n)
-					} else if disk == "unknown" {
-						n.cfg.Disks.(*testDisks).refuted.Delete(survivor.cfg.Disk)
 					}
 				}
 				meet(old, survivor)

@@ -145,7 +145,7 @@ func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait tim
 	}
 	// Marks are of one lineage. A survivor that was put back from a copy fails those of the machines that it gave up.
 	if ours := c.State(); ours != nil && s.isKinOf(ours) {
-		if _, err := c.vet(ctx, header, 0); err != nil {
+		if err := c.vet(ctx, header); err != nil {
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
 	}

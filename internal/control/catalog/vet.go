@@ -19,9 +19,8 @@ import (
 type Disks interface {
 	// Own returns the history of the node's own.
 	Own() *identity.Identity
-	// Vet weighs another node's, and waits until it can. It is not called before Start has done its work.
-	// A refuted disk has gone back, or has run elsewhere. A fellow holds a shard together with ours.
-	Vet(ctx context.Context, other *identity.Identity) (fellow, refuted bool, err error)
+	// Refutes reports whether another node's has gone back, or has run elsewhere. It waits until it can tell, and is not called before Start has done its work.
+	Refutes(ctx context.Context, other *identity.Identity) (bool, error)
 }
 
 // diskHeader carries the history of the disk that an answer comes from.
@@ -40,20 +39,18 @@ func (c *Catalog) ran(run cluster.RunID) bool {
 	return c.cfg.Disks != nil && slices.ContainsFunc(c.cfg.Disks.Own().Runs, func(r identity.Run) bool { return r.Nonce == uint64(run) })
 }
 
-// vet weighs the disk that an answer came from, which is taken to be disk if the answer does not say.
-func (c *Catalog) vet(ctx context.Context, header http.Header, disk cluster.DiskID) (fellow bool, err error) {
-	if c.cfg.Disks == nil || !c.started.Load() {
-		return false, nil
+// vet weighs the disk that an answer came from.
+func (c *Catalog) vet(ctx context.Context, header http.Header) error {
+	history, other := header.Get(diskHeader), new(identity.Identity)
+	if c.cfg.Disks == nil || !c.started.Load() || history == "" {
+		return nil
 	}
-	other := &identity.Identity{Disk: disk}
-	if history := header.Get(diskHeader); history != "" {
-		if err := json.Unmarshal([]byte(history), other); err != nil {
-			return false, err
-		}
+	if err := json.Unmarshal([]byte(history), other); err != nil {
+		return err
 	}
-	fellow, refuted, err := c.cfg.Disks.Vet(ctx, other)
+	refuted, err := c.cfg.Disks.Refutes(ctx, other)
 	if refuted {
-		return false, errRefuted
+		return errRefuted
 	}
-	return fellow, err
+	return err
 }

@@ -40,12 +40,10 @@ type machine struct {
 }
 
 type disk struct {
-	id    int
 	state *State
 	lives []cluster.RunID
 	// member is the charter whose etcd has files here.
-	member  string
-	fellows []int
+	member string
 	// A disk of a rehearsal is refuted by the real ones, and refutes them, if it was copied from one.
 	rehearsal, copied bool
 	// A restored disk was put back from a copy. It is refuted by those that have missed its recovery.
@@ -58,16 +56,15 @@ func newWorld(t *testing.T, count int) *world {
 	s := &State{Seats: []cluster.NodeID{1, 2, 3}, Charter: Charter{ID: "first", Revision: 1}}
 	s.Revision, s.Shards, s.Placements = 1, 1, []cluster.Placement{{}}
 	var hints []string
-	var disks []int
-	for i := range count {
+	for range count {
 		s.LastNode++
 		name := fmt.Sprint("n", s.LastNode)
 		s.Nodes = append(s.Nodes, cluster.Node{ID: s.LastNode, Name: name, ClientAddr: name})
 		s.Placements[0].Nodes = append(s.Placements[0].Nodes, s.LastNode)
-		hints, disks = append(hints, name), append(disks, i)
+		hints = append(hints, name)
 	}
 	for i, n := range s.Nodes {
-		w.add(n.Name, n.ClientAddr, hints, s).fellows = disks
+		w.add(n.Name, n.ClientAddr, hints, s)
 		if s.Seated(n.ID) {
 			w.machines[i].member = s.Charter.ID
 		}
@@ -77,7 +74,7 @@ func newWorld(t *testing.T, count int) *world {
 }
 
 func (w *world) add(name, addr string, hints []string, s *State) *machine {
-	m := &machine{name: name, addr: addr, hints: hints, up: true, disk: disk{id: len(w.machines), state: s}}
+	m := &machine{name: name, addr: addr, hints: hints, up: true, disk: disk{state: s}}
 	w.machines = append(w.machines, m)
 	w.beginRun(m)
 	return m
@@ -230,7 +227,7 @@ func (w *world) recover(survivor *machine, suffix string, lost ...*machine) (suc
 	}
 	for _, m := range lost {
 		next := w.add(m.name, m.addr+suffix, []string{survivor.addr}, nil)
-		next.lab, next.rehearsal, next.fellows = m.lab, m.rehearsal, []int{survivor.id}
+		next.lab, next.rehearsal = m.lab, m.rehearsal
 		next.state, successors = survivor.state, append(successors, next)
 	}
 	w.edit(survivor, "enrol", func(s *State) {
@@ -311,7 +308,7 @@ func (w *world) empty(m, caller *machine) {
 	if checkCaller(offer{caller.state, caller.addr}, m.hints) == nil {
 		first = caller.state
 	}
-	m.disk = disk{id: -1, state: first}
+	m.disk = disk{state: first}
 	w.start(m)
 	w.take(m, first)
 }
@@ -335,7 +332,7 @@ func (w *world) decideAny() {
 		default:
 			rival := m.Rival
 			m.up, m.replaced = m.placedIn(rival), !m.placedIn(rival)
-			m.disk = disk{id: -1, state: rival, rehearsal: m.lab}
+			m.disk = disk{state: rival, rehearsal: m.lab}
 			w.beginRun(m)
 		}
 	}
@@ -348,7 +345,7 @@ func (w *world) poll(m *machine, theirs *State) sight {
 		seen.answers[addr] = answer{}
 		if other := w.at(addr); other != nil && other.runs() && other.name != m.name {
 			refuted := m.refutes(other)
-			seen.answers[addr] = answer{other.name, other.charter(), m.runs() && !refuted && slices.Contains(m.fellows, other.id), refuted}
+			seen.answers[addr] = answer{other.name, other.charter(), refuted}
 		}
 	}
 	return seen

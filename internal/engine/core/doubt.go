@@ -9,7 +9,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
-	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
@@ -125,21 +124,27 @@ func (c *Core) tendVerdict() {
 		return
 	}
 	c.amend(func(id *identity.Identity) { id.Accept(verdict, evidence) }, func() {
-		d.relapses++
 		c.forgetLeads()
-		c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
-			return c.peers.Agreed(node) != 0 || c.knocks(node)
-		}))
-		for _, l := range c.lanes {
-			l.shards.Nonce++
-		}
-		for _, s := range c.slots {
-			if replica := s.flushedReplica(); replica != nil {
-				replica.Relapse()
-				s.touch()
-			}
-		}
+		c.relapse()
 	})
+}
+
+// relapse has all replicas ask their voters anew.
+func (c *Core) relapse() {
+	d := &c.doubt
+	d.relapses++
+	c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
+		return c.peers.Agreed(node) != 0 || c.knocks(node)
+	}))
+	for _, l := range c.lanes {
+		l.shards.Nonce++
+	}
+	for _, s := range c.slots {
+		if replica := s.flushedReplica(); replica != nil {
+			replica.Relapse()
+			s.touch()
+		}
+	}
 }
 
 // knocks reports whether a node is unheeded only until a verdict is accepted.
@@ -211,17 +216,8 @@ func (c *Core) outvoted() bool {
 	return c.peers.Accuser() != 0 && 2*len(slices.DeleteFunc(slices.Clone(c.standing.watched), away)) < len(c.standing.watched)
 }
 
-// Vet weighs another node's disk. It is refuted if it does not live up to our marks of it,
-// and otherwise a fellow if it votes in a shard that this node holds.
-func (c *Core) Vet(other *identity.Identity) (fellow, refuted bool) {
-	if c.peers.Refutes(other) {
-		return false, true
-	}
-	votes := func(m membership.Member) bool { return m.Disk == other.Disk && m.Votes() }
-	return slices.ContainsFunc(c.slots, func(s *slot) bool {
-		return s.replica != nil && slices.ContainsFunc(s.replica.Summary().Group.Members, votes)
-	}), false
-}
+// Refutes reports whether another node's disk fails to live up to our marks of it.
+func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(other) }
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -70,6 +71,16 @@ func (c *Core) Recover(summary shard.Summary, generation uint64, wasAhead *time.
 	times.Fence = max(times.Fence, times.Lost, max(latest, times.Time)+lease+lease/10)
 	c.refound(c.layout.ID, summary, generation, data, reply)
 }
+
+// mayBeGivenUp reports whether a recovery could have passed while the node was stopped, and no peer shows otherwise.
+// Old machines could then be half of the nodes, and serve among themselves. So it starts as after a reboot, and waits for the survivor.
+func (c *Core) mayBeGivenUp() bool {
+	takesPart := func(node cluster.NodeID) bool { return c.peers.Answered(node) && c.peers.Condition(node).TakesPart }
+	return c.config.StoppedFor > clock.Lease(c.layout.Window) && !slices.ContainsFunc(c.standing.watched, takesPart)
+}
+
+// TakesPart reports whether this run has got past its start. The next one's StoppedFor counts from the last moment at which that held.
+func (c *Core) TakesPart() bool { return c.config.Identity.TakesPart() }
 
 func (c *Core) superseded(shard uint32, term uint64) bool {
 	return int(shard) >= c.layout.Shards || term < membership.FirstTerm(c.layout.Generation(shard))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,7 @@ type Mark struct {
 	leadsAt int
 }
 
-type words struct{ disk, count, nonce, position, next atomic.Uint64 }
+type words struct{ disk, count, nonce, position, next, alive atomic.Uint64 }
 
 const (
 	markSize   = int(unsafe.Sizeof(words{}))
@@ -39,6 +40,7 @@ func Unkept() *Mark { return &Mark{words: new(words)} }
 
 // Open maps the mark of the disk at a path, for as long as the process runs. The caller has the
 // directory's lock. The name has the path, as a copy that runs on the same machine has the same disk id.
+// It has the size of the words too, so that no other program's file is misread.
 func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	dir, err := filepath.Abs(dir)
 	if err == nil {
@@ -47,7 +49,7 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	if err = errors.Join(err, prepare(folder)); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s%x-%x", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
+	name := fmt.Sprintf("%s%x-%x-%d", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)), markSize)
 	m := &Mark{path: filepath.Join(folder, name), leadsAt: ((markSize+len(dir))/leadSize + 1) * leadSize}
 	file, err := os.OpenFile(m.path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
@@ -108,4 +110,12 @@ func (m *Mark) Keep(k identity.Kept) {
 	m.position.Store(k.Mark.Position)
 	m.disk.Store(uint64(k.Mark.Disk))
 	m.next.Store(k.Next)
+}
+
+// NoteAlive records that a run takes part, at a time on the machine's boot clock.
+func (m *Mark) NoteAlive(sinceBoot time.Duration) { m.alive.Store(uint64(sinceBoot)) }
+
+// StoppedFor returns how long ago that last was. A clock that has gone back, as in another namespace, counts as just so long.
+func (m *Mark) StoppedFor(sinceBoot time.Duration) time.Duration {
+	return (sinceBoot - time.Duration(m.alive.Load())).Abs()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 func TestRehearsalSeeds(t *testing.T) {
@@ -67,9 +68,119 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 	})
 }
 
+// oldMachine is one that another took the place of, as it was then.
+type oldMachine struct {
+	machine
+	into *machine
+}
+
+// replaceMachines recovers the shard from its owner, which acknowledges one more write and stops. So do the new machines.
+func (s script) replaceMachines() (old []oldMachine) {
+	survivor, first, second := s.cast()
+	s.apply(survivor)
+	for _, m := range []*machine{first, second} {
+		m.stop(killed)
+		old = append(old, oldMachine{machine: *m, into: m})
+		m.kept, m.leads, m.disk.harmed = identity.Kept{}, nil, true
+		m.replaceDisk()
+	}
+	s.startAll()
+	s.awaitThat("the shard is whole", func() bool {
+		s.recoverLost()
+		return s.allWhole()
+	})
+	s.rest()
+	s.apply(survivor)
+	for _, m := range []*machine{survivor, first, second} {
+		m.stop(killed)
+	}
+	return old
+}
+
+// serveNothing brings old machines back where no map reaches them. In the end the new ones return.
+func (s script) serveNothing(old []oldMachine) {
+	var successors []machine
+	for _, o := range old {
+		m := o.into
+		successors = append(successors, *m)
+		m.disk, m.kept, m.leads, m.aliveAt, m.layout, m.astray = o.disk, o.kept, o.leads, o.aliveAt, o.layout, true
+		m.start()
+	}
+	for range 10 {
+		s.runFor(time.Second)
+		s.Nil(s.response(s.submit(old[0].into, recordRequest(s.keys[0]), nil, nil)).GetRecord())
+	}
+	for i, next := range successors {
+		m := old[i].into
+		m.stop(killed)
+		m.disk, m.kept, m.leads, m.layout, m.astray = next.disk, next.kept, next.leads, next.layout, false
+	}
+	s.startAll()
+}
+
+// They are a majority of the shard, and have only been cut off. But the other nodes are of another lineage.
+func TestOldMachinesThatAreFewerThanHalfServeNothing(t *testing.T) {
+	tell(t, 5, func(s script) {
+		old := s.replaceMachines()
+		for i := range old {
+			old[i].aliveAt = s.now
+		}
+		s.serveNothing(old)
+	})
+}
+
+// They are most of the nodes, and their machines' marks prove their disks.
+func TestOldMachinesThatWereStoppedWaitForTheSurvivor(t *testing.T) {
+	tell(t, 3, func(s script) { s.serveNothing(s.replaceMachines()) })
+}
+
+// A start that is cut short must not make the next one look as if it came after a short stop.
+func TestRestartsDoNotHideALongStop(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		for _, m := range s.machines {
+			m.stop(killed)
+		}
+		s.runFor(11 * time.Second)
+		for range 2 {
+			first.start()
+			s.runFor(2 * time.Second)
+			first.stop(killed)
+		}
+		first.start()
+		second.start()
+		s.runFor(8 * time.Second)
+		s.Equal(owner.id, first.process.core.Report().Waits[0].For)
+		owner.start()
+	})
+}
+
+func TestLongStopCostsNothingBesideAPeerThatTakesPart(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		first.stop(killed)
+		second.stop(killed)
+		s.runFor(30 * time.Second)
+		first.start()
+		s.runFor(4 * time.Second)
+		s.apply(owner)
+		second.start()
+	})
+}
+
 func init() { plantedBugs = append(plantedBugs, plantedLineageBugs...) }
 
 var plantedLineageBugs = []plantedBug{
+	{
+		name: "old-machines-get-rows", breaks: StrongReads, script: "TestOldMachinesThatAreFewerThanHalfServeNothing",
+		file: "base/cluster/meeting.go",
+		old:  "return g.Last == m.recoveryID(1) ||", new: "return true ||",
+	},
+	{
+		name: "long-stop-passes-for-a-restart", breaks: StrongReads, script: "TestOldMachinesThatWereStoppedWaitForTheSurvivor",
+		file: "engine/core/generation.go",
+		old:  "return c.config.StoppedFor >", new: "return 0 >",
+	},
 	{
 		name: "recovered-shard-opens-within-the-lease", breaks: OneOwner, seeds: DisasterSeeds,
 		file: "engine/core/generation.go",
