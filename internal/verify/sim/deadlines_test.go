@@ -310,6 +310,7 @@ func (s script) tieWithoutOne() (slow, right *machine, healed time.Duration) {
 	}
 	healed = s.now + apart
 	s.runFor(40 * time.Second)
+	s.hideStop(slow, right)
 	slow.setClock(-time.Hour)
 	slow.start()
 	right.start()

@@ -68,6 +68,13 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 	})
 }
 
+// hideStop lets machines start as if they had only just stopped, so that a story about clocks can go on without a third.
+func (s script) hideStop(machines ...*machine) {
+	for _, m := range machines {
+		m.aliveAt = s.now
+	}
+}
+
 // oldMachine is one that another took the place of, as it was then.
 type oldMachine struct {
 	machine

@@ -26,6 +26,7 @@ func (s script) applyBehind(outage time.Duration) (wr *write, slow, right *machi
 	slow, right, _ = s.cast()
 	s.stopAll()
 	s.runFor(outage)
+	s.hideStop(s.machines...)
 	slow.setClock(-time.Hour)
 	slow.start()
 	right.start()
@@ -178,6 +179,7 @@ func TestAHalfMendedClockAgesNoId(t *testing.T) {
 		}
 		healed := s.now + apart
 		s.runFor(outage)
+		s.hideStop(slow, right)
 		slow.setClock(-time.Hour)
 		s.startAll()
 		s.runFor(7 * time.Second)
