@@ -175,6 +175,21 @@ func TestLongStopCostsNothingBesideAPeerThatTakesPart(t *testing.T) {
 	})
 }
 
+func TestLongStopCostsNothingBesideAPeerThatOnlyRestarts(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		first.stop(killed)
+		s.runFor(30 * time.Second)
+		owner.stop(killed)
+		second.stop(killed)
+		first.start()
+		s.runFor(3 * time.Second)
+		owner.start()
+		s.awaitOwner()
+		second.start()
+	})
+}
+
 func init() { plantedBugs = append(plantedBugs, plantedLineageBugs...) }
 
 var plantedLineageBugs = []plantedBug{
