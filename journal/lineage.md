@@ -47,6 +47,7 @@ Halting needs a meeting. Machines that are given up may meet nobody, so two rule
    So a recovered shard opens 1.1 leases after all nodes have its lineage. The tenth covers clocks that are being steered. Its fence also allows for how far an old machine's time can run on.
 2. Old machines that are half could hear each other. So a process that was down for over a lease, by its machine's boot clock, first needs a peer that takes part now. Without one it starts as after a reboot, and waits for all the voters of its shards.
    A recovery takes longer than a lease, so machines that were stopped for it wait for the survivor, whose word never comes.
+   Our first try gave up on that peer at once. A node that had only restarted in the same second had not taken part yet, and the two then waited for a third. It now gets 2 s.
 
 The first rule needed no new field: a fence already keeps a shard closed, so it is raised. Nor is the lease checked as each answer leaves, as was planned.
 A round reads its clock after it has taken its calls, so a call that an old machine serves began before the new shard opened. An answer that is held up after that is like one that is slow on the network.
@@ -64,6 +65,7 @@ Answers name the lineage by its first and last ids, and a client may make that a
 | is another cluster's | `NEVER_ARRIVED`, as below a restore's fence |
 | is from before this shard's recovery | `LOST` |
 | has a recovery that the owner's map lacks | `UNKNOWN`, as the owner may be the one that was given up |
+| has all of the shard's recoveries | never `LOST`, as no lost replica can have decided it. Below the fence it gets `NEVER_ARRIVED`, and can be issued again |
 
 No clock comes into it, and nothing is logged. It costs a write one comparison of 16 bytes. The fence by time stays, for ids without a lineage.
 

@@ -61,7 +61,7 @@ func readiness(node *devcluster.Node) string {
 func (c cluster) awaitWait(node, absent *devcluster.Node) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		return strings.Contains(c.verb(node, "node", "list"), node.Name+": after a reboot or on an old disk, replicas of shards 0,1,2,3,4,5,6,7 wait for "+absent.Name+",")
+		return strings.Contains(c.verb(node, "node", "list"), node.Name+": after a reboot or a long stop, or on an old disk, replicas of shards 0,1,2,3,4,5,6,7 wait for "+absent.Name+",")
 	}, patience, 100*time.Millisecond)
 }
 

@@ -30,7 +30,7 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 			accusers = append(accusers, m.NameOf(w.For))
 		}
 	}
-	text := fmt.Sprintf("after a reboot or on an old disk, %s, which may hold writes that no other node has. Start or resume %s on its own disk",
+	text := fmt.Sprintf("after a reboot or a long stop, or on an old disk, %s, which may hold writes that no other node has. Start or resume %s on its own disk",
 		strings.Join(parts, ", and "), strings.Join(names, " and "))
 	if len(accusers) > 0 {
 		return fmt.Sprintf("%s. %s has shown that a waiting disk lacks something, so unless it is from a copy of the cluster, "+
