@@ -17,16 +17,16 @@ those six, so the times are high. `.ci/run` prints such a table for each run.
 | `race` | 1,050 | | the store, 240 s of CPU |
 | `plain` | 780 | 390, six at once | the catalog, 150 s |
 | `readme` | 630 | 180 | |
-| `conformance` | 1,280 | 660, six at once | Java's 200 kills, 320 s |
+| `conformance` | 1,330 | 660 with six at once, and 580 with nine | Java's 200 kills, 320 s |
 | `known` and `known-waits` | about 500 | 1,400 and 670, one at a time | 100 s and 150 s |
-| `waits`, `race-waits` | 110, 340 | 95, 300 | the drills |
+| `waits`, `race-waits` | 110, 340 | 95, 150 | the drills |
 | `simulator`, `race-simulator` | 790, 1,130 | 230, 340 | the hard scenarios, 130 s |
 | `known-simulator` | about 900 | | the sweep's seed 1420, 290 s |
 | `guards`, all 141 | 470 | 80 | |
 | `planted`, all 250 | 5,700 | | a hunt that finds nothing, 1,000 s of CPU |
 
 With a sixth of the planted bugs that is about 12,000 s, or six minutes of 32 cores. So the 36 minutes were no want of CPU: most tests of real nodes wait for timers,
-and each pass waited for its one slowest package. The lanes are cut so that each should end within about nine minutes.
+and each pass waited for its one slowest package. The lanes are cut so that each should end within about ten minutes.
 Two cores need an hour and a half or more for the same work.
 
 ## Options
@@ -48,7 +48,7 @@ The Go library's conformance no longer runs in the plain and the race passes, wh
 
 - **The race detector found no race** in whole nodes, through all of `./test` and the drills. A planted race did end its node and fail the test.
   A slow node showed something else: `waybill init` returned while 64 of 2,000 shards were short of a replica, so the manual's next command,
-  `waybill status`, exited 2. `init` now waits for them. The drills have no room under the detector, so there they judge answers and not waits.
+  `waybill status`, exited 2. `init` now waits for them. On four cores of their own the drills have room even under the detector, and their longest wait is 3.2 s.
 - **Two of 141 guards were missed by no test**: that a heartbeat tells of no entry beyond the commit, and that a request for a vote waits for no sync. Each now has one.
 - **Three of 250 planted bugs get away.** They are named in `planted_test.go`, and reported as skipped.
   - `copy-not-noticed` survives 20,000 seeds. A second defence probably hides it.
@@ -61,3 +61,8 @@ The Go library's conformance no longer runs in the plain and the race passes, wh
 
 The release's tests ran nodes on their usual ports at fixed loopback addresses, and two runs clashed. They now draw the addresses.
 All other tests already asked for free ports.
+
+## Still fragile
+
+The simulator's tests give the same result for the same code, but any change to a timer or a message throws their dice anew.
+In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 41, so an innocent change can turn it red.
