@@ -1,0 +1,71 @@
+# Disks are judged by ancestry
+
+A disk that fails a peer's mark has gone back, or one of the two has run in a copy of the cluster. Nodes used to guess which, from how often and how a peer had restarted, and from a vote among the accusers. The loser set its data aside.
+Now each disk records which of its runs took part, and without whom, and one table compares two histories. No mark sets data aside.
+With the guesses, 37 of the first 300 seeds that fork the cluster broke a promise. [With the table](#the-seeds), none of those does.
+
+## The problem
+
+Each guess had been added for one bug, and caused the next. Six were open: five waits that only an operator could end, and one in which [sound nodes set their data aside](bugs/copy-of-a-stopped-node-condemns-sound-ones.md).
+Then an independent test found [a loss](bugs/copy-that-did-without-overrules.md) in which neither node has a mark against the other. No guess about marks could mend that.
+
+The simulator had missed all this, as its stories of copies only forged packets.
+
+## A true fork in the simulator
+
+A copy needs the ledgers, the clients and the packets under way, so cloning a world is hard. But a seed replays exactly. So the copy is a second world that plays the same past, and then goes its own way with all its checkers (`sim/fork.go`).
+It may do without nodes, or give them empty disks. The original serves on, and then gets some of the copy's disks, with or without their machines' memory. No entry of one history may be applied on top of the other.
+
+## The rules
+
+A run **takes part** once its replicas may vote. The disk syncs a note of that first, with the disks of any voters that it goes on without: those are **skipped**. A new run shows each peer its **trail**, the ends of its last 32 runs that took part.
+The peer logs that beside its mark, and shows both to any later run of that disk. The first row that fits decides (`identity/judge.go`):
+
+| The peer's mark and trail | Verdict | The node |
+|---|---|---|
+| We lack nothing, or have made up for it, and the peer is not skipped | sound | heeds the peer. |
+| The peer once showed us to be behind, and an operator did without it | forked | ignores it. |
+| We lack only runs that never took part, or nothing, but it was skipped | unsure | asks all voters again. |
+| The trail has all that we took part in | behind | counts its log as cut, and asks all voters again. |
+| We hold no replica, and have had an unproven start since | behind | |
+| It saw further into a run that we have, and was not skipped | behind | |
+| Anything else | forked | ignores it, until an operator chooses. |
+
+A peer is heeded only once the verdict is on disk. A node that has taken part acts on one only if the peer has passed its own mark.
+
+Two more rules are for third parties, who have no mark against either side:
+
+- A word counts only once its node has weighed the marks of the other voters, in the runs that the asker knows. So a replica that lags behind both histories does not choose between them.
+- After any start, a replica is silent until its node has agreed with a majority of its own voters. Until then no snapshot replaces it. So a copy does not follow a member that is newer than the copy.
+
+## What we guessed wrong
+
+| We first thought | What showed otherwise |
+|---|---|
+| A run that never took part can be ignored. | It may have given its word to two copies, which then served. So the asker counts that run as having taken part. And the witness may only have missed the note, so we ask again and do not just heed. |
+| Then count every run, and save that case. | A directory that waited on another machine, and went back to its first, was a fork for good (`TestOldMachineMeetsAPeerThatHadNoTimeToLog`). |
+| A voter that we have met in this run need not be noted as skipped. | A packet from before the copy was enough to have met it: 15 of 2,000 seeds failed, with this and the next. |
+| A node with no replica can always give way. | It then took a replica, and joined the two histories. It may give way only if it can have gone back. |
+| Any packet of a skipped disk means that it is back. | Late packets of a replaced disk stopped shards while a minority was down: 2 of 1,000 seeds. The peer must answer our mark, and shards that serve do not stop for it while a third node is away. |
+| A mark that was made up for is settled. | Not if the operator did without the witness. That had moved its mark on by then, so only a note of our own keeps the choice. |
+| A copy that is silent is safe. | A new member sent it a snapshot. |
+
+## What it costs
+
+- A start waits for one more sync of the identity before its replicas vote. A packet is four or five bytes shorter, as its flags now share a byte. Trails go only with the first packets between two runs.
+- The return of a skipped node costs the shards of those that skipped it an election.
+- A copy that has served stays on its disk until an operator wipes it. Two real nodes used to outvote it.
+- If the real disks have not served since the copy, they are behind it. Nothing tells that from a majority that was put back, so they wait, and `status` says how to choose.
+- After a reboot, a replica waits while two of its peers can't reach each other, and have not since one of them started.
+
+## The seeds
+
+SEEDS
+
+## What is left
+
+- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) is heeded. Marks are between disks, and those have none. The cure is in the log: a random id for each term, which every append names.
+- [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it.
+
+    go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300
+    go test ./internal/verify/sim -run 'PlantedBugs/^fork-' -planted -v -timeout 0
