@@ -5,6 +5,8 @@ We chose four cheaper checks, with which a node and its peers notice a disk that
 
 That was 1.0.0, and it was not enough. Independent tests then lost writes to one old disk with `cp` and `mv`. Now [a restart is trusted only if it is proven](#the-rule), and we pay for that in availability.
 
+The guesses about which of two disks is the bad one have since given way to [ancestry](ancestry.md), and most of the cases that are left here with them.
+
 ## The problem
 
 Raft is safe only if a replica remembers its votes and what it acknowledged. Operators replace disks and restore

@@ -6,19 +6,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
+- [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
-- [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
+- [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
@@ -30,14 +30,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed in part
 
-- [accusation-outlives-its-copy](accusation-outlives-its-copy.md). Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
-- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). Fixed, but for the cases under Left. 1.0.0 has it.
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
-- [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md). Fixed, but for the case under Cost, for which no safe fix is possible.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
@@ -60,11 +57,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
 - [unread-answers](unread-answers.md). Fixed, but for a remnant.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
-- [witness-moved-once-waits](witness-moved-once-waits.md). Fixed in part: the advice that lost a write is, and the wait is open.
 
 ## Fixed
 
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
+- [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
@@ -95,7 +92,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-slow-link](consumer-slow-link.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
+- [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
+- [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
@@ -233,6 +232,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
+- [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
 - [moved-read-loses-its-turn](moved-read-loses-its-turn.md)
@@ -249,6 +249,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
+- [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
@@ -352,6 +353,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
+- [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
@@ -477,6 +479,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
 - [waiting-without-after](waiting-without-after.md)
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
+- [witness-moved-once-waits](witness-moved-once-waits.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)

@@ -1,6 +1,6 @@
 # accusation-outlives-its-copy
 
-**State.** Fixed in part: `status` names the wait, and `do-without` ends it. It does not end by itself, as that would not be safe.
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md), which caused it. No release has it.
 
@@ -16,4 +16,6 @@ Nor does the accuser's removal end it, as an old disk's map may only lack that n
 
 **Cost.** None.
 
-**Test.** `TestAccusedNodeGoesOnOnceAnOperatorDoesWithoutTheAccuser` in `internal/verify/sim`. `test/known/accusation-outlives-its-copy` shows the wait, and is expected to fail.
+**The last fix.** A node that has served since the copy is forked from it, and goes on without it. One that has not is behind, and goes into doubt. So no accusation holds up a start.
+
+**Test.** `TestCopyOfAStoppedNodeStopsNobody` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # copy-of-a-stopped-node-condemns-sound-ones
 
-**State.** Fixed, but for the cases under Left. 1.0.0 has it.
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** an independent test of the fixes to maps.
 
@@ -26,5 +26,6 @@ if the witness has been moved since, or if that has rebooted and most nodes are 
 
 **Left.** A sound disk that is itself in doubt still believes the copy before format 4, or if that was of volumes and left most of the nodes out. A copy that is connected to the cluster during its first run is believed before format 4.
 
-**Test.** `TestCopyOfAStoppedNodeCondemnsNobody` in `test` and in `internal/verify/sim`, the planted bug `witness-that-passes-believed`, `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`, and `TestWhichRunsMayHaveBeenAmongCopies` in `internal/storage/identity`.
-`test/known/copy-of-a-stopped-node-condemns-sound-ones` shows what is left, and is expected to fail.
+**The last fix.** No mark sets data aside, and the table needs no guess about the peer's runs.
+
+**Test.** `TestCopyOfAStoppedNodeStopsNobody`, `TestOperatorChoosesTheOriginalsThatHadNotServed` and `TestForkSeeds` in `internal/verify/sim`.

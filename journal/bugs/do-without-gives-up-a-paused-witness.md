@@ -14,6 +14,12 @@ and gives no report in 2 s (`admin/dowithout.go`). `--anyway` passes over both. 
 **Cost.** To go on without a stopped copy that has accused a node takes `--anyway`. So does a dead node behind a proxy that holds connections open.
 
 **Left.** A node that was killed, and that the waiting nodes have not heard since they started, can't be told from one that is gone. That is the loss which `--accept-loss` accepts.
+These histories leave n2 and n3 with the same disks, no marks in memory, and a refused connection at n1's address. n3 has been down since before the snapshot in both:
+
+1. n2 is snapshotted, and n1 and n2 acknowledge a write. n1 is killed. n2 and n3 reboot, n2 on the snapshot.
+2. Power fails at the moment of the snapshot, and n1's disk is destroyed. n2 and n3 boot.
+
+The verb exists for the second, so it can't refuse the first. If n1 returns after the first, [it is a fork](../ancestry.md), provided that it had logged n2's later mark.
 One that takes no connections was [mended later](long-paused-node-passes-for-dead.md).
 `status` does not look for a paused process: only the command does.
 

@@ -1,6 +1,6 @@
 # moved-node-and-old-disk-wait-for-ever
 
-**State.** Fixed, but for the case under Cost, for which no safe fix is possible.
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** an independent test of the [new rule for restarts](../old-disks.md#the-rule), before its release.
 
@@ -19,4 +19,6 @@ These two histories leave the same marks, with n3 away in both:
 1. n2 is snapshotted, and the two take a write. n1 is moved with `cp`, and n2 restarts. n2 is rolled back, and n1 is moved again. n1's log is the true one.
 2. n1 and n2 are copied. The copies start elsewhere, and take a write as a rehearsal. The copy of n1 is then put in the place of n1, and n2 reboots. n1's log has a write that must not apply.
 
-**Test.** `TestDiskGoesBackAndItsWitnessIsACopy` and `TestDiskGoesBackAndItsWitnessIsRestartedAndMoved` in `internal/verify/sim`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`. `test/known/moved-node-and-old-disk-wait-for-ever` shows the wait, and is expected to fail.
+**The last fix.** The witness's trail has all that the old disk took part in, so that is behind. In the second history under Cost the real n2 has not served since the copy, and the copy's write prevails. No acknowledged write of the real cluster is lost.
+
+**Test.** `TestOldDiskIsSeenOnlyByADirectoryThatWasMoved` in `internal/verify/sim`.

@@ -17,6 +17,12 @@ That takes the place of the like rule for [terse answers](upgraded-node-waits-fo
 A reboot of all machines with one empty disk heals by itself, as before.
 
 **Left.** The old map may not lead to D at all: D joined after the snapshot, and no node that answers has heard of the move. Every disk that runs is then as after a loss of power at the snapshot that destroyed C's, which must heal.
+In both of these histories B has been down since before the snapshot, and then A, B and C start on rebooted machines:
+
+1. D joins, the shard moves from C to D, and A and D acknowledge a write. A is put back, C's disk is lost, and D stays down.
+2. Power fails at the moment of the snapshot, and destroys C's disk. D never exists.
+
+A's and B's disks are the same in both, C's is empty, and no other node answers. The second is one loss of power and one bad disk, so the shard must serve.
 See [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md). An operator who does without C, while it is down, also gives up what it knew of the move.
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty`, `TestDiskGoesBackToAMapThatLacksTheHolder` and `TestAllRebootAndOneDiskIsEmptyWhileAStrangerIsDown` in `internal/verify/sim`,

@@ -1,6 +1,6 @@
 # old-disk-waits-for-a-new-one
 
-**State.** Open. It is the cost of the fix of [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md). Nothing is lost, and `status` [names the two nodes](witness-moved-once-waits.md).
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** the simulator, in seeds 1000000000003007363, 4000000000000101230, 8916086 and 7702459. The first two now play otherwise, and 1000000000005003582 and 1000000000000415038 show what they did.
 
@@ -15,4 +15,6 @@ Not tried: to let the disk in doubt set its data aside once all its shards are s
 **Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/reboots.md), and keep its directory.
 If the new disk has yet to be filled, that would leave one replica of three. Then stop its node, `do-without` it, and start it empty once more.
 
-**Test.** `test/known/old-disk-waits-for-a-new-one`, which is expected to fail.
+**The last fix.** The witness's trail has all that the old disk took part in, so that is behind, and keeps its data. It no longer matters that the witness is new.
+
+**Test.** `TestOldDiskIsSeenOnlyByANewOne` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # restarted-witness-is-ignored
 
-**State.** Open. Nothing was lost.
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** the simulator, in seed 11943.
 
@@ -12,4 +12,6 @@
 
 **Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/reboots.md), and keep its directory.
 
-**Test.** `test/known/restarted-witness-is-ignored`, which is expected to fail.
+**The last fix.** A disk that holds no replica, and may have gone back, gives way. The witness's restarts no longer count.
+
+**Test.** `TestEmptyNodeGoesBackAndItsWitnessRestarts` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # witness-moved-once-waits
 
-**State.** Fixed in part: the advice that lost a write is, and the wait is open.
+**State.** Fixed by [ancestry](../ancestry.md). 1.1.0 has it, and the paragraphs up to The last fix tell of that version.
 
 **Found by** an independent test of the fix of [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md). It came with earlier rules for copied disks, and 1.0.0 serves.
 
@@ -22,4 +22,6 @@ The advice for a witness that is paused or down was [mended later](do-without-gi
 
 **Way out.** Start the rolled-back node on an empty disk, and keep its directory. `status` then advises `do-without` for that node alone, which loses nothing.
 
-**Test.** `TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard` in `internal/control/admin`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`. `test/known/witness-moved-once-waits` shows the wait, and is expected to fail.
+**The last fix.** The witness's trail has all that the old disk took part in, so that is behind, whatever the witness has run on.
+
+**Test.** `TestOldDiskIsSeenOnlyByADirectoryThatWasMoved` in `internal/verify/sim`.
