@@ -36,7 +36,8 @@ A peer is heeded only once the verdict is on disk. A node that has taken part ac
 Two more rules are for third parties, who have no mark against either side:
 
 - A word counts only once its node has weighed the marks of the other voters, in the runs that the asker knows. So a replica that lags behind both histories does not choose between them.
-- After any start, a replica is silent until its node has agreed with a majority of its own voters. Until then no snapshot replaces it. So a copy does not follow a member that is newer than the copy.
+- After any start, a replica is silent until its node has agreed with a majority of its own voters' disks, or with all that are left. So a copy does not follow a member that is newer than the copy.
+  Nor is a replica deleted, or replaced by another, while one of its voters runs and is not agreed with.
 
 ## What we guessed wrong
 
@@ -48,7 +49,7 @@ Two more rules are for third parties, who have no mark against either side:
 | A node with no replica can always give way. | It then took a replica, and joined the two histories. It may give way only if it can have gone back. |
 | Any packet of a skipped disk means that it is back. | Late packets of a replaced disk stopped shards while a minority was down: 2 of 1,000 seeds. The peer must answer our mark, and shards that serve do not stop for it while a third node is away. |
 | A mark that was made up for is settled. | Not if the operator did without the witness. That had moved its mark on by then, so only a note of our own keeps the choice. |
-| A copy that is silent is safe. | A new member sent it a snapshot. |
+| A copy that is silent is safe. | A new member sent it a snapshot. And in one seed of 5,000, two copies that had replaced a node put a new replica over its real one. |
 
 ## What it costs
 
@@ -56,6 +57,7 @@ Two more rules are for third parties, who have no mark against either side:
 - The return of a skipped node costs the shards of those that skipped it an election.
 - A copy that has served stays on its disk until an operator wipes it. Two real nodes used to outvote it.
 - If the real disks have not served since the copy, they are behind it. Nothing tells that from a majority that was put back, so they wait, and `status` says how to choose.
+- A replica that has missed a move, and one of whose old voters is gone, waits for the other, or for `do-without`.
 - After a reboot, a replica waits while two of its peers can't reach each other, and have not since one of them started.
 
 ## The seeds

@@ -4,14 +4,14 @@
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then a story in the simulator.
 
-**How it showed.** A shard is on n1, n2 and n3, and n3 is stopped. The three are copied, and the copies serve. The real shard moves from n1 to n4, and n1 gets a new disk. While n2 is down, the copy of n3 comes back on its own machine.
+**How it showed.** A shard is on n1, n2 and n3, and n3 is stopped. The three are copied, and the copies serve. The real shard moves from n1 and n2 to n4 and n5, and n1 and n2 get new disks. The copy of n3 comes back.
 It follows n4, and applies the real entries on top of the copy's. It could then own the shard, and **answer from a history that never was**.
 
-**Cause.** Only n2 has run in both histories, so only n2 can tell. The copy's start is proven, so it needs a majority of its voters, and not all. n1 counts for that, though its marks went with its disk.
+**Cause.** Marks are between disks. The two that had run in both histories are gone, and n4 and n5 have never seen the real n3.
 
-**Tried.** While n2 is up, the copy stays silent. To wait for n2 when it is down would also silence a sound replica that has missed a move, and stop a shard that has a live majority.
+**Tried.** While one of the two is left, the copy waits for it, also if it is down.
 Not built: a random id for each term, which every append names. The log itself would then show the fork.
 
-**Way out.** Wipe a copy's disks when it has done its work. A copy that comes back on another machine, or after a reboot, waits for n2.
+**Way out.** Wipe a copy's disks when it has done its work.
 
 **Test.** `test/known/copy-meets-only-new-disks`, which is expected to fail.

@@ -221,7 +221,7 @@ func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(o
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
-	if !c.config.Identity.Doubted() || !c.hasWaited() {
+	if !c.config.Identity.Doubted() && len(c.standing.awaited) == 0 || !c.hasWaited() {
 		return nil
 	}
 	shards := map[cluster.NodeID][]uint32{}

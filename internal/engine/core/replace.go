@@ -83,9 +83,9 @@ func (c *Core) accept(r *replacement) bool {
 	member, listed := r.summary.Group.Member(id)
 	ours := listed && id.Node() == c.config.Self && member.Disk == c.config.Identity.Disk
 
-	switch forked := s.replica != nil && s.replica.MayHaveForked(); {
+	switch {
 	case r.data == nil:
-		if !exists || forked {
+		if !exists || s.replica.MayHaveForked(0) {
 			return false
 		}
 	case r.founds:
@@ -93,7 +93,7 @@ func (c *Core) accept(r *replacement) bool {
 			c.decline(*r, false)
 			return false
 		}
-	case forked, id.Generation() > c.layout.Generation(s.shard):
+	case s.replica != nil && s.replica.MayHaveForked(id), id.Generation() > c.layout.Generation(s.shard):
 		// It may be from a rehearsal on a copy. If it is real, our map will have it, and the owner tries again.
 		c.decline(*r, false)
 		return false

@@ -85,9 +85,9 @@ func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witn
 // Agreed returns the nonce of the last run of a node that has passed our marks, and we its, since we started. It is 0 if none has.
 func (t *Table) Agreed(id cluster.NodeID) uint64 { return t.lookUp(id).agreed }
 
-// Estranged reports whether a node has sent us packets since we started, and we have agreed with none of its runs.
+// Estranged reports whether a node's last packet came from a run that we have not agreed with.
 func (t *Table) Estranged(id cluster.NodeID) bool {
-	return t.lookUp(id).claims.Disk != 0 && t.Agreed(id) == 0
+	return t.lookUp(id).claims.Disk != 0 && t.lookUp(id).claims.Boot.Nonce != t.Agreed(id)
 }
 
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.

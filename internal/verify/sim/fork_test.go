@@ -233,7 +233,58 @@ func meetNewerMember(t *testing.T, first func(script)) {
 func TestCopyMeetsAMemberThatIsNewer(t *testing.T) { meetNewerMember(t, func(script) {}) }
 
 func TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk(t *testing.T) {
-	meetNewerMember(t, func(s script) { s.giveUp(s.machine(1)) })
+	meetNewerMember(t, func(s script) {
+		s.giveUp(s.machine(1))
+		s.machine(2).stop(killed)
+	})
+}
+
+// A sound replica looks the same, if it has missed the move. It says whom it waits for.
+func TestReplicaThatMissedAMoveWaitsForItsLastVoter(t *testing.T) {
+	tell(t, 4, func(s script) {
+		stays, leaves, away := s.cast()
+		joins := s.others()[0]
+		away.stop(killed)
+		s.place(0, joins.id, stays.id, away.id)
+		s.until("the replica is deleted", func() bool { return leaves.process.core.Replica(0) == nil })
+		s.giveUp(leaves)
+		stays.stop(killed)
+		away.start()
+		s.staysOwnerless()
+		s.True(away.process.core.DoWithout(stays.id))
+		s.awaitOwner()
+	})
+}
+
+// The copies have replaced n1, and would do so again. Only that of n2 has a mark against it.
+func TestCopiesThatHadAnEmptyDiskLeaveTheRealOneAlone(t *testing.T) {
+	elsewhere := func(s script) {
+		s.leave(false, s.machine(2), s.machine(3))
+		s.replaceAbsent()
+		s.startAll()
+		s.rest()
+		s.place(0, 3, 2, 1)
+		s.serve()
+		s.serve()
+	}
+	tellFork(t, 3, stopN3, elsewhere, func(s script, copied *world) {
+		n1, n2, n3 := s.cast()
+		s.serve()
+		s.place(0, 3, 2, 1)
+		n2.stop(powerCut)
+		original := n2.disk.image
+		s.divided = true
+		s.bringBack(n2, copied, true)
+		s.bringBack(n3, copied, true)
+		s.startAll()
+		s.runFor(5 * timeout.Longest)
+		s.NotNil(n1.process.core.Replica(0))
+
+		n2.stop(powerCut)
+		n2.disk.image, n2.disk.foreign, s.divided = original, nil, false
+		s.giveUp(n3)
+		n2.start()
+	})
 }
 
 // Only a disk that has replaced another has seen the lost run.

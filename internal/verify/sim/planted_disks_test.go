@@ -181,12 +181,17 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk",
 		file: "engine/shard/doubt.go",
-		old:  " && !d.estranged()", new: "",
+		old:  " && d.env.Peers.Mark(m.ID.Node()).Disk == m.Disk", new: "",
 	},
 	{
 		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
 		file: "engine/core/replace.go",
-		old:  "case forked, id", new: "case id",
+		old:  "case s.replica != nil && s.replica.MayHaveForked(id), id", new: "case id",
+	},
+	{
+		name: "fork-overwritten-by-a-new-replica", breaks: SameEntries, script: "TestCopiesThatHadAnEmptyDiskLeaveTheRealOneAlone",
+		file: "engine/shard/doubt.go",
+		old:  " || next != r.state.Replica", new: "",
 	},
 	{
 		name: "fork-asks-while-a-third-is-down", breaks: Liveness, script: "TestReturnOfASkippedNodeStopsNoShardThatServes",
