@@ -175,12 +175,12 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-follows-a-new-member", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
-		file: "engine/shard/doubt.go",
-		old:  " || !d.isVouched()", new: "",
+		file: "engine/shard/vouch.go",
+		old:  "d.vouched || d.active ||", new: "true ||",
 	},
 	{
 		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk",
-		file: "engine/shard/doubt.go",
+		file: "engine/shard/vouch.go",
 		old:  " && d.env.Peers.Mark(m.ID.Node()).Disk == m.Disk", new: "",
 	},
 	{
@@ -190,7 +190,7 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-overwritten-by-a-new-replica", breaks: SameEntries, script: "TestCopiesThatHadAnEmptyDiskLeaveTheRealOneAlone",
-		file: "engine/shard/doubt.go",
+		file: "engine/shard/vouch.go",
 		old:  " || next != r.state.Replica", new: "",
 	},
 	{

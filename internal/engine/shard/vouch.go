@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+// Marks are between disks, so a member that is newer than a copy of the cluster can't tell that copy's replicas from the
+// real ones. But a majority of a replica's own voters has one that can. So it goes by those, whoever leads now.
+
+// MayHaveForked reports whether the replica must not make way for a snapshot of the replica next, or for a tombstone (0).
+// Those may come from a member of another history, which has no mark against this disk.
+func (r *Replica) MayHaveForked(next membership.ReplicaID) bool {
+	d := &r.doubt
+	estranged := func(m membership.Member) bool { return m.Votes() && d.env.Peers.Estranged(m.ID.Node()) }
+	return !r.Superseded() && (!d.isVouched() || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, estranged))
+}
+
+// isVouched keeps a copy's replica from following members that are newer than the copy, and so have no mark against it.
+func (d *doubt) isVouched() bool {
+	d.vouched = d.vouched || d.active || d.state.Group.HasMajority(d.agreesWith) || len(d.unweighed()) == 0
+	return d.vouched
+}
+
+func (d *doubt) agreesWith(m membership.Member) bool {
+	return d.env.Peers.Agreed(m.ID.Node()) != 0 && d.env.Peers.Mark(m.ID.Node()).Disk == m.Disk
+}
+
+// unweighed returns the nodes of its own voters that may yet have a mark against the disk.
+func (d *doubt) unweighed() (nodes []cluster.NodeID) {
+	for _, m := range d.state.Group.Members {
+		if node := m.ID.Node(); m.Votes() && d.env.Peers.Agreed(node) == 0 && d.listed(node) && !slices.Contains(d.env.Waived, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
