@@ -249,6 +249,7 @@ func TestReplicaThatMissedAMoveWaitsForItsLastVoter(t *testing.T) {
 		s.until("the replica is deleted", func() bool { return leaves.process.core.Replica(0) == nil })
 		s.giveUp(leaves)
 		stays.stop(killed)
+		s.runFor(time.Second) // Its last packets would do.
 		away.start()
 		s.staysOwnerless()
 		s.True(away.process.core.DoWithout(stays.id))
