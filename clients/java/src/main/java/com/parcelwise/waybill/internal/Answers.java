@@ -1,0 +1,105 @@
+package com.parcelwise.waybill.internal;
+
+import com.parcelwise.waybill.internal.Call.Kind;
+
+/** What the answers to a batch mean for its writes and its lanes. */
+final class Answers {
+    /** The limit grows while batches are answered within the one time, and halves if they take the other. */
+    private static final long QUICK_BATCH = 2 * Machine.SECOND, SLOW_BATCH = 4 * Machine.SECOND;
+    /** The trouble of a lane whose look-ups are answered, and whose write is not. */
+    private static final Answer SILENT =
+            new Answer("UNKNOWN", "UNREACHABLE", "the cluster is in reach, but this write gets no answer: a gateway may refuse it");
+    private static final Answer OVERSIZE = new Answer("INVALID", "TOO_LARGE", "the write is larger than any request that a node takes");
+
+    private final Machine machine;
+    private final Contact contact;
+
+    Answers(Machine machine) {
+        this.machine = machine;
+        contact = machine.contact;
+    }
+
+    /** Lets each lane go by the first of its items that the call has left where it was. */
+    void itemsAnswered(Flight flight, Answer[] answers) {
+        long answered = 0;
+        boolean failed = false;
+        for (int i = 0; i < flight.writes.size(); i++) {
+            Lane lane = flight.lanes.get(i);
+            boolean first = i == 0 || lane != flight.lanes.get(i - 1);
+            failed &= !first;
+            if (answers[i] != null && take(flight, i, answers[i])) {
+                answered += flight.writes.get(i).weight();
+                if (first) {
+                    lane.recover();
+                    contact.dead.remove(lane.shard);
+                }
+                failed |= flight.writes.get(i).answer == null; // Those behind a write that left no record have only waited for it.
+            } else if (!failed) {
+                failed = true;
+                fail(flight, lane, answers[i]);
+            }
+        }
+        long took = machine.now - flight.sentAt;
+        if (took <= QUICK_BATCH) {
+            machine.limit = Math.max(machine.limit, Math.min(machine.limit + answered, Math.min(2 * machine.used, machine.maxInFlight)));
+        } else if (took > SLOW_BATCH && !flight.apart) {
+            machine.limit = Math.max(machine.limit / 2, machine.firstLimit);
+        }
+    }
+
+    /** Returns whether an item's answer has brought its write a step on. */
+    private boolean take(Flight flight, int i, Answer answer) {
+        Pending write = flight.writes.get(i);
+        if (answer.isAboutToken()) {
+            return false;
+        }
+        if (!write.hasId()) {
+            return machine.lookback.answered(flight.lanes.get(i).search, flight.call.items.get(i).seq, answer);
+        }
+        if (write.size > Sending.MAX_REQUEST) {
+            write.invalid = OVERSIZE;
+        }
+        if (answer.is("EXPIRED") && flight.call.kind != Kind.LOOK) {
+            write.expired = true;
+        } else if (answer.is("INVALID") && flight.call.kind == Kind.SEND && !answer.because("ID_REUSED")) {
+            write.invalid = answer; // That speaks of one copy. A node of another version may have taken an earlier one.
+        } else if (write.invalid != null && (answer.because("CANCELLED") || answer.because("NEVER_ARRIVED") || answer.is("INVALID"))) {
+            write.answer = write.invalid;
+        } else if (answer.because("NEVER_ARRIVED") && hasJustExpired(write)) {
+            write.expired = true;
+            return false;
+        } else if (answer.is("APPLIED") || answer.is("NOT_APPLIED") || answer.is("EXPIRED") || answer.is("INVALID")) {
+            write.answer = answer;
+            write.record.stale |= write.needsRecord();
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Whether an id that was given together with this one may still apply. This file may be a copy that lacks it. */
+    private boolean hasJustExpired(Pending write) {
+        return contact.latest() - write.seq > contact.window && contact.earliest() - write.seq < contact.window + contact.grace() * 8 / 5;
+    }
+
+    /** Has the lane try again later, after an answer that settled nothing, or null. */
+    private void fail(Flight flight, Lane lane, Answer answer) {
+        boolean looked = flight.call.kind == Kind.LOOK;
+        if (answer == null) {
+            lane.silences++;
+        } else if (looked && answer.because("STILL_OPEN") && lane.isTurnToLook()) {
+            lane.silences++;
+            lane.stuck = true;
+            lane.trouble = SILENT;
+        } else {
+            lane.failures++;
+            if (answer.stuck || answer.cause.matches("RESTORING|QUEUE_FULL|CLOCK_AHEAD|FORBIDDEN")) {
+                lane.stuck = true;
+                lane.trouble = answer;
+            } else if (looked && (answer.because("STILL_OPEN") || answer.because("NEVER_ARRIVED"))) {
+                lane.stuck = true; // It waits for the window to close.
+            }
+        }
+        lane.retryAt = flight.sentAt + machine.pause(lane.failures + Math.max(lane.silences - 1, 0), lane.trouble);
+    }
+}

@@ -1,0 +1,60 @@
+package com.parcelwise.waybill.internal;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** An event in a stream's record, such as "K7Q2M4X9B3TA 1799070000123456 LINEAGE 1-16,20". The writes' ids count up from seq. */
+final class Claim {
+    final String tag, lineage;
+    final long seq;
+    final List<Long> numbers = new ArrayList<>();
+
+    Claim(String tag, long seq, String lineage) {
+        this.tag = tag;
+        this.seq = seq;
+        this.lineage = lineage;
+    }
+
+    /** Returns a claim of no writes if no outbox wrote the event. */
+    static Claim parse(String event) {
+        String[] words = event.split(" ", -1);
+        Claim empty = new Claim(words[0], 0, "");
+        if (words.length != 4 || numberOf(words[1]) == 0) {
+            return empty;
+        }
+        Claim claim = new Claim(words[0], numberOf(words[1]), words[2]);
+        for (String range : words[3].split(",", -1)) {
+            String[] ends = range.split("-", -1);
+            long first = numberOf(ends[0]), last = numberOf(ends[ends.length - 1]);
+            if (first == 0 || last < first || claim.numbers.size() + last - first >= Sending.MAX_ITEMS) {
+                return empty;
+            }
+            for (long number = first; number <= last; number++) {
+                claim.numbers.add(number);
+            }
+        }
+        return claim;
+    }
+
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder(tag + " " + seq + " " + lineage);
+        for (int i = 0; i < numbers.size(); i++) {
+            long first = numbers.get(i);
+            text.append(i == 0 ? ' ' : ',').append(first);
+            while (i + 1 < numbers.size() && numbers.get(i + 1) == numbers.get(i) + 1) {
+                i++;
+            }
+            if (first != numbers.get(i)) {
+                text.append('-').append(numbers.get(i));
+            }
+        }
+        return text.toString();
+    }
+
+    /** Returns 0 unless the text is all digits, and under 2^53. */
+    private static long numberOf(String text) {
+        long number = text.matches("0*[0-9]{1,16}") ? Long.parseLong(text) : 0;
+        return number < 1L << 53 ? number : 0;
+    }
+}

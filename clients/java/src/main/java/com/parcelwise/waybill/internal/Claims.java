@@ -1,0 +1,180 @@
+package com.parcelwise.waybill.internal;
+
+import com.parcelwise.waybill.internal.Call.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives writes their ids by conditional writes to their streams' records, so that all copies of a file come to the same. */
+final class Claims {
+    /** This bounds the claims and reads under way. The files of older libraries have a stream for each write. */
+    private static final int MAX_RECORD_CALLS = 8;
+
+    private final Machine machine;
+    private final Contact contact;
+
+    Claims(Machine machine) {
+        this.machine = machine;
+        contact = machine.contact;
+    }
+
+    /** Makes the calls for the streams at the lanes' fronts. */
+    void claim(List<Lane> lanes) {
+        Map<Stream, List<Lane>> lanesOf = new LinkedHashMap<>();
+        for (Lane lane : lanes) {
+            if (!lanesOf.containsKey(lane.first().record)) {
+                lanesOf.put(lane.first().record, new ArrayList<>());
+            }
+            lanesOf.get(lane.first().record).add(lane);
+        }
+        int calls = 0;
+        for (Flight flight : machine.flights.values()) {
+            calls += flight.stream != null ? 1 : 0;
+        }
+        for (Stream stream : lanesOf.keySet()) {
+            if (stream.busy || calls == MAX_RECORD_CALLS || !machine.due(stream.retryAt)) {
+                continue;
+            }
+            if (stream.stale) {
+                stream.stale = false;
+                Flight read = new Flight(Kind.READ, stream);
+                read.call.position = Math.max(stream.claims, 1); // The page starts with the last claim that is known, to show that it is still there.
+                machine.launch(read);
+            } else {
+                claimIds(stream, unclaimed(lanesOf.get(stream)));
+            }
+            calls += stream.busy ? 1 : 0;
+        }
+    }
+
+    void claimAnswered(Flight flight, Answer answer) {
+        if (answer == null || !answer.is("APPLIED")) {
+            fail(flight, answer);
+            return;
+        }
+        learn(flight.stream, flight.call.event);
+        long first = flight.call.seq, end = first + flight.writes.size();
+        for (Lane lane : machine.lanes.values()) {
+            // A lane whose ids have failed meanwhile takes these in their turn.
+            if (lane.first().record != flight.stream || lane.ids().isEmpty() || anyIsListed(lane.ids())) {
+                continue;
+            }
+            for (Pending write : lane.writes.subList(lane.ids().size(), lane.writes.size())) {
+                if (write.record != flight.stream || write.hasId() || write.listedSeq < first || write.listedSeq >= end) {
+                    break;
+                }
+                machine.settling.takeId(write);
+            }
+        }
+    }
+
+    void readAnswered(Flight flight, Reply reply, Answer refusal) {
+        Stream stream = flight.stream;
+        if (reply == null || reply.refusal != null) {
+            fail(flight, refusal);
+        } else if (stream.claims > 0 && (reply.events.isEmpty() || !Claim.parse(reply.events.get(0)).tag.equals(stream.last))) {
+            stream.claims = 0; // A recovery or a restore has lost it.
+            stream.last = "";
+            stream.stale = true;
+        } else {
+            for (String event : reply.events.subList(stream.claims > 0 ? 1 : 0, reply.events.size())) {
+                learn(stream, event);
+            }
+            stream.stale |= reply.more;
+            stream.trouble = null;
+        }
+    }
+
+    /** Returns the oldest writes of these lanes that may get ids now, as far as there is room. */
+    private List<Pending> unclaimed(List<Lane> lanes) {
+        List<Pending> writes = new ArrayList<>();
+        long room = machine.limit - machine.used;
+        if (room <= 0 || contact.inLastMoments()) {
+            return writes;
+        }
+        for (Lane lane : lanes) {
+            int ids = lane.ids().size();
+            if (ids == lane.writes.size() || ids == 0 && lane.busy || !machine.takesIds(lane)) {
+                continue;
+            }
+            for (Pending write : lane.writes.subList(ids, (int) Math.min(ids + room, lane.writes.size()))) {
+                if (write.record != lane.first().record || write.hasId() || write.isListed() || !machine.lookback.isCleared(lane, write)) {
+                    break;
+                }
+                writes.add(write);
+            }
+        }
+        Collections.sort(writes, Pending.BY_NUMBER);
+        int count = 0;
+        for (; count < writes.size() && room > 0; count++) {
+            room -= writes.get(count).weight();
+        }
+        return writes.subList(0, count);
+    }
+
+    /** The claim goes under an identity of its own, as it would shut out the stream's writes to the record's shard. */
+    private void claimIds(Stream stream, List<Pending> writes) {
+        if (writes.isEmpty()) {
+            return;
+        }
+        long seq = contact.nextSeq();
+        for (Pending write : writes) {
+            seq = contact.above(contact.above(seq, write.floor), write.seq);
+        }
+        seq++; // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
+        contact.high = seq + writes.size() - 1;
+        machine.used += Pending.weightOf(writes);
+        stream.claimedAt = machine.now;
+
+        Claim claim = new Claim(machine.tags.next(), seq, contact.lineage);
+        for (Pending write : writes) {
+            claim.numbers.add(write.number);
+        }
+        Flight flight = new Flight(Kind.CLAIM, stream);
+        flight.writes.addAll(writes);
+        flight.call.client = stream.name.substring(0, stream.name.lastIndexOf('/') + 1) + claim.tag;
+        flight.call.seq = seq;
+        flight.call.lineage = claim.lineage;
+        flight.call.from = stream.last;
+        flight.call.to = claim.tag;
+        flight.call.event = claim.toString();
+        machine.launch(flight);
+    }
+
+    /** Takes the stream's next claim. */
+    private void learn(Stream stream, String event) {
+        Claim claim = Claim.parse(event);
+        stream.claims++;
+        stream.last = claim.tag;
+        stream.failures = stream.retryAt = 0;
+        stream.trouble = null;
+        for (int i = 0; i < claim.numbers.size(); i++) {
+            Pending write = machine.pending.get(claim.numbers.get(i));
+            if (write != null && write.record == stream) {
+                write.listedSeq = claim.seq + i;
+                write.listedLineage = claim.lineage;
+            }
+        }
+    }
+
+    /** It pauses only from the second time on, as the first claim of an opening often fails. */
+    private void fail(Flight flight, Answer answer) {
+        Stream stream = flight.stream;
+        if (answer != null && (answer.stuck || answer.because("RESTORING") || answer.is("INVALID") && !answer.because("UNAUTHENTICATED"))) {
+            stream.trouble = answer;
+        }
+        stream.stale = true;
+        stream.retryAt = flight.sentAt + machine.pause(stream.failures++, stream.trouble);
+    }
+
+    private static boolean anyIsListed(List<Pending> writes) {
+        for (Pending write : writes) {
+            if (write.isListed()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

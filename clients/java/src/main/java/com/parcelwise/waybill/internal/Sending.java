@@ -1,0 +1,125 @@
+package com.parcelwise.waybill.internal;
+
+import com.parcelwise.waybill.internal.Call.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Makes the calls for writes that have ids, and for those that must be looked for. */
+final class Sending {
+    /** A node's limits on a batch. */
+    static final int MAX_ITEMS = 1000, MAX_REQUEST = 2 << 20;
+    /** Ours, which only a batch's last write may pass. */
+    private static final int BATCH_BYTES = 128 << 10;
+    /** This bounds the calls under way for sound lanes, and as many again for those in trouble. */
+    private static final int MAX_BATCHES = 4;
+
+    private final Machine machine;
+
+    Sending(Machine machine) {
+        this.machine = machine;
+    }
+
+    void send(List<Lane> lanes) {
+        List<Lane> sound = new ArrayList<>(), troubled = new ArrayList<>();
+        for (Lane lane : lanes) {
+            if (!lane.busy && machine.due(lane.retryAt)) {
+                (lane.inTrouble() ? troubled : sound).add(lane);
+            }
+        }
+        Collections.sort(troubled, (a, b) -> Long.compare(a.retryAt, b.retryAt));
+        sendLanes(sound, false);
+        sendLanes(troubled, true);
+    }
+
+    /** Gives the first lane that is left the next call, and has all others join it that need the same. */
+    private void sendLanes(List<Lane> lanes, boolean apart) {
+        long calls = 0, room = machine.limit;
+        for (Flight flight : machine.flights.values()) {
+            if (!flight.lanes.isEmpty() && flight.apart == apart) {
+                calls++;
+                room -= flight.call.kind == Kind.SEND && !apart ? Pending.weightOf(flight.writes) : 0;
+            }
+        }
+        for (int i = 0; i < lanes.size() && calls < MAX_BATCHES; i++) {
+            Kind kind = nextCall(lanes.get(i));
+            if (kind == null || kind == Kind.SEND && room <= 0) {
+                continue;
+            }
+            Flight batch = new Flight(kind);
+            batch.apart = apart;
+            for (Lane lane : lanes.subList(i, lanes.size())) {
+                boolean alone = kind == Kind.CANCEL || kind == Kind.SEND && lane.silences > 1;
+                if (nextCall(lane) != kind || alone && !batch.writes.isEmpty()) {
+                    continue;
+                }
+                if (kind == Kind.SEND) {
+                    room = addWrites(batch, lane, room);
+                } else {
+                    addIds(batch, lane);
+                }
+                if (alone) {
+                    break;
+                }
+            }
+            if (!batch.writes.isEmpty()) {
+                machine.launch(batch);
+                calls++;
+            }
+        }
+    }
+
+    /** Returns the kind of call that the lane needs, or null. */
+    private Kind nextCall(Lane lane) {
+        if (lane.busy) {
+            return null;
+        }
+        if (!lane.first().hasId() && machine.lookback.needsSearch(lane)) {
+            return Kind.LOOK;
+        }
+        boolean failed = false; // Behind an id that has failed, a write must not be helped to apply.
+        for (Pending write : lane.ids()) {
+            if (write.answer != null) {
+                failed |= !write.answer.isDecision();
+            } else if (failed || write.expired || write.seq + machine.contact.window < machine.contact.latest()) {
+                return Kind.LOOK;
+            } else if (write.invalid != null || write.size > MAX_REQUEST) {
+                return Kind.CANCEL;
+            } else {
+                return lane.isTurnToLook() ? Kind.LOOK : Kind.SEND;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the room that is left. A lane in trouble sends only its first. */
+    private long addWrites(Flight batch, Lane lane, long room) {
+        long after = 0;
+        for (Pending write : lane.unanswered()) {
+            int count = batch.writes.size();
+            boolean full = room <= 0 || count == MAX_ITEMS || batch.bytes >= BATCH_BYTES || count > 0 && write.size >= BATCH_BYTES;
+            if (full || write.seq <= after || write.invalid != null || write.expired || write.size > MAX_REQUEST || batch.apart && after != 0) {
+                break;
+            }
+            batch.add(lane, write, write.item(after));
+            room -= write.weight();
+            after = write.seq;
+        }
+        return room;
+    }
+
+    /** This is for a look-up or a cancel. Those are small, so more fit. */
+    private void addIds(Flight batch, Lane lane) {
+        long most = Math.min(4 * machine.limit, MAX_ITEMS);
+        List<Pending> open = lane.unanswered();
+        if (open.isEmpty() && batch.writes.size() < most) {
+            batch.add(lane, lane.first(), machine.lookback.begin(lane));
+        }
+        for (Pending write : open) {
+            if (batch.writes.size() == most || write != open.get(0) && (batch.apart || batch.call.kind == Kind.CANCEL)) {
+                break;
+            }
+            batch.add(lane, write, write.item(0));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package com.parcelwise.waybill.internal;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Does all for a lane that needs no call: it ends writes, voids ids, and takes those that the record lists. */
+final class Settling {
+    private static final Answer SENT_ELSEWHERE =
+            new Answer("EXPIRED", "", "another copy of the outbox's file may have sent this write, under an id that is no longer known");
+
+    private final Machine machine;
+
+    Settling(Machine machine) {
+        this.machine = machine;
+    }
+
+    void settle(Lane lane) {
+        while (!lane.writes.isEmpty()) {
+            Pending first = lane.first();
+            if (first.result != null) {
+                dropFirst(lane);
+            } else if (first.hasId() && first.answer != null && first.answer.isDecision()) {
+                finish(first, first.answer);
+            } else if (first.hasId()) {
+                if (!resolve(lane)) {
+                    return;
+                }
+            } else if (first.record.isKnown() && first.isListed()) {
+                takeListed(lane);
+            } else if (first.record.isKnown() && machine.lookback.wasFound(lane)) {
+                finish(first, SENT_ELSEWHERE);
+            } else {
+                return;
+            }
+        }
+    }
+
+    void takeId(Pending write) {
+        write.seq = write.listedSeq;
+        write.lineage = write.listedLineage;
+        write.isVoid = false;
+        machine.contact.raiseHigh(write.seq);
+        machine.save(write);
+    }
+
+    private void finish(Pending write, Answer result) {
+        write.result = result;
+        machine.pending.remove(write.number);
+        machine.save(write);
+    }
+
+    /** Leaves the next write a floor above the first one's record. An id above that does as well. */
+    private void dropFirst(Lane lane) {
+        Pending first = lane.writes.remove(0);
+        if (lane.writes.isEmpty() || lane.first().record != first.record) {
+            return;
+        }
+        Pending next = lane.first();
+        long floor = Math.max(first.seq, first.floor);
+        if (floor > next.floor && (!next.hasId() || floor > next.seq)) {
+            next.floor = floor;
+            machine.save(next);
+        }
+    }
+
+    /** This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit. */
+    private boolean resolve(Lane lane) {
+        List<Pending> ids = lane.ids();
+        long floor = 0;
+        for (Pending write : ids) {
+            Answer answer = write.answer;
+            if (answer == null || !write.record.isKnown() && (write.needsRecord() || answer.is("APPLIED") || answer.because("CONDITION_FAILED"))) {
+                return false;
+            }
+            floor = Math.max(Math.max(floor, write.floor), machine.contact.farAhead(write.seq) ? machine.contact.earliest() : write.seq);
+        }
+        endOrVoid(ids, floor);
+        if (lane.writes.size() > ids.size() && lane.writes.get(ids.size()).record == lane.first().record) {
+            Pending next = lane.writes.get(ids.size());
+            next.floor = Math.max(next.floor, floor);
+            machine.save(next);
+        }
+        List<Pending> voided = new ArrayList<>();
+        for (Pending write : ids) {
+            if (write.result == null) {
+                voided.add(write);
+            }
+        }
+        ids.clear();
+        lane.writes.addAll(0, voided);
+        lane.search = new Lookback.Search();
+        return true;
+    }
+
+    private void endOrVoid(List<Pending> ids, long floor) {
+        // The first says that a later write was decided, and the second that one may have been.
+        // The third says that the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+        boolean passed = false, doubted = false, explained = false;
+        for (Pending write : ids) {
+            explained |= write.listedSeq > write.seq || write.floor > write.seq;
+        }
+        for (int i = ids.size() - 1; i >= 0; i--) {
+            Pending write = ids.get(i);
+            Answer answer = write.answer;
+            if (answer.because("CANCELLED") || answer.is("INVALID")) {
+                finish(write, answer);
+                explained = true;
+            } else if (!answer.isDecision() && write.listedSeq > write.seq) {
+                makeVoid(write, floor);
+            } else if (answer.is("EXPIRED")) {
+                finish(write, answer);
+                doubted = true;
+            } else if (answer.isDecision() || passed) {
+                finish(write, answer);
+                passed = true;
+            } else if (write.neverArrived()) {
+                makeVoid(write, floor);
+            } else if (explained && !doubted) {
+                makeVoid(write, floor);
+                write.lineage = ""; // It must be looked for above the floor.
+            } else {
+                finish(write, SENT_ELSEWHERE);
+                doubted = true;
+            }
+        }
+    }
+
+    private void makeVoid(Pending write, long floor) {
+        write.isVoid = true;
+        write.client = "";
+        write.floor = floor;
+        write.answer = write.invalid = null;
+        write.expired = false;
+        machine.save(write);
+    }
+
+    /** Gives the writes at the lane's front the ids that the record has for them. */
+    private void takeListed(Lane lane) {
+        for (Pending write : lane.writes) {
+            if (write.record != lane.first().record || write.hasId() || !write.isListed()) {
+                break;
+            }
+            takeId(write);
+        }
+        lane.search = new Lookback.Search();
+    }
+}
