@@ -120,6 +120,12 @@ func runCases(t *testing.T, language, driver string) {
 	if !slices.Contains(withoutClaims, language) {
 		all = append(slices.DeleteFunc(all, func(c testCase) bool { return slices.Contains(beforeClaims, c.name) }), claimCases...)
 	}
+	if !slices.Contains(withoutAsync, language) {
+		all = append(all, asyncCases...)
+	}
+	if !slices.Contains(withoutRecords, language) {
+		all = append(all, recordCases...)
+	}
 	for i, c := range all {
 		t.Run(c.name, func(t *testing.T) {
 			if i >= len(cases) && *languages == "go" && *another == "" {

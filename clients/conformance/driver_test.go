@@ -51,6 +51,7 @@ type reply struct {
 	Counters, States, Histories map[string]string
 	Events                      []event
 	Next, Cursor                string
+	Records                     []reply
 }
 
 // driver is one life of the program that uses the library.

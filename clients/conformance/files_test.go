@@ -309,19 +309,20 @@ func TestOutboxesOfTheFirstRelease(t *testing.T) {
 			r.requireStored(parcel, "3", "4", "5")
 
 			// A write that has an id needs another, and then its backup must find that one, also under another name.
-			r = newRig(t, driver, patience, 1)
+			r = newRig(t, driver, window, 1)
 			settings, path = withOutbox(t)
-			shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path+"; /usr/bin/python3 testdata/stamp.py "+path+" "+language)
+			firstSeq := shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path+"; /usr/bin/python3 testdata/stamp.py "+path+" "+language)
 			_, restore := saveFolder(t, path)
-			garbled := r.garbleOneWrite(func([]byte) {})
+			r.network.decideFates(func(i item) fate { return fate{lost: i.isWrite() && fmt.Sprint(i.Seq) == firstSeq} })
 			for _, name := range []string{device, device, "renamed"} { // The token stays that of the id's name.
 				settings["name"] = name
 				d = r.start(settings)
-				requireApplied(t, d.wait(3), collected(1)...)
+				got := d.wait(3)
+				requireApplied(t, got, collected(1)...)
+				require.NotEqual(t, firstSeq, got.ID.Seq)
 				d.kill()
 				restore()
 			}
-			require.True(t, garbled.Load())
 			r.requireStored(parcel, "3")
 		})
 	}

@@ -81,7 +81,7 @@ func outboxSleeps(t *testing.T, r *rig) {
 	var woken atomic.Int64
 	r.network.change(func() {
 		r.network.onAnswer = func(path string, status int) {
-			if path == "/v1/write" || status == http.StatusGone {
+			if path == "/v1/write" || path == "/v1/writes" || status == http.StatusGone {
 				return
 			}
 			if _, again := slept.LoadOrStore(path, true); !again {

@@ -144,6 +144,20 @@ func (r *rig) stepBackAtNextWrite() {
 	r.network.trap(leaving, func() { r.network.ahead.Store(0) })
 }
 
+// takeClaimsAhead has a claim apply as if the times that are told were true. Only the way tells them, so its owner would refuse it for ever.
+func (r *rig) takeClaimsAhead() {
+	r.network.decideFates(func(i item) fate {
+		ahead := r.network.ahead.Load()
+		if !i.isClaim() || ahead == 0 {
+			return fate{}
+		}
+		claim := item{i.kind, i.CloneVT()}
+		claim.Seq -= ahead
+		r.postAside(r.t, "/v1/write", claim.body(true))
+		return fate{lost: true}
+	})
+}
+
 // timeStepsBack leaves a write unknown, with an id that may still apply in an hour. A later one to its key may go only once it is shut out.
 func timeStepsBack(t *testing.T, r *rig) {
 	r.stepBackAtNextWrite()
@@ -165,6 +179,7 @@ func timeStepsBack(t *testing.T, r *rig) {
 // outboxTimeStepsBack leaves a queued write with an id that may still apply in an hour. Only its own shard waits for that.
 func outboxTimeStepsBack(t *testing.T, r *rig) {
 	r.stepBackAtNextWrite()
+	r.takeClaimsAhead()
 	settings, _ := withOutbox(t)
 	d, other := r.start(settings), keyBeside(parcel)
 	d.put(parcel, "from the future")
@@ -198,6 +213,7 @@ func leapEnds(leap time.Duration) func(*testing.T, *rig) {
 
 		settings, _ := withOutbox(t)
 		r.network.ahead.Store(ahead)
+		r.takeClaimsAhead()
 		d = r.start(settings)
 		queued := seqOf(d.wait(d.put(parcel, "third")))
 		r.network.ahead.Store(0)

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log"
@@ -71,12 +72,14 @@ func killingProxy(t *testing.T, node string, victims <-chan *os.Process) http.Ha
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.URL.Path == "/v1/write" {
+		body, err := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		if strings.HasPrefix(response.Request.URL.Path, "/v1/write") && bytes.Contains(body, []byte(`"4000"`)) { // A claim's answer has no total.
 			if victim := <-victims; victim != nil {
 				return errors.Join(victim.Kill(), errors.New("the answer is lost"))
 			}
 		}
-		return nil
+		return err
 	}
 	return proxy
 }

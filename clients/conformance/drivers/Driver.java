@@ -6,6 +6,7 @@ import java.nio.file.*;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.*;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.*;
@@ -15,6 +16,7 @@ import org.json.*;
 public final class Driver {
     private static Client client;
     private static Outbox outbox;
+    private static final List<Future<Outcome>> FUTURES = Collections.synchronizedList(new ArrayList<>());
 
     public static void main(String[] args) throws Exception {
         var commands = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -49,19 +51,30 @@ public final class Driver {
         var reply = new JSONObject();
         String key = command.optString("key"), field = command.optString("field"), cursor = command.optString("cursor");
         JSONObject saved = command.optJSONObject("id");
-        WriteId id = saved == null ? null : new WriteId(saved.getString("client"), number(saved, "seq"), saved.getString("key"));
+        WriteId id = saved == null ? null : new WriteId(saved.getString("client"), number(saved, "seq"), saved.getString("key"),
+                saved.optString("lineage"), saved.optLong("seal"));
         switch (command.getString("do")) {
             case "open" -> open(command);
             case "write" -> reply = show(client.write(writeOf(key, command)));
             case "retry" -> reply = show(client.retry(id, writeOf(id.key, command)));
             case "cancel" -> reply = show(client.cancel(id));
             case "outcome" -> reply = show(client.outcome(id));
-            case "get" -> {
-                StoredRecord record = client.get(key);
-                if (record != null) {
-                    reply.put("counters", strings(record.counters)).put("states", strings(record.states)).put("histories", strings(record.histories));
+            case "get" -> reply = show(client.get(key), field);
+            case "records" -> {
+                var keys = new ArrayList<String>();
+                for (int i = 0; i < command.getJSONArray("keys").length(); i++) {
+                    keys.add(command.getJSONArray("keys").getString(i));
+                }
+                reply.put("records", new JSONArray());
+                for (StoredRecord record : client.getAll(keys, command.getInt("limit"))) {
+                    reply.getJSONArray("records").put(show(record, field));
                 }
             }
+            case "write_async" -> {
+                FUTURES.add(client.writeAsync(writeOf(key, command)));
+                reply.put("number", FUTURES.size());
+            }
+            case "wait_async" -> reply = show(FUTURES.get(command.getInt("number") - 1).get());
             case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit")));
             case "newest" -> reply = show(client.newest(key, field, command.getInt("limit")));
             case "follow" -> reply = show(client.awaitEvents(key, field, cursor));
@@ -72,7 +85,7 @@ public final class Driver {
                 reply = show(settled.outcome).put("note", settled.note);
             }
             case "forget" -> outbox.forget(command.getInt("number"));
-            case "status" -> reply.put("trouble", Objects.toString(outbox.trouble(), ""));
+            case "status" -> reply.put("trouble", Objects.toString(outbox == null ? client.trouble() : outbox.trouble(), ""));
             case "read_file" -> Files.readAllBytes(Path.of(command.getString("file")));
             case "close" -> (outbox == null ? client : outbox).close();
             default -> throw new IllegalArgumentException("no such command");
@@ -140,7 +153,16 @@ public final class Driver {
         outcome.results.forEach(result -> results.put(result.toString()));
         var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason).put("results", results);
         WriteId id = outcome.id;
-        return id == null ? reply : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key)));
+        return id == null ? reply
+                : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key, "lineage", id.lineage)).put("seal", id.seal));
+    }
+
+    private static JSONObject show(StoredRecord record, String field) throws JSONException {
+        if (record == null) {
+            return new JSONObject();
+        }
+        JSONObject reply = record.events.containsKey(field) ? show(record.events.get(field)) : new JSONObject();
+        return reply.put("counters", strings(record.counters)).put("states", strings(record.states)).put("histories", strings(record.histories));
     }
 
     private static JSONObject show(Page page) throws JSONException {

@@ -1,4 +1,7 @@
-"""stamp.py FILE LANGUAGE leaves one write queued in a file of 1.0.0, with a fresh id, as if its program had died before it sent it."""
+"""stamp.py FILE LANGUAGE leaves one write queued in a file of 1.0.0, with a fresh id, as if its program had died before it sent it.
+
+It prints that id's seq.
+"""
 
 import hashlib
 import json
@@ -16,3 +19,4 @@ with sqlite3.connect(sys.argv[1]) as db:
     db.execute("UPDATE writes SET entry = ?, checksum = ? WHERE number = 3", (text, checksum))
     db.execute("DELETE FROM writes WHERE number = 4")
 db.close()
+print(entry["id"]["seq"])

@@ -12,10 +12,19 @@ final class Checks {
 
     /** Java would turn half of a surrogate pair into "?", and JSON would leave a null out. */
     static String text(String value) {
-        if (value == null || !UTF_8.newEncoder().canEncode(value)) {
+        if (value == null || hasSurrogate(value) && !UTF_8.newEncoder().canEncode(value)) {
             throw new IllegalArgumentException("text must not be null, or hold half of a surrogate pair");
         }
         return value;
+    }
+
+    private static boolean hasSurrogate(String value) {
+        for (int i = 0; i < value.length(); i++) {
+            if (Character.isSurrogate(value.charAt(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static long notNegative(long n) {

@@ -5,19 +5,25 @@ import static com.parcelwise.waybill.Transport.escape;
 
 import com.parcelwise.waybill.WaybillException.Unavailable;
 import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.json.JSONObject;
 
 /**
  * One program's way to a cluster. It needs no network until it is used, and threads may share it.
- * Its calls block, so keep them off Android's main thread. An interrupt ends the retrying.
+ * Its calls but one block, so keep them off Android's main thread. An interrupt ends the retrying.
  */
 public final class Client implements Closeable {
-    private static final int MAX_PAGE_EVENTS = 1000;
+    private static final int MAX_PAGE_EVENTS = 1000, MAX_RECORDS = 1000;
 
     final String name;
     final Transport transport;
     private final Writer writer;
     private final long timeoutMillis;
+    /** The first is made when it is needed. This client's monitor guards both. */
+    private AsyncWriter async;
+    private boolean closed;
 
     public Client(Config config) {
         name = Checks.text(config.name);
@@ -34,6 +40,29 @@ public final class Client implements Closeable {
         return writer.write(write, deadline());
     }
 
+    /**
+     * Starts a write, and batches it with whatever else has gathered. Such writes to one key apply in the order of the calls,
+     * and in no order with those of {@link #write}. It waits while 10,000 have no outcome, or fewer large ones. It needs Android 7.
+     *
+     * <p>There is no time-out: the write is retried until it has a final answer, or the client is closed. Cancelling the future
+     * does not stop it. Futures are completed one at a time on a thread of the client's, so don't wait for one in another's callback.
+     */
+    public CompletableFuture<Outcome> writeAsync(Write write) {
+        AsyncWriter its;
+        synchronized (this) {
+            if (closed) {
+                return CompletableFuture.completedFuture(Outcome.notSent("the client is closed"));
+            }
+            its = async = async == null ? new AsyncWriter(this) : async;
+        }
+        return its.write(write);
+    }
+
+    /** Why asynchronous writes are not going out, or null. Being offline counts only after 30 s. */
+    public synchronized Exception trouble() {
+        return async == null ? null : async.trouble();
+    }
+
     /** Returns an id to save, and then give to retry. It ages from now on, so this waits while offline. */
     public WriteId newId(String key) throws WaybillException {
         return writer.newId(Checks.key(key), deadline());
@@ -44,13 +73,13 @@ public final class Client implements Closeable {
         if (!id.key.equals(write.key)) {
             throw new IllegalArgumentException("the id is for another key");
         }
-        return id.isPossible() ? writer.retry(id, write, deadline()) : Outcome.impossible(id);
+        return id.refusal() == null ? writer.retry(id, write, deadline()) : id.refusal();
     }
 
     /** Returns a write's result if it has applied, and otherwise makes sure that it never will. */
     public Outcome cancel(WriteId id) {
         try {
-            return id.isPossible() ? Settle.cancel(transport, id, new Patience(deadline(), true)) : Outcome.impossible(id);
+            return id.refusal() == null ? Settle.cancel(transport, id, new Patience(deadline(), true)) : id.refusal();
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }
@@ -59,7 +88,7 @@ public final class Client implements Closeable {
     /** Looks up what became of a write, and changes nothing. */
     public Outcome outcome(WriteId id) {
         try {
-            return id.isPossible() ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline(), true)).body) : Outcome.impossible(id);
+            return id.refusal() == null ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline(), true)).body) : id.refusal();
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }
@@ -69,6 +98,32 @@ public final class Client implements Closeable {
     public StoredRecord get(String key) throws WaybillException {
         JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline(), true));
         return body == null ? null : new StoredRecord(body);
+    }
+
+    /**
+     * Reads up to 1,000 records in one round trip, each with up to so many of the newest events of each history.
+     * They come in the order of the keys, with null for one that was never written. Each is a strong read of its own.
+     */
+    public List<StoredRecord> getAll(List<String> keys, int last) throws WaybillException {
+        if (keys.size() > MAX_RECORDS) {
+            throw new IllegalArgumentException("a call reads at most " + MAX_RECORDS + " records");
+        }
+        StringBuilder list = new StringBuilder();
+        for (String key : keys) {
+            list.append(list.length() == 0 ? "" : ",").append(JSONObject.quote(Checks.key(key)));
+        }
+        String request = "{\"last\":" + notNegative(last) + ",\"keys\":[" + list + "]}";
+        List<StoredRecord> records = new ArrayList<>();
+        if (keys.isEmpty()) {
+            return records;
+        }
+        for (JSONObject record : Json.objects(transport.read("/v1/records", request, new Patience(deadline(), true)), "records")) {
+            records.add(record.optBoolean("found") ? new StoredRecord(record) : null);
+        }
+        if (records.size() != keys.size()) {
+            throw new Unavailable("UNREACHABLE", "an answer with " + records.size() + " records did not come from a node");
+        }
+        return records;
     }
 
     /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100. */
@@ -106,7 +161,11 @@ public final class Client implements Closeable {
 
     /** Ends all retrying. A write that has left ends as UNKNOWN, and one that waits for its turn as not sent. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
+        if (async != null) {
+            async.close();
+        }
         transport.close();
     }
 
@@ -114,7 +173,7 @@ public final class Client implements Closeable {
         return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true));
     }
 
-    private static String pathOf(String key, String field) {
+    static String pathOf(String key, String field) {
         return "/v1/history?key=" + escape(key) + "&field=" + escape(field);
     }
 

@@ -9,17 +9,25 @@ final class ClusterClock {
     /** The highest time that was told, unless the time has since stepped back by more than clocks can leap. */
     private long highest;
     private Moment asked;
+    private String lineage = "";
 
     /** Takes the time from the answer to a request that was sent at the given moment. */
-    synchronized void hear(long now, Moment asked, long window) {
-        this.window = window != 0 ? window : this.window;
+    synchronized void hear(Response answer, Moment asked) {
+        long now = answer.now;
+        window = answer.window != 0 ? answer.window : window;
         if (now > this.now || now != 0 && asked.uptime >= this.asked.uptime) {
-            long behind = highest - now, maxLeap = 5_000_000 + 1_000_000 * this.window / 30;
+            long behind = highest - now, maxLeap = 5_000_000 + 1_000_000 * window / 30;
             highest = behind > 0 && behind < maxLeap ? highest : now;
             this.now = now;
             this.asked = asked;
             heard = Moment.uptime();
+            lineage = answer.lineage.isEmpty() ? lineage : answer.lineage;
         }
+    }
+
+    /** The one that was last told with the time. */
+    synchronized String lineage() {
+        return lineage;
     }
 
     /** Counted from the request, as its answer may have lain in the socket while the device slept. */

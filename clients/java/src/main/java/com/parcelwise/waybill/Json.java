@@ -1,7 +1,9 @@
 package com.parcelwise.waybill;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.json.JSONArray;
@@ -19,6 +21,16 @@ final class Json {
     static JSONArray list(JSONObject json, String name) {
         JSONArray list = json.optJSONArray(name);
         return list == null ? new JSONArray() : list;
+    }
+
+    /** Anything else in the list counts as an empty object. */
+    static List<JSONObject> objects(JSONObject json, String name) {
+        JSONArray list = list(json, name);
+        List<JSONObject> objects = new ArrayList<>();
+        for (int i = 0; i < list.length(); i++) {
+            objects.add(list.opt(i) instanceof JSONObject ? list.optJSONObject(i) : new JSONObject());
+        }
+        return objects;
     }
 
     static Map<String, String> strings(JSONObject json) {

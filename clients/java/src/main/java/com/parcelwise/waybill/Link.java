@@ -20,7 +20,8 @@ final class Link {
     private static final int SILENCE = 10_000;
     /** Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a millisecond. */
     private static final int SLOWEST = 2;
-    private static final int MAX_IDLE_CONNECTIONS = 4;
+    /** Enough for four batches and a claim. */
+    private static final int MAX_IDLE_CONNECTIONS = 5;
 
     /** Counts the nodes that were left. */
     volatile long visit;

@@ -8,6 +8,11 @@ final class Moment {
     private static final Method ELAPSED_REALTIME = findElapsedRealtime();
     static final boolean ON_ANDROID = ELAPSED_REALTIME != null;
 
+    /** The JVM's clocks part by more than the first only if it has slept. That counts as at least the second, so that no earlier answer is relied on. */
+    private static final long LEAST_GAP = 250, LEAST_SLEEP = 100_000;
+    private static long lastLead = System.currentTimeMillis() - uptime(), slept;
+    private static final long START = rawMicros() - 1;
+
     final long uptime = uptime();
     private final long wall = System.currentTimeMillis();
 
@@ -23,6 +28,20 @@ final class Moment {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Microseconds, from above 0, by a clock that counts through sleep and never goes back. It may run ahead, as age does. */
+    static synchronized long micros() {
+        if (!ON_ANDROID) {
+            long lead = System.currentTimeMillis() - uptime();
+            slept += lead - lastLead > LEAST_GAP ? Math.max(lead - lastLead, LEAST_SLEEP) : 0;
+            lastLead = lead;
+        }
+        return rawMicros() - START + 1000 * slept;
+    }
+
+    private static long rawMicros() {
+        return ON_ANDROID ? 1000 * uptime() : System.nanoTime() / 1000;
     }
 
     private static Method findElapsedRealtime() {

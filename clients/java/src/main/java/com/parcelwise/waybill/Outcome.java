@@ -1,9 +1,9 @@
 package com.parcelwise.waybill;
 
+import com.parcelwise.waybill.internal.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import org.json.JSONArray;
-import org.json.JSONException;
 import org.json.JSONObject;
 
 /** How a write ended. */
@@ -22,14 +22,12 @@ public final class Outcome {
     }
 
     public final Kind kind;
-    /** Null only with the cause NOT_SENT. */
+    /** Null only with the cause NOT_SENT. Its seq is 0 if a queued write has expired before it had one. */
     public final WriteId id;
     /** For each operation of an applied write: a Long for a total, a position or a deadline, a String for a state, or a Boolean. */
     public final List<Object> results = new ArrayList<>();
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
-    /** The node's answer, if there was one. */
-    private JSONObject answer;
 
     Outcome(Kind kind, WriteId id, String cause, String reason) {
         this.kind = kind;
@@ -38,14 +36,22 @@ public final class Outcome {
         this.reason = reason;
     }
 
-    static Outcome from(WriteId id, JSONObject answer) {
-        Outcome outcome = new Outcome(kindOf(answer.optString("outcome")), id, answer.optString("cause"), answer.optString("reason"));
-        outcome.answer = answer;
-        JSONArray results = Json.list(answer, "results");
-        for (int i = 0; i < results.length(); i++) {
-            outcome.results.add(resultOf(results.optJSONObject(i)));
+    Outcome(WriteId id, Answer answer) {
+        this(kindOf(answer.outcome), id, answer.cause, answer.reason);
+        JSONArray list = (JSONArray) answer.detail;
+        for (int i = 0; list != null && i < list.length(); i++) {
+            results.add(resultOf(list.optJSONObject(i)));
         }
-        return outcome;
+    }
+
+    /** An id that a leap of the clocks has expired may have its answer all the same. */
+    static Outcome from(WriteId id, JSONObject answer) {
+        JSONObject original = answer.optJSONObject("original");
+        return new Outcome(id, Response.answerOf(original != null ? original : answer));
+    }
+
+    static Outcome notSent(String reason) {
+        return new Outcome(Kind.NOT_APPLIED, null, "NOT_SENT", reason);
     }
 
     static Outcome unknown(WriteId id, WaybillException why) {
@@ -57,8 +63,9 @@ public final class Outcome {
         return new Outcome(Kind.INVALID, id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time");
     }
 
-    JSONObject answer() throws JSONException {
-        return answer != null ? answer : new JSONObject().put("outcome", kind.name()).put("cause", cause).put("reason", reason);
+    /** Only the shard of its own key knows of an id. Another would apply it again, or say that it never applied. */
+    static Outcome misplaced(WriteId id) {
+        return new Outcome(Kind.INVALID, id, "ID_REUSED", "the id was made for another key");
     }
 
     private static Kind kindOf(String name) {

@@ -2,7 +2,6 @@ package com.parcelwise.waybill;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.json.JSONArray;
 import org.json.JSONObject;
 
 /** A part of a history. */
@@ -29,9 +28,8 @@ public final class Page {
     public final String cursor;
 
     Page(JSONObject body, String cursor) {
-        JSONArray list = Json.list(body, "events");
-        for (int i = 0; i < list.length(); i++) {
-            events.add(new Event(list.optJSONObject(i)));
+        for (JSONObject event : Json.objects(body, "events")) {
+            events.add(new Event(event));
         }
         this.cursor = cursor;
         next = Json.number(body, "next");

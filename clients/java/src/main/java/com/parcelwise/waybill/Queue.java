@@ -7,7 +7,7 @@ import com.parcelwise.waybill.Outbox.Full;
 import com.parcelwise.waybill.Outbox.InDoubt;
 import com.parcelwise.waybill.Outbox.Locked;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
 
@@ -34,10 +34,14 @@ final class Queue {
         "CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL)",
         "DELETE FROM head",
         "INSERT INTO head VALUES ('', 0)",
-        "PRAGMA user_version = 2",
     };
-    /** The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that. */
-    private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512, OP_ROOM = 32;
+    /** Release 1.0.0 wrote version 1, and 1.1.0 version 2. Their rows stay as they are until they change. */
+    private static final String VERSION = "3";
+    /** The room that is kept for a commit's journal, and for each write's row to grow. */
+    private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512;
+    /** The journal is kept long enough for a commit that changes so many bytes of rows. */
+    private static final int MOST_CHANGED = 2 << 20;
+    private static final int ROWS_AT_ONCE = 100, FORGETS_AT_ONCE = 1000;
     /** A longer row has pages of its own. SQLite would write the new ones before it freed the old. */
     private static final int LARGE_ROW = 4000;
 
@@ -56,6 +60,62 @@ final class Queue {
 
     private interface Change {
         void make() throws IOException;
+    }
+
+    interface Reader {
+        void read(Entry entry);
+    }
+
+    /** One commit: new writes, and the new states of others. No other change may come between its admits and its commit. */
+    final class Batch {
+        private long added, bytes, used, kept;
+
+        /** Keeps the room that sending a new write will need, and returns the number that it is to have. */
+        long admit(Entry entry, long most) throws IOException {
+            if (added == 0) {
+                confirmEarlier();
+                used = (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
+                kept = room.size();
+            }
+            long count = head.count + added + 1, before = room.size();
+            if (count > most) {
+                throw new Full("the outbox is full: forget some results first");
+            }
+            try { // Rows that grow split their pages, so they may come to take twice as many.
+                room.keep(COMMIT_ROOM + used + 2 * (bytes + entry.rowSize) + WRITE_ROOM * count, count == 1);
+            } catch (Full e) {
+                room.cutTo(before); // Smaller writes may still fit.
+                throw e;
+            }
+            bytes += entry.rowSize;
+            return head.last + ++added;
+        }
+
+        /** The entries include those that were admitted. */
+        void commit(List<Entry> entries) throws IOException {
+            if (entries.isEmpty()) {
+                return;
+            }
+            confirmEarlier();
+            Change commit = () -> change(new Head(head.last + added, head.count + added, head.owner), () -> {
+                for (Entry entry : entries) {
+                    write(entry);
+                }
+            });
+            if (added == 0) {
+                withRoom(commit);
+                return;
+            }
+            try {
+                commit.make();
+            } catch (IOException e) {
+                if (!(e instanceof InDoubt)) {
+                    room.cutTo(kept);
+                }
+                throw e;
+            }
+            room.lengthenJournal(2 * COMMIT_ROOM + (int) Math.min(used + bytes, MOST_CHANGED));
+        }
     }
 
     private final Storage storage;
@@ -87,65 +147,49 @@ final class Queue {
         return head.last;
     }
 
-    long add(Entry entry, long most) throws IOException {
-        try {
-            confirm();
-        } catch (InDoubt e) { // That is of an earlier change.
-            throw new IOException("the outbox's disk has failed", e.getCause());
-        }
-        Head next = new Head(head.last + 1, head.count + 1, head.owner);
-        if (next.count > most) {
-            throw new Full("the outbox is full: forget some results first");
-        }
-        // Blanks keep the room for its id and result inside the file, where no other program can take it.
-        String text = entry.encode() + blanks(WRITE_ROOM + 2 * entry.write.key.getBytes(UTF_8).length + OP_ROOM * entry.opCount());
-        // Rows that grow split their pages, so they may come to take twice as many.
-        long used = (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
-        long kept = room.size();
-        try {
-            room.keep(COMMIT_ROOM + used + 2 * text.getBytes(UTF_8).length + WRITE_ROOM * next.count, next.count == 1);
-            change(next, () -> run("INSERT INTO writes VALUES (" + next.last + ", 0, ?, ?)", text, checksum(next.last + " 0 " + text)));
-        } catch (IOException e) {
-            if (!(e instanceof InDoubt)) {
-                room.cutTo(kept); // Smaller writes may still fit.
-            }
-            throw e;
-        }
-        room.lengthenJournal(2 * COMMIT_ROOM + text.getBytes(UTF_8).length);
-        return next.last;
+    /** Null if there is no such write. */
+    Entry get(long number) throws IOException {
+        Entry[] found = {null};
+        select("number = " + number, 1, entry -> found[0] = entry);
+        return found[0];
     }
 
-    void update(Entry entry) throws IOException {
-        confirm();
-        long size = number("SELECT coalesce(max(length(CAST(entry AS BLOB))), 0) FROM writes WHERE number = " + entry.number);
-        String json = entry.encode(), text = json + blanks((int) size - json.getBytes(UTF_8).length);
-        String settled = entry.outcome == null ? "0" : "1", sum = checksum(entry.number + " " + settled + " " + text);
-        withRoom(() -> change(new Head(head.last, head.count, head.owner), () -> {
-            if (size > LARGE_ROW) {
-                run("UPDATE writes SET entry = '' WHERE number = " + entry.number);
-            }
-            run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + entry.number, settled, text, sum);
-        }));
+    void eachUnsettled(Reader reader) throws IOException {
+        for (long after = select("settled = 0", ROWS_AT_ONCE, reader); after != 0; ) {
+            after = select("settled = 0 AND number > " + after, ROWS_AT_ONCE, reader);
+        }
     }
 
-    List<Entry> select(String condition, int limit) throws IOException {
+    /** Returns the number of the last write that it has read, or 0. */
+    long select(String condition, int limit, Reader reader) throws IOException {
         confirm();
         checkHead();
-        List<Entry> entries = new ArrayList<>();
+        long number = 0;
         for (String[] row : run("SELECT number, settled, entry, checksum FROM writes WHERE " + condition + " ORDER BY number LIMIT " + limit)) {
             if (!checksum(row[0] + " " + row[1] + " " + row[2]).equals(row[3])) {
                 throw new Damaged("write " + row[0] + " in the outbox is damaged");
             }
-            entries.add(Entry.decode(Long.parseLong(row[0]), row[2]));
+            number = Long.parseLong(row[0]);
+            reader.read(Entry.decode(number, row[2]));
         }
-        return entries;
+        return number;
     }
 
-    void forget(long number) throws IOException {
+    void forget(long[] numbers) throws IOException {
         confirm();
-        if (value("SELECT count(*) FROM writes WHERE settled = 1 AND number = " + number).equals("1")) {
-            withRoom(() -> change(new Head(head.last, head.count - 1, head.owner), () -> run("DELETE FROM writes WHERE number = " + number)));
+        for (int at = 0; at < numbers.length; at += FORGETS_AT_ONCE) {
+            String list = Arrays.toString(Arrays.copyOfRange(numbers, at, Math.min(at + FORGETS_AT_ONCE, numbers.length)));
+            String rows = "FROM writes WHERE settled = 1 AND number IN (" + list.substring(1, list.length() - 1) + ")";
+            long count = number("SELECT count(*) " + rows);
+            if (count > 0) {
+                withRoom(() -> change(new Head(head.last, head.count - count, head.owner), () -> run("DELETE " + rows)));
+            }
         }
+    }
+
+    /** What is in doubt is an earlier change, and not the one that fails with this. */
+    static IOException earlierDoubt(InDoubt doubt) {
+        return new IOException("the outbox's disk has failed", doubt.getCause());
     }
 
     void close() throws IOException {
@@ -158,20 +202,43 @@ final class Queue {
         storage.close();
     }
 
+    /** Blanks keep the room for its id and result inside the file, where no other program can take it. */
+    private void write(Entry entry) throws IOException {
+        String json = entry.encode(), text = json + blanks(entry.rowSize - json.getBytes(UTF_8).length);
+        String number = Long.toString(entry.state.number), settled = entry.isSettled() ? "1" : "0", sum = checksum(number + " " + settled + " " + text);
+        if (entry.state.number > head.last) {
+            run("INSERT INTO writes VALUES (" + number + ", ?, ?, ?)", settled, text, sum);
+            return;
+        }
+        if (entry.rowSize > LARGE_ROW) {
+            run("UPDATE writes SET entry = '' WHERE number = " + number);
+        }
+        run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + number, settled, text, sum);
+    }
+
+    private void confirmEarlier() throws IOException {
+        try {
+            confirm();
+        } catch (InDoubt e) {
+            throw earlierDoubt(e);
+        }
+    }
+
     /** Checks the file, and commits. A killed program can leave a commit that only the kernel holds. */
     private void takeOver() throws IOException {
         runAll(SETTINGS);
         transact(() -> {
             String version = value("PRAGMA user_version");
-            if (!version.matches("[012]") || !value("PRAGMA integrity_check").equals("ok")) {
+            if (!version.matches("[0-3]") || !value("PRAGMA integrity_check").equals("ok")) {
                 throw new Damaged("the outbox is damaged, or is from a later release");
             }
             if (version.equals("0")) {
                 runAll(TABLES);
             }
             String[] rows = run("SELECT count(*), coalesce(max(number), 0) FROM writes").get(0);
-            long last = version.equals("2") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
+            long last = version.matches("[23]") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
             head = new Head(last, Long.parseLong(rows[0]), Processes.name("self"));
+            run("PRAGMA user_version = " + VERSION);
             commit(head);
         });
     }
@@ -265,7 +332,7 @@ final class Queue {
     }
 
     private void checkHead() throws IOException {
-        if (!value("SELECT head FROM head").equals(head.text) || !value("PRAGMA user_version").equals("2")) {
+        if (!value("SELECT head FROM head").equals(head.text) || !value("PRAGMA user_version").equals(VERSION)) {
             throw new Locked("another process has taken the outbox, or it has been replaced");
         }
     }

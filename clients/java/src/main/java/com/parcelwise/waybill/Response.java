@@ -1,16 +1,26 @@
 package com.parcelwise.waybill;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.parcelwise.waybill.Connection.Reply;
+import com.parcelwise.waybill.internal.Answer;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import org.json.JSONException;
 import org.json.JSONObject;
 
 /** A node's answer. That of a gateway on the way, which may be any JSON at all, counts as none. */
 final class Response {
+    /** It is 0 for silence. */
     int status;
     JSONObject body = new JSONObject();
     String outcome = "UNKNOWN", cause, reason;
     long now;
+    String lineage = "";
+    /** Those of the request. A node gives its checksum with INVALID, so it is reckoned only for an answer that may have one. */
+    String token = "", sentChecksum = "";
     /** The key's shard, if the node got as far as asking that. */
     Integer shard;
     /** Whether the node hangs up after this. */
@@ -23,9 +33,10 @@ final class Response {
         this.reason = reason;
     }
 
-    static Response from(String path, Reply reply) throws IOException {
+    static Response from(String path, byte[] sent, Reply reply) throws IOException {
         try {
-            JSONObject body = new JSONObject(reply.body.toString("UTF-8"));
+            String text = reply.body.toString("UTF-8");
+            JSONObject body = new JSONObject(text);
             Response response = new Response(body.optString("cause"), body.optString("reason"));
             String shard = String.valueOf(reply.headers.get("waybill-shard")), window = String.valueOf(reply.headers.get("waybill-window"));
             long now = body.optString("now").matches("\\d{16}") ? Json.number(body, "now") : 0;
@@ -36,13 +47,30 @@ final class Response {
             response.shard = shard.matches("\\d{1,9}") ? Integer.valueOf(shard) : null;
             response.window = window.matches("\\d{1,9}") ? Long.parseLong(window) : 0;
             response.last = reply.last;
+            response.lineage = body.optString("lineage");
+            if (text.contains("INVALID")) {
+                response.sentChecksum = checksum(sent.length > 0 ? sent : path.substring(path.indexOf('?') + 1).getBytes(UTF_8));
+            }
+            if (answerOf(body).isGarbled(response.sentChecksum)) {
+                throw new IOException("the request was damaged on its way, or refused before a node had read it");
+            }
             if (response.isFromNode(path)) {
                 return response;
             }
-        } catch (JSONException e) {
+        } catch (JSONException | NumberFormatException e) {
             // Its text could quote an echo of the token.
         }
         throw new IOException("an answer with the status " + reply.status + " did not come from a node");
+    }
+
+    /** Its detail is its results, if it has any. */
+    static Answer answerOf(JSONObject json) {
+        Answer answer = new Answer(json.optString("outcome"), json.optString("cause"), json.optString("reason"));
+        answer.position = Json.number(json, "position");
+        answer.stuck = json.optBoolean("stuck");
+        answer.checksum = json.optString("checksum");
+        answer.detail = json.optJSONArray("results");
+        return answer;
     }
 
     /** A node that hangs up as well has too many of this token's connections. */
@@ -53,7 +81,13 @@ final class Response {
     private boolean isFromNode(String path) {
         if (!outcome.isEmpty()) { // A node that is starting has no time, and then settles nothing.
             boolean plain = outcome.equals(outcomeOf(status)) && (now > 0 || status == 401 || status == 403 || status == 503);
-            return plain && (!path.matches("/v1/(time|history|record).*") || outcome.equals("INVALID") || outcome.equals("UNKNOWN"));
+            return plain && (!path.matches("/v1/(time|history|record|writes|outcomes).*") || outcome.equals("INVALID") || outcome.equals("UNKNOWN"));
+        }
+        if (path.equals("/v1/writes") || path.equals("/v1/outcomes")) {
+            return status == 200 && now > 0 && body.optJSONArray("answers") != null;
+        }
+        if (path.equals("/v1/records")) {
+            return status == 200 && body.optJSONArray("records") != null;
         }
         if (path.startsWith("/v1/record")) {
             boolean hasFields = body.optJSONObject("counters") != null || body.optJSONObject("states") != null || body.optJSONObject("histories") != null;
@@ -63,6 +97,14 @@ final class Response {
             return status == 200 && body.opt("cursor") instanceof String && !body.optString("cursor").isEmpty();
         }
         return path.startsWith("/v1/time") && status == 200 && now > 0;
+    }
+
+    private static String checksum(byte[] request) {
+        try {
+            return String.format("%064x", new BigInteger(1, MessageDigest.getInstance("SHA-256").digest(request))).substring(0, 16);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
     }
 
     private static String outcomeOf(int status) {

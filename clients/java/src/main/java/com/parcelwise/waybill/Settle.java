@@ -4,54 +4,32 @@ import static com.parcelwise.waybill.Transport.escape;
 
 import com.parcelwise.waybill.Outcome.Kind;
 import com.parcelwise.waybill.WaybillException.Unavailable;
-import org.json.JSONException;
-import org.json.JSONObject;
 
 /** What each answer about an id means. These throw while its outcome is unknown. */
 final class Settle {
     private Settle() {}
 
-    interface Step<E extends Exception> {
-        void run() throws E;
-    }
-
-    /** closeId, unless null, does so by other means than its cancel, so that CANCELLED is someone else's decision. */
-    static <E extends Exception> Outcome send(Transport transport, WriteId id, Write write, Patience patience, Step<E> closeId) throws Unavailable, E {
-        if (!id.isPossible()) {
-            return Outcome.impossible(id);
-        }
+    static Outcome send(Transport transport, WriteId id, Write write, Patience patience) throws Unavailable {
         Outcome outcome = post(transport, "/v1/write", id, write.json, patience);
         if (outcome.kind != Kind.INVALID || outcome.cause.equals("ID_REUSED")) {
             return outcome;
         }
         // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-        if (closeId != null) {
-            closeId.run();
-        }
         Outcome cancelled = cancel(transport, id, patience);
-        if (cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED")) {
-            return cancelled;
-        }
-        // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
-        Outcome shutOut = closeId != null && cancelled.cause.equals("CANCELLED") ? cancelled
-            : new Outcome(Kind.NOT_APPLIED, id, "NEVER_ARRIVED", "the write was refused on its way: " + outcome.reason);
-        try {
-            return post(transport, "/v1/write", id, write.json, patience).kind == Kind.INVALID ? outcome : shutOut;
-        } catch (Unavailable e) {
-            return shutOut;
-        }
+        return cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED") ? cancelled : outcome;
     }
 
     static Outcome cancel(Transport transport, WriteId id, Patience patience) throws Unavailable {
-        Outcome outcome = post(transport, "/v1/cancel", id, "{}", patience);
-        if (outcome.kind == Kind.INVALID) { // That is the way's fault, and says nothing of the write.
+        Outcome outcome = post(transport, "/v1/cancel", id, Write.keyAlone(id.key), patience);
+        if (outcome.kind == Kind.INVALID) { // That says nothing of the write.
             throw new Unavailable(outcome.cause, outcome.reason);
         }
         return outcome;
     }
 
     static Response lookUp(Transport transport, WriteId id, Patience patience) throws Unavailable {
-        Response found = transport.call("/v1/outcome?client=" + escape(id.client) + "&seq=" + id.seq + "&key=" + escape(id.key), null, patience);
+        String query = "client=" + escape(id.client) + "&seq=" + id.seq + "&key=" + escape(id.key);
+        Response found = transport.call("/v1/outcome?" + query + (id.lineage.isEmpty() ? "" : "&lineage=" + escape(id.lineage)), "", patience);
         if (found.outcome.equals("INVALID")) {
             throw new Unavailable(found.cause, found.reason);
         }
@@ -62,16 +40,14 @@ final class Settle {
         Response answer;
         LookingUp looking = new LookingUp(transport, id, patience);
         try {
-            answer = transport.call(path, id.addTo(new JSONObject(content)), looking);
-        } catch (JSONException e) {
-            throw new IllegalArgumentException(e);
+            answer = transport.call(path, WriteId.body(id.client, id.seq, id.lineage, 0, content), looking);
         } catch (Unavailable e) {
             if (!looking.tooOld) {
                 throw e;
             }
             answer = looking.found;
         }
-        if (answer.outcome.equals("EXPIRED")) {
+        if (answer.outcome.equals("EXPIRED") && !answer.body.has("original")) {
             answer = lookUp(transport, id, patience);
         }
         if (answer.outcome.equals("UNKNOWN")) {

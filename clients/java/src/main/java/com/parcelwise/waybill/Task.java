@@ -3,14 +3,11 @@ package com.parcelwise.waybill;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** Work that may block where no time-out or interrupt reaches, on a thread of its own, so that its caller can give up. */
 final class Task<T> {
-    private static final Executor THREADS = Executors.newCachedThreadPool(work -> {
-        Thread thread = new Thread(work, "waybill");
-        thread.setDaemon(true);
-        return thread;
-    });
+    static final Executor THREADS = Executors.newCachedThreadPool(daemons("waybill"));
 
     T result;
     Exception failure;
@@ -26,5 +23,13 @@ final class Task<T> {
             }
             monitor.change(() -> done = true);
         });
+    }
+
+    static ThreadFactory daemons(String name) {
+        return work -> {
+            Thread thread = new Thread(work, name);
+            thread.setDaemon(true);
+            return thread;
+        };
     }
 }

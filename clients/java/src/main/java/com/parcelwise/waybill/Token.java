@@ -8,25 +8,27 @@ import org.json.JSONObject;
 /** The token, and its renewal. No message here may hold one. */
 final class Token {
     private static final int RENEWAL_TIMEOUT = 10_000;
-    /** A token's last moments are so many seconds, or a quarter of its life, and one more for the nodes' clocks. */
-    private static final int LAST_MOMENTS = 5;
+    private static final int FIRST_PAUSE = 250, MAX_PAUSE = 30_000;
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
     final Callable<String> renewal;
     volatile String value;
+    /** Why the last sparing renewal failed, or null. */
+    volatile String failure;
+    /** The next of those is not before this time. Each lengthens the pause, until a node takes the token. */
+    private long renewAt = Moment.uptime();
+    private volatile int pause;
 
     Token(String value, Callable<String> renewal) {
         this.value = checked(value);
         this.renewal = renewal;
     }
 
-    /** In milliseconds, and 0 if the cluster's time is not in them, or the token does not tell. */
-    long lastMomentsLeft(long now) {
-        String[] parts = value.split("\\.");
+    /** Returns one of the times that a token has, in microseconds, or 0 if it does not tell. */
+    static long time(String token, String claim) {
+        String[] parts = token.split("\\.");
         try {
-            JSONObject claims = new JSONObject(parts.length == 3 ? decode(parts[1]) : "{}");
-            double end = claims.getDouble("exp"), left = end - now / 1e6;
-            return -1 < left && left < Math.min(LAST_MOMENTS, (end - claims.getDouble("iat")) / 4) ? (long) (1000 * (left + 1)) : 0;
+            return new JSONObject(parts.length == 3 ? decode(parts[1]) : "{}").optLong(claim) * 1_000_000;
         } catch (JSONException e) {
             return 0;
         }
@@ -54,6 +56,30 @@ final class Token {
         if (!done || task.failure != null) { // A failure's text may quote a token.
             throw new Unavailable("UNAUTHENTICATED", "the token could not be renewed: " + (done ? task.failure.getClass().getName() : "it took too long"));
         }
+    }
+
+    /** This is for calls that are not retried. Many may be refused at once, and so may each new token. */
+    void renewSparingly(String refused, Monitor monitor) {
+        synchronized (this) {
+            if (renewal == null || Moment.uptime() < renewAt) {
+                return;
+            }
+            renewAt = Monitor.NEVER;
+        }
+        try {
+            renew(refused, monitor, Monitor.NEVER);
+            failure = null;
+        } catch (Unavailable e) {
+            failure = e.getMessage();
+        }
+        synchronized (this) {
+            renewAt = Moment.uptime() + pause;
+            pause = Math.min(Math.max(2 * pause, FIRST_PAUSE), MAX_PAUSE);
+        }
+    }
+
+    void noteTaken() {
+        pause = 0;
     }
 
     /** A token that was read from a file ends in a newline. */

@@ -39,9 +39,9 @@ final class Transport {
         token = new Token(config.token, config.renewToken);
     }
 
-    /** Returns a node's response that no retry would change. */
-    Response call(String path, JSONObject body, Patience patience) throws Unavailable {
-        byte[] data = body == null ? new byte[0] : body.toString().getBytes(UTF_8);
+    /** Returns a node's response that no retry would change. A request with an empty body is a GET. */
+    Response call(String path, String body, Patience patience) throws Unavailable {
+        byte[] data = body.getBytes(UTF_8);
         int backoff = FIRST_BACKOFF;
         boolean moved = false, renewed = false, refusedBefore = false, stuck = false;
         Response last = new Response("TIMED_OUT", "no time was left, or the client is closed");
@@ -100,18 +100,14 @@ final class Transport {
                 refusedBefore = true;
                 continue;
             }
-            clock.hear(last.now, sent, last.window);
+            clock.hear(last, sent);
             if (!last.outcome.equals("UNKNOWN") || last.cause.equals("STILL_OPEN")) {
                 return last;
             }
 
             renewed = false;
             refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
-            if (last.isCrowded()) {
-                crowded = true;
-                line.places = CROWDED_PLACES;
-                holds.places = FEED_PLACES;
-            }
+            noteCrowding(last);
             if (TRY_ELSEWHERE.contains(last.cause) || last.isCrowded()) {
                 link.leave(visit);
                 if (!moved && !patience.givesUp(last)) {
@@ -129,9 +125,37 @@ final class Transport {
         throw new Unavailable(last.cause, last.reason, last.shard);
     }
 
+    /** Sends a request once. If another node might do better, the next request goes to one. */
+    Response once(String path, String body) {
+        if (monitor.stopped()) {
+            return new Response("UNREACHABLE", "the client is closed");
+        }
+        long visit = link.visit;
+        String shown = token.value;
+        Response response = ask(visit, path, shown, body.getBytes(UTF_8), Monitor.NEVER, 0);
+        response.token = shown;
+        noteCrowding(response);
+        List<JSONObject> answers = Json.objects(response.body, "answers");
+        boolean failed = !answers.isEmpty();
+        for (JSONObject answer : answers) {
+            failed &= TRY_ELSEWHERE.contains(answer.optString("cause"));
+        }
+        boolean refused = response.cause.equals("UNAUTHENTICATED") || response.cause.equals("FORBIDDEN") && response.shard == null;
+        if (failed || refused || TRY_ELSEWHERE.contains(response.cause) || response.isCrowded()) {
+            link.leave(visit);
+        } else if (!path.startsWith("/v1/time")) {
+            token.noteTaken();
+        }
+        return response;
+    }
+
     /** Null means never written. */
     JSONObject read(String path, Patience patience) throws WaybillException {
-        Response response = call(path, null, patience);
+        return read(path, "", patience);
+    }
+
+    JSONObject read(String path, String body, Patience patience) throws WaybillException {
+        Response response = call(path, body, patience);
         if (!response.outcome.isEmpty()) {
             throw new Refused(response.cause, response.reason, Json.number(response.body, "position"));
         }
@@ -148,11 +172,6 @@ final class Transport {
         return page;
     }
 
-    /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
-    Integer shardOf(String key, Patience patience) throws Unavailable {
-        return call("/v1/time?key=" + escape(key), null, patience).shard;
-    }
-
     /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
     void refreshClock(Patience patience) throws WaybillException {
         for (long allowed = ClusterClock.FRESH_FOR / 2; clock.age() >= Math.max(allowed, ClusterClock.FRESH_FOR); allowed *= 2) {
@@ -163,6 +182,14 @@ final class Transport {
     void close() {
         monitor.close();
         link.dropIdle();
+    }
+
+    private void noteCrowding(Response response) {
+        if (response.isCrowded()) {
+            crowded = true;
+            line.places = CROWDED_PLACES;
+            holds.places = FEED_PLACES;
+        }
     }
 
     private boolean isOnAStuckShard(Feed feed, long deadline) {
@@ -208,7 +235,7 @@ final class Transport {
     private Response attempt(long visit, String path, String shown, byte[] data, long deadline, int wait) {
         try {
             Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
-            Response response = Response.from(path, reply);
+            Response response = Response.from(path, data, reply);
             link.hear(visit, reply.headers.get("waybill-cluster"));
             return response;
         } catch (IOException e) {

@@ -38,9 +38,27 @@ public final class Write {
         }
     }
 
+    /** About how many bytes it takes in a request. */
+    int size() {
+        return json.getBytes(UTF_8).length;
+    }
+
+    int opCount() {
+        try {
+            return new JSONObject(json).getJSONArray("ops").length();
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** What a cancel or a look-up has in place of a write. */
+    static String keyAlone(String key) {
+        return "{\"key\":" + JSONObject.quote(key) + "}";
+    }
+
     private static Write checked(String key, String json) {
         // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
-        if (json.replaceAll("\\\\u....|\\\\.", "?").getBytes(UTF_8).length > MAX_BYTES) {
+        if (json.length() > MAX_BYTES / 3 && json.replaceAll("\\\\u....|\\\\.", "?").getBytes(UTF_8).length > MAX_BYTES) {
             throw new IllegalArgumentException("a write has at most " + MAX_BYTES + " bytes");
         }
         return new Write(key, json);

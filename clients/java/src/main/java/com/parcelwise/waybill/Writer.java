@@ -1,6 +1,5 @@
 package com.parcelwise.waybill;
 
-import com.parcelwise.waybill.Outcome.Kind;
 import com.parcelwise.waybill.Turns.Place;
 import com.parcelwise.waybill.WaybillException.Unavailable;
 import java.security.SecureRandom;
@@ -35,15 +34,16 @@ final class Writer {
 
     Outcome write(Write write, long deadline) {
         try (Place place = turns.join(write.key)) {
-            WriteId id;
             try {
                 place.await(deadline);
-                id = stamp(write.key, deadline);
+                Outcome outcome = send(stamp(write.key, deadline), write, deadline);
+                // An id that was made for the cluster before a restore can't apply in this one.
+                boolean outdated = outcome.cause.equals("NEVER_ARRIVED") && !outcome.id.lineage.equals(transport.clock.lineage());
+                return outdated ? send(stamp(write.key, deadline), write, deadline) : outcome;
             } catch (WaybillException e) {
                 place.dropLater();
-                return new Outcome(Kind.NOT_APPLIED, null, "NOT_SENT", e.getMessage());
+                return Outcome.notSent(e.getMessage());
             }
-            return send(id, write, deadline);
         }
     }
 
@@ -79,7 +79,7 @@ final class Writer {
         }
         shutOutDoubts(key, deadline);
         lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
-        return new WriteId(identity, lastSeq, key);
+        return WriteId.sealed(identity, lastSeq, key, transport.clock.lineage());
     }
 
     /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
@@ -119,7 +119,7 @@ final class Writer {
         doubts.putIfAbsent(id, false);
         Patience patience = patience(id, deadline);
         try {
-            Outcome outcome = doubts.get(id) ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience, null);
+            Outcome outcome = doubts.get(id) ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience);
             for (WriteId earlier : doubts.keySet()) {
                 if (earlier.client.equals(id.client) && earlier.key.equals(id.key) && earlier.seq <= id.seq) {
                     doubts.remove(earlier);
