@@ -152,7 +152,9 @@ func asyncClosed(t *testing.T, r *rig) {
 	})
 	d := r.start(nil)
 	events := d.collectAsync(40)
-	require.Eventually(t, func() bool { return sent.Load() && r.read("/v1/record", map[string][]string{"key": {parcel}}, new(reply)) }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return sent.Load() && r.read("/v1/record", map[string][]string{"key": {parcel}}, new(reply))
+	}, patience, 10*time.Millisecond)
 	d.do("close", object{})
 	requireOutcome(t, d.waitAsync(d.writeAsync(parcel, collect("too late")...)), "NOT_APPLIED", "NOT_SENT")
 	require.Equal(t, "UNKNOWN", d.waitAsync(1).Outcome)
