@@ -54,7 +54,7 @@ A round reads its clock after it has taken its calls, so a call that an old mach
 
 **The price.** A recovery takes at least 11 s. And a stop of all processes for over a lease counts as a loss of power: the shards then need all their voters.
 
-**What is left** can't be told apart: old machines that are half, one of which never stopped, and that hear nobody else. The rest may be down, or may have recovered the shard.
+**What is left** can't be told apart: old machines that are half, one of which never stopped or was only paused, and that hear nobody else. The rest may be down, or may have recovered the shard.
 
 ## Ids
 

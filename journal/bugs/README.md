@@ -37,8 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
-- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
-- [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md). Fixed, but for the writes that old machines take in the first 0.1 s. Those are lost, as are the ones [before they meet a survivor](old-disks-serve-after-recovery.md).
+- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed, but for old machines that are half of the nodes, of which one has run on, and that reach no survivor: there no fix is possible.
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
@@ -54,7 +53,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
-- [two-recoveries-both-serve](two-recoveries-both-serve.md). Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
 - [unread-answers](unread-answers.md). Fixed, but for a remnant.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
 
@@ -259,6 +257,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-machines-never-hear-of-recovery](old-machines-never-hear-of-recovery.md)
 - [old-machines-refute-restored-survivor](old-machines-refute-restored-survivor.md)
 - [old-machines-serve-beside-a-survivor](old-machines-serve-beside-a-survivor.md)
+- [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
 - [old-tie-revives-ids](old-tie-revives-ids.md)
@@ -451,6 +450,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
+- [two-recoveries-both-serve](two-recoveries-both-serve.md)
 - [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md)
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md)
 - [two-restores-never-end](two-restores-never-end.md)

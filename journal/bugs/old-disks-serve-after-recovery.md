@@ -1,6 +1,6 @@
 # old-disks-serve-after-recovery
 
-**State.** Fixed for old disks that turn up after a reboot, in another machine, or in the one that ran their replacement. Open for machines that stayed up and were replaced by others, for as long as they reach no survivor: there no fix is possible. Once they reach one, they [stop](old-machines-never-hear-of-recovery.md).
+**State.** Fixed, but for old machines that are half of the nodes, of which one has run on, and that reach no survivor: there no fix is possible.
 
 **Found by** an independent test of disasters, after 1.0.0.
 
@@ -16,20 +16,18 @@ The old disk's start is then unproven, and its replicas take no part until all t
 
 **Cost.** A node that was started on an empty directory by mistake, and then on its own again, waits for all its peers as after a reboot.
 
+**Second fix.** That left machines which others had replaced. [They now stop](../lineage.md#old-machines) if they are fewer than half of the nodes, and wait for the survivor if they were all down for over a cluster lease.
+We had rejected the latter, as an outage lasts longer than a recovery. We now pay that price: a long stop of all nodes counts as a loss of power.
+
 **What can't be fixed.** These two histories are the same to n2 and n3, in every byte of their disks and their machines' memory, and in every packet:
 
-1. n2 and n3 stop, or are cut off together. n1 fails for good. n2 and n3 go on.
-2. n2 and n3 stop, or are cut off together. Two other machines take their names, and the shard is recovered from n1 and acknowledges a write. n2 and n3 go on, and reach none of those.
+1. n2 and n3 are cut off together, and n1 fails for good.
+2. n2 and n3 are cut off together. Two other machines take their names, and the shard is recovered from n1 and acknowledges a write.
 
-In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1. These were considered:
-
-| Way | Why not |
-|---|---|
-| After any restart, serve only once every replica has been heard | One dead node would stop a shard after each crash of another, and nodes that are only cut off never restart |
-| The same, only after a long absence | A recovery takes a minute, and an outage lasts longer |
-| Clients carry the generation that they have seen | A new client, or plain HTTP, carries none |
+In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1.
+A client whose ids carry the new lineage gets `UNKNOWN` from them, but a read carries none.
 
 So before a node is started on another machine for a recovery, its old machine must be switched off. It may then boot again.
 
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOnlyTheLastDiskRanAsANode` in `internal/storage/rundir`.
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOldMachinesThatWereStoppedWaitForTheSurvivor` in `internal/verify/sim`.
 `test/known/old-disks-serve-after-recovery` plays the second history, and is expected to fail.

@@ -1,6 +1,6 @@
 # two-recoveries-both-serve
 
-**State.** Fixed, but for [the round trips after the first handshake](old-machines-serve-while-they-confirm.md), as with one recovery.
+**State.** Fixed.
 
 **Found by** an independent test of [an earlier fix](old-machines-serve-beside-a-survivor.md).
 
@@ -8,15 +8,16 @@
 
 **Cause.** A map that would undo something was refused before it was asked whether it has a recovery. Each side's map undid the other's. Old machines that had run `upgrade finalize` refused their survivor's map in the same way.
 
-**Fix.** Such a map is [disputed](rehearsed-disk-overrules-sound-nodes.md), and never taken, not even on `catalog decide real` (`clashesWith` in `catalog/descent.go`). A decision reaches the nodes of both sides,
+**First fix.** Such a map is [disputed](rehearsed-disk-overrules-sound-nodes.md), and never taken, not even on `catalog decide real` (`clashesWith` in `catalog/descent.go`). A decision reaches the nodes of both sides,
 so `catalog decide rehearsal` now frees only those of the catalog where it was given.
 A handshake told only the latest generation, so the side with the later recovery served on for seconds, and both did if the two were of the same minute. It now has a digest of all generations, and both ends ask if theirs differ.
 All four nodes had stopped 0.3 to 0.5 s after the second pair was started, where that took 3 to 6 s.
 
-**Cost.** Both sides stop until an operator keeps one, and the other's writes are given up. A disk from a rehearsed recovery now also stops a cluster that has been recovered, retired or finalized since the copy was made.
+**Its cost.** Both sides stop until an operator keeps one, and the other's writes are given up. A disk from a rehearsed recovery now also stops a cluster that has been recovered, retired or finalized since the copy was made.
 A node also asks a peer that is only behind it for its map, if that peer's has any recovery.
 
-**Left.** Nodes of 1.0.0 dispute nothing. Two sides that have the very same generations are [told apart by their charters](two-recoveries-in-one-minute.md).
+**What that left.** Nodes of 1.0.0 dispute nothing. Two sides that have the very same generations are [told apart by their charters](two-recoveries-in-one-minute.md).
 
-**Test.** Two stories in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`. `TestHandshakeTellsOfOtherRecoveries` in `internal/transport/peer`.
-`test/known/old-machines-serve-while-they-confirm` shows those round trips, with one recovery, and is expected to fail.
+**Fix.** Each side has its own [lineage](../lineage.md), so they exchange no packet, and both halt when they meet. `catalog decide` keeps either. Until they meet, a side serves only if [it is half of the nodes and has run on](old-disks-serve-after-recovery.md).
+
+**Test.** Its story in `TestStoriesOfRivalMaps`, and `TestOnlyOneOfTwoRecoveredSidesGoesOn`, in `internal/control/catalog`. `TestTwoRehearsedDisksServeNothing` in `test`.

@@ -136,6 +136,8 @@ func marksFrom(first uint64) []Mark {
 		return []Mark{FollowUpRestored}
 	case first >= DisasterSeeds:
 		return DisasterMarks
+	case first/ExpiringSeeds == ForkSeeds/ExpiringSeeds && first >= RehearsalSeeds:
+		return RehearsalMarks
 	case first/ExpiringSeeds == ForkSeeds/ExpiringSeeds:
 		return ForkMarks
 	case first < CrowdedSeeds:
