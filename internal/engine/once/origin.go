@@ -24,9 +24,9 @@ const (
 	UnknownRecovery
 )
 
-// mayBeLost reports whether an unrecorded id may have applied in entries that a forced recovery gave up.
+// mayBeLost reports whether an unrecorded id may have applied in a history that this shard lacks.
 func (a Attempt) mayBeLost(t entry.Times) bool {
-	return a.Origin == BeforeRecovery || a.Origin != Here && a.Seq < t.Lost
+	return a.Origin == BeforeRecovery || a.Origin == UnknownRecovery || a.Origin != Here && a.Seq < t.Lost
 }
 
 // Origins finds the origins of ids under one map.

@@ -59,3 +59,9 @@ func TestIDWithTheNewLineageIsNeverLost(t *testing.T) {
 	require.Equal(t, Fenced, Policy{Window: time.Minute}.Judge(attempt, times, state.Found{}))
 	require.Equal(t, api.Cause_NEVER_ARRIVED, LookUp(attempt, state.Found{}, times, times.KeptFrom).Cause)
 }
+
+// An operator may have given that history up. Its clients must not wait for as long as outcomes are kept.
+func TestIDOfAnUnknownRecoveryIsLostOncePastItsWindow(t *testing.T) {
+	times := entry.Times{Time: 500, Horizon: 100, KeptFrom: 50}
+	require.Equal(t, api.Cause_LOST, LookUp(Attempt{Seq: 99, Origin: UnknownRecovery}, state.Found{}, times, times.KeptFrom).Cause)
+}

@@ -130,7 +130,7 @@ func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.A
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
 		return call.DecodeAnswer(found.Record.Answer)
-	case a.Origin == UnknownRecovery:
+	case a.Origin == UnknownRecovery && seq >= t.Horizon:
 		return Elsewhere.Answer()
 	case a.mayBeLost(t):
 		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.
