@@ -35,7 +35,8 @@ func (c *Core) legacy() clock.Legacy {
 	return legacy
 }
 
-// submitInTime is submit for calls that have just arrived. While the node has lost the time they wait, though not for long.
+// submitInTime is submit for calls that have just arrived. A node that has lost the time refuses them.
+// If it has only been paused, its peers' rows are on their way, and so they wait a little first.
 func (l *lane) submitInTime(arrivals []arrival) {
 	c := l.core
 	if !c.now.Stale {
@@ -48,7 +49,7 @@ func (l *lane) submitInTime(arrivals []arrival) {
 		l.untimelySince = c.now.Mono
 	}
 	l.untimely = append(l.untimely, arrivals...)
-	if max(c.clock.Lost(), c.now.Mono-l.untimelySince) >= timeout.Contact {
+	if max(c.clock.Lost(), c.now.Mono-min(l.untimelySince, c.standing.lateAt)) >= timeout.Contact {
 		for _, a := range l.untimely {
 			a.call.Refuse(api.Cause_NOT_SERVING, errNoTime.Error())
 		}
