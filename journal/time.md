@@ -63,3 +63,22 @@ A vote is now of a majority if one is heard, and a doubtful one waits 2 s after 
 
 Formats 2 to 4 have no odometer, and their idle shards logged nothing. Had the first new entry skipped all since the last old one, a month of idleness would have put each deadline off by a month.
 So a shard's first step counts up to the time that its node had noted by the upgrade, less all that the note doubted or owed. Formats 2 and 3 have no note, and go by the latest time in any of the node's logs.
+
+## What it costs
+
+All runs were on three cores of a crowded machine, beside 1.1.0 or the commit before this design.
+
+| | Before | Now |
+|---|--:|--:|
+| Lines in `engine/clock` | 1,466 | 733 |
+| CPU a write at 30,000 a second, mean of four runs of `waybill bench` (each is ±2) | 36.4 µs | 37.2 µs |
+| The share of time's own functions in a profile of that | about 1.4% | about 1.1% |
+| An idle node of three, in % of a core, with 2,000 and 16,000 shards | 2.1, 7.6 | 2.2, 7.6 |
+| The same half a minute after nearly every shard got a deadline | 2.7, 8.4 | 3.7, 10.3 |
+| The same after four minutes, when the entries are 16 s apart | 2.4, 8.5 | 2.9, 10.1 |
+| Misses in the sweep's 618 `thin` seeds up to 714, and those with room | 121, 11 | 129, 15 |
+
+Most of the sweep's differences were chance, as other dice showed. Three were not. A node that was cut off held its calls for a second, as one does after a pause,
+and so a write waited 1.45 s where it had waited 1.12. It now refuses at once, which gives 1.11 s. The sweep has not been run again since.
+
+The tables also tipped a story about a thin link, whose queue had always grown: all that a lagging follower lacked went in one message. That is now cut to the link's room.
