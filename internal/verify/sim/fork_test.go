@@ -251,9 +251,13 @@ func TestReplicaThatMissedAMoveWaitsForItsLastVoter(t *testing.T) {
 		stays.stop(killed)
 		s.runFor(time.Second) // Its last packets would do.
 		away.start()
-		s.staysOwnerless()
+		s.runFor(timeout.Longest)
+		wr := s.stamped(joins)
+		s.submitWrite(joins, wr)
+		s.runFor(2 * timeout.Longest)
+		s.Nil(wr.recorded)
 		s.True(away.process.core.DoWithout(stays.id))
-		s.awaitOwner()
+		s.insist(s.keys[0])
 	})
 }
 
