@@ -78,7 +78,8 @@ All runs were on three cores of a crowded machine, beside 1.1.0 or the commit be
 | The same after four minutes, when the entries are 16 s apart | 2.4, 8.5 | 2.9, 10.1 |
 | Misses in the sweep's 618 `thin` seeds up to 714, and those with room | 121, 11 | 129, 15 |
 
-Most of the sweep's differences were chance, as other dice showed. Three were not. A node that was cut off held its calls for a second, as one does after a pause,
-and so a write waited 1.45 s where it had waited 1.12. It now refuses at once, which gives 1.11 s. The sweep has not been run again since.
+Seeds near a limit go either way, and the two that we played with other dice had the same spread as before. But three new misses with room were all cuts. A node that was cut off
+held its calls for a second, as one does after a pause, and so a write waited 1.45 s where it had waited 1.12. It now refuses at once, which gives 1.11 s.
+Only the 74 seeds with a cut were run again: 10 miss, none with room. That was 12 and 3 before this fix, and 8 and 0 with the old clock.
 
 The tables also tipped a story about a thin link, whose queue had always grown: all that a lagging follower lacked went in one message. That is now cut to the link's room.
