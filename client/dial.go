@@ -17,6 +17,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
+	"github.com/parcelwise/waybill/internal/base/byname"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // dialTCP leaves TCP's keep-alives off: they would wake an idle device, and the
 // library finds dead connections by itself.
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	return (&byname.Dialer{Dialer: net.Dialer{KeepAlive: -1}}).DialContext(ctx, "tcp", addr)
 }
 
 // Dial implements [session.Host]. The goroutine that dials goes on to read.

@@ -105,7 +105,7 @@ func TestOutsidersImportNoServerCode(t *testing.T) {
 	_, all := tree(t)
 	for _, outsider := range []string{"client", "audit", "trace"} {
 		for _, other := range all[outsider] {
-			allowed := strings.HasPrefix(other, "/") || slices.Contains([]string{"api", "trace", outsider}, other)
+			allowed := strings.HasPrefix(other, "/") || slices.Contains([]string{"api", "trace", "byname", outsider}, other)
 			require.True(t, allowed, "%s imports %s", outsider, other)
 		}
 	}

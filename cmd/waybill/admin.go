@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -30,7 +31,7 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		err := access.load(client.Addr)
 		if access.tls != nil {
-			client.HTTP, client.Token = &http.Client{Transport: &http.Transport{TLSClientConfig: access.tls}}, access.token
+			client.HTTP, client.Token = byname.Client(&http.Transport{TLSClientConfig: access.tls}), access.token
 		}
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -31,7 +32,7 @@ func afterRevocations(ctx context.Context, addr, keys string, key ed25519.Privat
 	if err != nil {
 		return time.Time{}, err
 	}
-	client := admin.Client{Addr: addr, Token: asking, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}}
+	client := admin.Client{Addr: addr, Token: asking, HTTP: byname.Client(&http.Transport{TLSClientConfig: trust})}
 	entries, err := client.Revocations(ctx)
 	if err != nil {
 		return time.Time{}, fmt.Errorf("--replace needs the date of the revocation from a node, which --addr names: %w", err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/revocation"
@@ -32,10 +33,11 @@ func (n *Node) openRevocations() *revocation.Spreader {
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)
 		},
-		Client: &http.Client{Transport: n.config.Credentials.Transport(&http.Transport{
+		Client: &http.Client{Transport: byname.Follow{RoundTripper: n.config.Credentials.Transport(&http.Transport{
+			DialContext:         new(byname.Dialer).DialPooled,
 			TLSHandshakeTimeout: timeout.Handshake,
 			IdleConnTimeout:     30 * time.Second,
-		})},
+		})}},
 	}
 }
 

@@ -11,14 +11,18 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/byname"
 )
+
+var plainHTTP = byname.Client(&http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute})
 
 // Client calls the API.
 type Client struct {
 	// Addr is a node's URL, such as http://127.0.0.1:7400, or several with commas
 	// between. The scheme may be left out. Each call goes to the first that can serve it.
 	Addr string
-	// HTTP defaults to http.DefaultClient.
+	// HTTP defaults to one without TLS settings of its own.
 	HTTP *http.Client
 	// Token, if set, must have the role admin. An Addr without a scheme then means https.
 	Token string
@@ -122,7 +126,7 @@ func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Re
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	resp, err := cmp.Or(c.HTTP, plainHTTP).Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("no node answers at %s: %w", base, err)
 	}

@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -54,10 +55,14 @@ func connect(ctx context.Context, client *admin.Client) (*remote, error) {
 	}
 	transport := &http.Transport{}
 	if client.HTTP != nil {
-		transport = client.HTTP.Transport.(*http.Transport).Clone()
+		theirs := client.HTTP.Transport
+		if follow, ok := theirs.(byname.Follow); ok {
+			theirs = follow.RoundTripper
+		}
+		transport = theirs.(*http.Transport).Clone()
 	}
 	transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = perNode+2, timeout.Stuck
-	r.client.HTTP = &http.Client{Transport: transport}
+	r.client.HTTP = byname.Client(transport)
 	err := r.look(ctx)
 	if err == nil && r.view().Protocol != peer.Protocol {
 		err = final{errors.New("the cluster runs another version of Waybill: use the program that its nodes run")}

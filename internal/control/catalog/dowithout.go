@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"syscall"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
@@ -22,7 +23,7 @@ func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node) error {
 		return err
 	}
 	defer conn.Close()
-	switch _, err = c.Report(ctx, node); {
+	switch _, err = c.Report(byname.Insist(ctx), node); {
 	case errors.Is(err, errStranger):
 		return nil
 	case isTimeout(err):

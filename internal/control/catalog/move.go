@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/control/placement"
@@ -174,7 +175,7 @@ func (c *Catalog) knock(ctx context.Context, s *State, name string) sighting {
 	var h hello
 	// A connection from before proves nothing: the machine may have gone since.
 	c.net.client.CloseIdleConnections()
-	err := c.callJSON(httptrace.WithClientTrace(ctx, trace), http.MethodGet, node.ClientAddr, "/catalog/hello", &h)
+	err := c.callJSON(httptrace.WithClientTrace(byname.Insist(ctx), trace), http.MethodGet, node.ClientAddr, "/catalog/hello", &h)
 	if err == nil && h.Name == name && (h.Cluster == s.ID || h.Cluster == "") {
 		seen.Process = h.Process
 	}

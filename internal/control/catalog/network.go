@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog/member"
@@ -69,9 +70,11 @@ type network struct {
 	tls         *tls.Config
 }
 
+var dialer = byname.Dialer{Dialer: net.Dialer{Timeout: timeout.Dial}}
+
 func newNetwork(credentials *pki.Credentials) *network {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         dialer.DialPooled,
 		TLSHandshakeTimeout: timeout.Handshake, // One that outlasts its call serves the next.
 		MaxIdleConnsPerHost: 2,
 		IdleConnTimeout:     30 * time.Second,
@@ -80,6 +83,7 @@ func newNetwork(credentials *pki.Credentials) *network {
 	if credentials != nil {
 		n.tls, n.client.Transport = credentials.ForNodes(), credentials.Transport(transport)
 	}
+	n.client.Transport = byname.Follow{RoundTripper: n.client.Transport}
 	return n
 }
 
@@ -98,15 +102,21 @@ func (n *network) url(addr string, offset int) string {
 	return "http://" + withPort(addr, offset)
 }
 
+// numeric returns the address to listen on with an IP address for its host, as etcd binds to no other.
+func numeric(listen string) string {
+	ip, err := net.ResolveTCPAddr("tcp", listen)
+	if err != nil {
+		return listen
+	}
+	if ip.IP == nil {
+		ip.IP = net.IPv4zero
+	}
+	return ip.String()
+}
+
 // endpoints gives the listeners of this node's etcd member.
 func (n *network) endpoints(listen, advertise string) member.Endpoints {
-	// etcd binds to IP addresses only.
-	if ip, err := net.ResolveTCPAddr("tcp", listen); err == nil {
-		if ip.IP == nil {
-			ip.IP = net.IPv4zero
-		}
-		listen = ip.String()
-	}
+	listen = numeric(listen)
 	endpoints := member.Endpoints{
 		ListenPeer:      n.url(listen, etcdPeerPort),
 		AdvertisePeer:   n.url(advertise, etcdPeerPort),
@@ -128,6 +138,9 @@ func (n *network) dialEtcd(addr string) (*clientv3.Client, error) {
 		MaxCallSendMsgSize: 8 << 20,
 		Logger:             zap.NewNop(),
 		DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				return dialer.DialContext(ctx, "tcp", address)
+			}),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 2 * time.Second}),
 		},
 	})

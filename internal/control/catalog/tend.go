@@ -69,7 +69,8 @@ func (s *seat) serve(ctx context.Context, cl claim) error {
 // tend reads the state through this node's member, whenever it changes and
 // every little while. That keeps the node's map fresh, and tests the member.
 func (s *seat) tend(ctx context.Context, cl claim) error {
-	client, err := s.c.net.dialEtcd(s.c.cfg.Advertise)
+	// The node's name may lead to another member, and this connection is kept.
+	client, err := s.c.net.dialEtcd(numeric(s.c.cfg.Listen))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/transport/peer"
@@ -152,6 +153,8 @@ func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, b
 	}
 	defer response.Body.Close()
 	switch {
+	case response.TLS != nil && pki.NodeName(*response.TLS) != node.Name:
+		return fmt.Errorf("%s answered at the address of %s", pki.NodeName(*response.TLS), node.Name)
 	case response.StatusCode == http.StatusOK && method == http.MethodGet:
 		return s.take(response.Body)
 	case response.StatusCode == http.StatusOK, response.StatusCode == http.StatusNotModified:

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
@@ -62,7 +63,7 @@ func (l *Links) tlsFor(address string) *tls.Config {
 // is no answer, more attempts start beside the first. The second comes early: a
 // port that is just closing may drop a SYN, and that is the dial that tells of a death.
 func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
+	var dialer byname.Dialer
 	if l.config.LocalIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: l.config.LocalIP}
 	}

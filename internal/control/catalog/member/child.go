@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"os"
 	"os/signal"
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/byname"
 )
 
 // The child takes over here and not in main, so that every binary that can
@@ -46,6 +48,7 @@ func runChild() error {
 		os.Exit(0)
 	}()
 
+	net.DefaultResolver = byname.System.Resolver()
 	wal.SegmentSizeBytes = 4 << 20 // etcd would set aside two files of 64 MB
 	cfg, err := etcdConfig(spec)
 	if err != nil {
