@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -148,4 +150,10 @@ func (c *Config) argv(spec Spec, membership ...string) []string {
 		argv = append(argv, "--insecure")
 	}
 	return append(argv, spec.Flags...)
+}
+
+// MoveTo has the node run behind a command, such as one that enters a network namespace, and listen at an IP address there.
+func (s *Spec) MoveTo(enter []string, ip netip.Addr) {
+	s.Prefix = slices.Concat(enter, s.Prefix)
+	s.Listen = netip.AddrPortFrom(ip, netip.MustParseAddrPort(s.Listen).Port()).String()
 }

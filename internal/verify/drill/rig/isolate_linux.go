@@ -55,3 +55,14 @@ func Isolated() bool {
 	network, err := os.Readlink("/proc/self/ns/net")
 	return outer != "" && err == nil && network != outer
 }
+
+// IsolateTests, first in a TestMain, moves the tests into namespaces of their own, with loopback up, if the machine allows that.
+func IsolateTests() {
+	if Isolated() {
+		if err := raiseLoopback(); err != nil {
+			panic(err)
+		}
+	} else if code, err := Isolate(context.Background()); err == nil {
+		os.Exit(code)
+	}
+}

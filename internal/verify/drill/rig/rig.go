@@ -2,6 +2,7 @@
 // that the node under test is the very program that ships.
 //
 //	Firewall  drops or rejects packets  needs a network namespace (see Isolate)
+//	Regions   delays and loses them     needs that too, and a TUN device
 //	Gate      stalls or fails syncs     needs seccomp, and no privilege
 //	Volume    loses power, or fills up  needs root, for a loop device
 //

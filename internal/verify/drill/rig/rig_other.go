@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 var errNotLinux = errors.New("this needs Linux")
@@ -13,9 +14,11 @@ type (
 	Firewall struct{}
 	Gate     struct{}
 	Volume   struct{}
+	Regions  struct{}
 )
 
 func Isolate(context.Context) (int, error) { return 0, errNotLinux }
+func IsolateTests()                        {}
 func Isolated() bool                       { return false }
 
 func NewFirewall() (*Firewall, error)  { return nil, errNotLinux }
@@ -37,3 +40,10 @@ func (*Volume) RollBack() error                { return errNotLinux }
 func (*Volume) Fill() error                    { return errNotLinux }
 func (*Volume) Free() error                    { return errNotLinux }
 func (*Volume) Close() error                   { return nil }
+
+func NewRegions(Routes) (*Regions, error)               { return nil, errNotLinux }
+func (*Regions) Reroute([]time.Duration, float64) error { return errNotLinux }
+func (*Regions) CutOff(int, bool)                       {}
+func (*Regions) Enter(int) []string                     { return nil }
+func (*Regions) In(int, func()) error                   { return errNotLinux }
+func (*Regions) Close()                                 {}
