@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/drill/rig"
 	"github.com/parcelwise/waybill/internal/verify/load"
 	"github.com/parcelwise/waybill/internal/verify/load/tune"
 	"github.com/parcelwise/waybill/internal/verify/load/usage"
@@ -22,7 +23,9 @@ import (
 type bench struct {
 	load load.Config
 	// cluster is started for each run if load has no addresses.
-	cluster  devcluster.Config
+	cluster devcluster.Config
+	// routes, if set, put its zones in regions.
+	routes   *rig.Routes
 	loadCPUs string
 	search   bool
 	limit    time.Duration
@@ -51,6 +54,22 @@ func newBenchCommand() *cobra.Command {
 		b.cluster.Flags, b.load.Progress = args, cmd.ErrOrStderr()
 		if err := parse(); err != nil {
 			return usageError(cmd, err)
+		}
+		if b.routes != nil && !rig.Isolated() {
+			code, err := rig.Isolate(cmd.Context())
+			if err != nil {
+				return err
+			}
+			os.Exit(code) // The isolated copy has said all there is to say.
+		} else if b.routes != nil {
+			regions, err := rig.NewRegions(*b.routes)
+			if err != nil {
+				return err
+			}
+			defer regions.Close()
+			b.cluster.Customize = func(index int, spec *devcluster.Spec) {
+				spec.MoveTo(regions.Enter(index%rig.RegionCount), rig.RegionAddr(index%rig.RegionCount))
+			}
 		}
 		if err := tune.Pin(b.loadCPUs); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 )
 
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions"}
 
 const followUpsHelp = "give every cash write a follow-up, which adds the cash to a driver's record"
 
@@ -72,8 +72,12 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	flags.StringVar(&own.Dir, "dir", ".", "own cluster: where to make its directory, which is removed after a good run")
 	flags.IntVar(&own.Port, "port", 0, "own cluster: first port (default: free ones)")
 	flags.StringVar(&own.CPUs, "server-cpus", "", "own cluster: pin the nodes to these `CPUs`: 0-11, which are dealt out if they divide evenly, or 0-3/4-7/8-11 for each")
+	routes := addRegionFlags(flags)
 
-	return func() error {
+	return func() (err error) {
+		if b.routes, err = routes(); err != nil {
+			return err
+		}
 		if len(b.load.Addrs) > 0 {
 			for _, name := range ownClusterFlags {
 				if flags.Changed(name) {

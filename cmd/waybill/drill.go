@@ -19,6 +19,7 @@ func newDrillCommand() *cobra.Command {
 	config := drill.Defaults()
 	var loadCPUs string
 	var isolate bool
+	var routes func() (*rig.Routes, error)
 	cmd := &cobra.Command{
 		Use:   "drill [flags] [-- flags for serve]",
 		Short: "Run a cluster under load and faults, and audit it",
@@ -30,6 +31,10 @@ func newDrillCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+			}
+			var err error
+			if config.Regions, err = routes(); err != nil {
+				return usageError(cmd, err)
 			}
 			if isolate && !rig.Isolated() {
 				code, err := rig.Isolate(cmd.Context())
@@ -73,6 +78,7 @@ func newDrillCommand() *cobra.Command {
 	flags.StringVar(&loadCPUs, "load-cpus", "", "pin the load and the audit, and any node that --node-cpus does not")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory, which is kept (default a temporary one, kept on failure)")
 	flags.StringVar(&config.OldBinary, "old-program", "", "an older waybill, which founds the cluster for the fault upgrade")
+	routes = addRegionFlags(flags)
 	flags.BoolVar(&isolate, "isolate", true, "run in namespaces of its own, which cuts and power loss need")
 	return cmd
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/verify/drill/rig"
 )
 
 // Config describes a drill. Start from Defaults.
@@ -24,6 +26,8 @@ type Config struct {
 	Window        time.Duration
 	// Secure turns on TLS and tokens, so that every new connection costs a handshake.
 	Secure bool
+	// Regions, if set, puts each zone in a region.
+	Regions *rig.Routes
 	// Port is n1's client port. 0 picks free ports.
 	Port int
 	// NodeCPUs pins the nodes, in the form of devcluster.Config.CPUs.

@@ -62,7 +62,7 @@ var kinds = []*kind{
 	{"destroy", "kill a node for good, and remove it", 25 * second, 0, (*strike).destroy},
 }
 
-// namedKinds are made only when named. All but the first two need six nodes.
+// namedKinds are made only when named. The zone faults and migration need six nodes.
 var namedKinds = []*kind{
 	{"blackout", "kill -9 every node, and start them again after 15 s", 30 * second, 0, (*strike).blackout},
 	{"upgrade", "with --old-program: upgrade one node at a time, go back, upgrade again, and finalize", 40 * second, 0, (*strike).upgrade},
@@ -70,6 +70,9 @@ var namedKinds = []*kind{
 	{"zone-death", "the same, and drop all packets to and from them", 10 * second, needsFirewall, (*strike).zoneDeath},
 	{"zone-cut", "cut a zone off from the others, but not from clients", 10 * second, needsFirewall, (*strike).zoneCut},
 	{"migration", "move a shard with many writers to three other nodes, and back", 60 * second, 0, (*strike).migration},
+	{"region-cut", "with --regions: cut a region off from the others, and from the clients", 10 * second, needsRegions, (*strike).regionCut},
+	{"region-death", "the same, and kill -9 its nodes", 10 * second, needsRegions, (*strike).regionDeath},
+	{"region-detour", "with --regions: make a region's routes 60 ms longer", 10 * second, needsRegions, (*strike).regionDetour},
 }
 
 // Help lists the faults and the scenarios.
@@ -79,7 +82,7 @@ func Help() string {
 	for _, k := range kinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}
-	text.WriteString("\nFaults that are made only when named (all but the first two need six nodes):\n")
+	text.WriteString("\nFaults that are made only when named (the zone faults and migration need six nodes):\n")
 	for _, k := range namedKinds {
 		fmt.Fprintf(&text, "  %-16s %s\n", k.name, k.about)
 	}

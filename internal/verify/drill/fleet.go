@@ -32,6 +32,7 @@ const (
 	needsFirewall means = 1 << iota
 	needsGate
 	needsVolume
+	needsRegions
 )
 
 type node = devcluster.Node
@@ -41,6 +42,7 @@ type fleet struct {
 	config   *Config
 	cluster  *devcluster.Cluster
 	firewall *rig.Firewall
+	regions  *rig.Regions
 	// using is what the chosen faults need and this machine has. lacking says why the rest is missing.
 	using   means
 	lacking map[means]error
@@ -67,7 +69,13 @@ func newFleet(config *Config, kinds []*kind, find func(string, ...any)) *fleet {
 	for _, k := range kinds {
 		wanted |= k.needs
 	}
-	f.firewall, f.lacking[needsFirewall] = rig.NewFirewall()
+	if config.Regions == nil {
+		f.firewall, f.lacking[needsFirewall] = rig.NewFirewall()
+		f.lacking[needsRegions] = errNoRegions
+	} else {
+		f.regions, f.lacking[needsRegions] = rig.NewRegions(*config.Regions)
+		f.lacking[needsFirewall] = errInRegions
+	}
 	if wanted&needsGate != 0 {
 		f.lacking[needsGate] = f.tryGate()
 	}
@@ -106,6 +114,9 @@ func (f *fleet) tryVolume() error {
 
 func (f *fleet) start(ctx context.Context) (err error) {
 	c := f.config
+	if c.Regions != nil && f.regions == nil {
+		return f.lacking[needsRegions]
+	}
 	f.cluster, err = devcluster.Start(ctx, devcluster.Config{
 		Dir: c.Dir, Binary: cmp.Or(c.OldBinary, c.Binary), Flags: c.ServeFlags, CPUs: c.NodeCPUs, Secure: c.Secure,
 		Nodes: c.Nodes, Shards: c.Shards, Replicas: replicas, Port: c.Port, Window: c.Window, KeepOutcomes: keepOutcomes,
@@ -122,13 +133,15 @@ func (f *fleet) equip(index int, spec *devcluster.Spec) {
 	m := new(machine)
 	var err error
 	if f.using&needsFirewall != 0 {
-		ip := netip.AddrFrom4([4]byte{127, 0, 1, byte(index + 1)})
-		spec.Listen = netip.AddrPortFrom(ip, netip.MustParseAddrPort(spec.Listen).Port()).String()
+		spec.MoveTo(nil, netip.AddrFrom4([4]byte{127, 0, 1, byte(index + 1)}))
 	}
 	if f.using&needsGate != 0 {
 		if m.gate, err = rig.NewGate(); err == nil {
 			spec.Prefix = []string{f.config.Binary, GateVerb, m.gate.Address()}
 		}
+	}
+	if region := index % rig.RegionCount; f.regions != nil {
+		spec.MoveTo(f.regions.Enter(region), rig.RegionAddr(region))
 	}
 	if f.using&needsVolume != 0 && err == nil {
 		m.volume, err = rig.NewVolume(spec.Dir, f.config.DiskSize)
@@ -187,6 +200,11 @@ func (f *fleet) usageSources() (sources []usage.Source) {
 func (f *fleet) mend() (err error) {
 	if f.firewall != nil {
 		err = f.firewall.Heal()
+	} else if f.regions != nil {
+		for region := range rig.RegionCount {
+			f.regions.CutOff(region, false)
+		}
+		err = f.regions.Reroute(f.config.Regions.RoundTrips, f.config.Regions.Loss)
 	}
 	for _, n := range f.members() {
 		if m := f.machine(n); m.gate != nil {
@@ -204,6 +222,9 @@ func (f *fleet) mend() (err error) {
 func (f *fleet) close() (err error) {
 	if f.cluster != nil {
 		err = f.cluster.Close()
+	}
+	if f.regions != nil {
+		f.regions.Close()
 	}
 	for _, m := range f.machines {
 		if m.gate != nil {
