@@ -38,6 +38,8 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
+| [Links that lose packets](lossy-links.md) | Several connections in one order, where one carried too little |
+| [Dialing by name](names.md) | The latest answer counts |
 
 | Load and failure | |
 |---|---|

@@ -179,4 +179,5 @@ func (n *Node) collectLinks(m metricSink) {
 	m.counter("peer_packets_sent", "Packets sent to other nodes.", links.PacketsSent)
 	m.counter("peer_bytes_sent", "Bytes sent to other nodes, less snapshots.", links.BytesSent)
 	m.counter("peer_packets_dropped", "Packets dropped for a full queue or a broken link.", links.DroppedFull+links.DroppedUnreachable)
+	m.counter("peer_connections_added", "Connections added to distant links that lose packets.", links.Strands)
 }

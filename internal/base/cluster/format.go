@@ -29,6 +29,7 @@ var revisions = [...]string{
 	"heartbeats carry rows of clocks, and entries an odometer",
 	"a row says how many nodes its map has",
 	"marks have trails, runs note that they take part, and words say whose marks were weighed",
+	"a distant link may be braided",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

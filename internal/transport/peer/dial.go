@@ -19,7 +19,7 @@ import (
 var errSlowHandshake = errors.New("it took too long")
 
 // dial opens a connection to a node, and shakes hands on it for as long as its patience lasts.
-func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, patience, idle time.Duration) (*idleConn, error) {
+func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, link uint64, patience, idle time.Duration) (*idleConn, error) {
 	address, known := l.config.Address(to)
 	if !known {
 		return nil, fmt.Errorf("node %d has no known address", to)
@@ -35,7 +35,7 @@ func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, patien
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowHandshake)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { abort(conn) })
-	in, err := l.greet(conn, address, path, to)
+	in, err := l.greet(conn, address, path, to, link)
 	if !stop() {
 		err = context.Cause(ctx)
 	}

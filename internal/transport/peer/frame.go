@@ -23,10 +23,13 @@ const (
 
 	// goodbye, as a length, says that the sender closes an unused link.
 	goodbye = math.MaxUint32
+	// chunksFollow, as a length, says that the sender braids the link from here on.
+	chunksFollow = goodbye - 1
 )
 
 var (
 	errGoodbye  = errors.New("the link was closed as unused")
+	errBraided  = errors.New("the link is braided from here on")
 	errBadFrame = errors.New("bad frame")
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -49,18 +52,28 @@ type frameReader struct {
 	header [frameHeaderSize]byte
 }
 
-// next returns the next packet, which the caller may recycle.
-func (r *frameReader) next() ([]byte, error) {
+func (r *frameReader) nextHeader() (length, checksum uint32, err error) {
 	header := r.header[:]
 	if _, err := io.ReadFull(r.in, header); err != nil {
-		return nil, err
+		return 0, 0, err
 	}
-	length := binary.LittleEndian.Uint32(header)
+	length, checksum = binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	if binary.LittleEndian.Uint32(header[8:]) != crc32.Checksum(header[:8], castagnoli) {
+		err = fmt.Errorf("%w: the header's checksum is wrong", errBadFrame)
+	} else if length == goodbye {
+		err = errGoodbye
+	}
+	return length, checksum, err
+}
+
+// next returns the next packet, which the caller may recycle.
+func (r *frameReader) next() ([]byte, error) {
+	length, checksum, err := r.nextHeader()
 	switch {
-	case binary.LittleEndian.Uint32(header[8:]) != crc32.Checksum(header[:8], castagnoli):
-		return nil, fmt.Errorf("%w: the header's checksum is wrong", errBadFrame)
-	case length == goodbye:
-		return nil, errGoodbye
+	case err != nil:
+		return nil, err
+	case length == chunksFollow:
+		return nil, errBraided
 	case length > MaxPacket:
 		return nil, fmt.Errorf("%w: %d bytes is over the limit", errBadFrame, length)
 	}
@@ -68,7 +81,7 @@ func (r *frameReader) next() ([]byte, error) {
 	if _, err := io.ReadFull(r.in, packet); err != nil {
 		return nil, err
 	}
-	if binary.LittleEndian.Uint32(header[4:]) != crc32.Checksum(packet, castagnoli) {
+	if checksum != crc32.Checksum(packet, castagnoli) {
 		return nil, fmt.Errorf("%w: the packet's checksum is wrong", errBadFrame)
 	}
 	return packet, nil

@@ -19,6 +19,7 @@ import (
 // nothing more until it has the answer: 101, or an error in plain words.
 const (
 	packetsPath = "/peer/packets"
+	strandPath  = "/peer/strand"
 	streamPath  = "/peer/stream"
 	maxAnswer   = 4 << 10
 	// recoveriesHeader, in both directions, has the sender's Config.Recoveries.
@@ -29,11 +30,12 @@ const (
 var errRejected = errors.New("the handshake was rejected")
 
 // greet is the dialer's half. It returns the reader for what follows.
-func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID) (io.Reader, error) {
+func (l *Links) greet(conn net.Conn, address, path string, to cluster.NodeID, link uint64) (io.Reader, error) {
 	query := url.Values{
 		"cluster": {l.config.Cluster},
 		"from":    {strconv.Itoa(int(l.config.Self))},
 		"at":      {l.config.At},
+		"link":    {strconv.FormatUint(link, 10)},
 		"to":      {strconv.Itoa(int(to))},
 	}
 	_, err := fmt.Fprintf(conn, "GET %s?%s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
@@ -77,6 +79,11 @@ func (l *Links) compareRecoveries(theirs http.Header, address string) {
 func recoveriesIn(header http.Header) uint64 {
 	last, _ := strconv.ParseUint(header.Get(recoveriesHeader), 10, 64)
 	return last
+}
+
+func linkIn(r *http.Request) uint64 {
+	id, _ := strconv.ParseUint(r.URL.Query().Get("link"), 10, 64)
+	return id
 }
 
 // identify returns the node that made a request, or why it is not welcome.

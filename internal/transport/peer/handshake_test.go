@@ -148,7 +148,7 @@ func TestDialsFromLocalIP(t *testing.T) {
 func TestBadPacketBreaksItsLink(t *testing.T) {
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2)
-	conn, err := a.dial(context.Background(), 2, packetsPath, timeout.Dial, patience)
+	conn, err := a.dial(context.Background(), 2, packetsPath, 0, timeout.Dial, patience)
 	require.NoError(t, err)
 	defer conn.Close()
 	frame := framed([]byte("collected $40"))

@@ -26,7 +26,7 @@ func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
 	// A sender waits for the welcome before it uses a connection, so those it
 	// uses have rising tickets. One that it has given up fails the welcome, and
 	// so can't displace the one in use.
-	k := l.newLink(trust, from, &idleConn{Conn: conn, in: conn, limit: timeout.Stuck}, false)
+	k := l.newLink(trust, linkName{from, linkIn(r)}, &idleConn{Conn: conn, in: conn, limit: timeout.Stuck}, false)
 	_, listed := l.config.Address(from)
 
 	// A goroutine of our own lets the HTTP server free its buffers.
@@ -77,7 +77,10 @@ func (l *Links) deliver(k *link) error {
 	frames := frameReader{in: source}
 	for {
 		packet, err := frames.next()
-		if err != nil {
+		if err == errBraided && frames.in == source && l.spawn(func() { k.weave().gather(source) }) {
+			frames.in = k.weave()
+			continue
+		} else if err != nil {
 			return err
 		}
 		k.heard.Store(true)

@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,10 +11,18 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
+// linkName is how a strand finds its link. The id is random, and the dialer's choice.
+type linkName struct {
+	node cluster.NodeID
+	id   uint64
+}
+
 // link is one connection with a node. Both ends read it, and either may send on it.
 type link struct {
-	node cluster.NodeID
+	linkName
 	conn *idleConn
+	// weave returns where the node's chunks meet, if it braids the link.
+	weave func() *weave
 	// dialed is set if this node opened it.
 	dialed bool
 	// ticket rises from link to link.
@@ -26,17 +36,26 @@ type link struct {
 }
 
 // newLink returns a link that ends with trust, at the latest.
-func (l *Links) newLink(trust context.Context, node cluster.NodeID, conn *idleConn, dialed bool) *link {
-	k := &link{node: node, conn: conn, dialed: dialed, ticket: l.tickets.Add(1)}
+func (l *Links) newLink(trust context.Context, name linkName, conn *idleConn, dialed bool) *link {
+	k := &link{linkName: name, conn: conn, dialed: dialed, ticket: l.tickets.Add(1)}
 	k.ctx, k.end = context.WithCancelCause(trust)
-	context.AfterFunc(k.ctx, func() { abort(conn.Conn) })
+	k.weave = sync.OnceValue(func() *weave { return newWeave(k.ctx) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mu.open[name] = k
+	context.AfterFunc(k.ctx, func() {
+		abort(conn.Conn)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.mu.open, name)
+	})
 	return k
 }
 
 // sayGoodbye returns once the other end has hung up, which it does when it has read all that we sent.
-func (k *link) sayGoodbye() {
+func (k *link) sayGoodbye(out io.Writer) {
 	k.leaving.Store(true)
 	defer time.AfterFunc(timeout.Silence, func() { k.end(errGoodbye) }).Stop()
-	_, _ = k.conn.Write(appendFrameHeader(nil, goodbye, 0)) // The reader meets any error too.
+	_, _ = out.Write(appendFrameHeader(nil, goodbye, 0)) // The reader meets any error too.
 	<-k.ctx.Done()
 }

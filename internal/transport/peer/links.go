@@ -7,6 +7,7 @@
 //
 // Two nodes share one link, so that TCP's acknowledgements ride on their packets and
 // need none of their own. If both have dialed, the one with the higher id gives way.
+// A distant link that loses packets takes more connections, as it needs them (braid.go).
 package peer
 
 import (
@@ -71,9 +72,10 @@ type Config struct {
 // Links are one node's links to all the others.
 type Links struct {
 	config Config
-	// unusedAfter and streamIdle are constant outside tests.
+	// unusedAfter, streamIdle and spareFor are constant outside tests.
 	unusedAfter time.Duration
 	streamIdle  time.Duration
+	spareFor    time.Duration
 
 	ctx       context.Context // ends at Close
 	cancel    context.CancelFunc
@@ -88,6 +90,7 @@ type Links struct {
 		sync.Mutex
 		outbound map[cluster.NodeID]*outbound
 		inbound  map[cluster.NodeID]*inbound
+		open     map[linkName]*link
 		// trust is what the present links were opened on. hangUp ends it, and them.
 		trust  context.Context
 		hangUp context.CancelFunc
@@ -103,6 +106,7 @@ func New(config Config) *Links {
 		config:      config,
 		unusedAfter: time.Minute,
 		streamIdle:  timeout.Stuck,
+		spareFor:    spareFor,
 		streams:     make(chan struct{}, maxStreams),
 		slowDials:   make(chan struct{}, maxSlowDials),
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),
@@ -111,12 +115,14 @@ func New(config Config) *Links {
 	l.mu.trust, l.mu.hangUp = context.WithCancel(l.ctx)
 	l.mu.outbound = make(map[cluster.NodeID]*outbound)
 	l.mu.inbound = make(map[cluster.NodeID]*inbound)
+	l.mu.open = make(map[linkName]*link)
 	return l
 }
 
 // Register adds the paths on which other nodes open links and streams.
 func (l *Links) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+packetsPath, l.acceptPackets)
+	mux.HandleFunc("GET "+strandPath, l.acceptStrand)
 	mux.HandleFunc("GET "+streamPath, l.acceptStream)
 }
 

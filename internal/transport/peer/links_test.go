@@ -21,6 +21,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/verify/drill/rig"
 )
 
 const patience = 30 * time.Second
@@ -29,6 +30,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(victimVariable) != "" {
 		runVictim()
 	}
+	rig.IsolateTests()
 	goleak.VerifyTestMain(m)
 }
 
@@ -370,7 +372,7 @@ func TestAnOldLinkDeliversNothingAfterANewer(t *testing.T) {
 	a := w.start(t, 1)
 	open := func(dialed bool) (*link, net.Conn) {
 		near, far := net.Pipe()
-		return a.newLink(a.trust(), 2, &idleConn{Conn: near, in: near, limit: patience}, dialed), far
+		return a.newLink(a.trust(), linkName{node: 2}, &idleConn{Conn: near, in: near, limit: patience}, dialed), far
 	}
 	send := func(to net.Conn, text string) {
 		out := bufio.NewWriter(to)

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -142,13 +143,13 @@ func (o *outbound) open() (*link, error) {
 		return k, nil
 	}
 
-	trust := l.trust()
-	conn, err := l.dial(l.ctx, o.node, packetsPath, patience, timeout.Stuck)
+	trust, id := l.trust(), rand.Uint64()
+	conn, err := l.dial(l.ctx, o.node, packetsPath, id, patience, timeout.Stuck)
 	if err != nil {
 		return nil, err
 	}
 	l.counters.connects.Add(1)
-	k = l.newLink(trust, o.node, conn, true)
+	k = l.newLink(trust, linkName{o.node, id}, conn, true)
 	l.spawn(func() { l.receive(k) })
 	return k, nil
 }

@@ -12,9 +12,9 @@ import (
 
 // serve sends packets until the link breaks or falls out of use, and returns why it ended.
 func (o *outbound) serve(k *link) error {
-	watched := watch(k.conn, k.end)
-	err := o.pump(k, watched)
-	watched.stop()
+	out := o.links.newBraid(k)
+	err := o.pump(k, out)
+	out.stop()
 	k.end(err)
 	if silent, ok := errors.AsType[silence](context.Cause(k.ctx)); ok {
 		o.confirm(silent)
@@ -22,7 +22,7 @@ func (o *outbound) serve(k *link) error {
 	return err
 }
 
-func (o *outbound) pump(k *link, conn io.Writer) error {
+func (o *outbound) pump(k *link, conn *braid) error {
 	unused := time.NewTimer(o.links.unusedAfter)
 	defer unused.Stop()
 	var packets []queued
@@ -30,12 +30,15 @@ func (o *outbound) pump(k *link, conn io.Writer) error {
 		o.mu.Lock()
 		if o.mustGiveWay() {
 			o.mu.Unlock()
-			k.sayGoodbye()
+			k.sayGoodbye(conn)
 			return errSuperseded
 		}
 		packets = o.mu.queue.takeAll(packets)
 		o.mu.Unlock()
 		if len(packets) > 0 {
+			if err := conn.prepare(); err != nil {
+				return err
+			}
 			if err := o.flush(conn, packets); err != nil {
 				return err
 			}
@@ -50,7 +53,7 @@ func (o *outbound) pump(k *link, conn io.Writer) error {
 			}
 			left := o.links.unusedAfter - time.Since(o.lastUsed)
 			if left <= 0 {
-				k.sayGoodbye()
+				k.sayGoodbye(conn)
 				return errGoodbye
 			}
 			unused.Reset(left)

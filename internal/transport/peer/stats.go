@@ -15,6 +15,7 @@ type Stats struct {
 
 	Flushes    uint64 // groups of packets that were written together
 	Connects   uint64 // links that this node dialed and opened
+	Strands    uint64 // connections that it added to links that lose packets
 	BadPackets uint64 // frames that failed their checks; each breaks its link
 }
 
@@ -23,6 +24,7 @@ type counters struct {
 	packetsReceived, bytesReceived  atomic.Uint64
 	droppedFull, droppedUnreachable atomic.Uint64
 	flushes, connects, badPackets   atomic.Uint64
+	strands                         atomic.Uint64
 }
 
 // Stats returns the counters.
@@ -37,6 +39,7 @@ func (l *Links) Stats() Stats {
 		DroppedUnreachable: c.droppedUnreachable.Load(),
 		Flushes:            c.flushes.Load(),
 		Connects:           c.connects.Load(),
+		Strands:            c.strands.Load(),
 		BadPackets:         c.badPackets.Load(),
 	}
 }

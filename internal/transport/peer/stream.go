@@ -23,7 +23,7 @@ func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, er
 	if l.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	conn, err := l.dial(ctx, to, streamPath, timeout.Dial, l.streamIdle)
+	conn, err := l.dial(ctx, to, streamPath, 0, timeout.Dial, l.streamIdle)
 	if err != nil {
 		return nil, err
 	}

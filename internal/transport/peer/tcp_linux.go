@@ -30,11 +30,21 @@ func readTCPState(conn net.Conn) (state tcpState, known bool) {
 	// A full receiver owes answers only to window probes. Linux answers those
 	// at most twice a second, so it may skip one.
 	unanswered := info.Probes > 1
+	segment := int(info.Snd_mss)
+	byRoute := (int(info.Snd_cwnd) - int(info.Unacked+info.Retrans) + int(info.Sacked+info.Lost)) * segment
+	// Many segments are short, so they are no measure of the bytes that the receiver has yet to acknowledge.
+	byReceiver := int(info.Snd_wnd) - int(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0))
 	return tcpState{
 		pending:   info.Unacked > 0 || info.Notsent_bytes > 0,
 		owed:      inFlight || stuck || unanswered,
 		sinceAck:  time.Duration(info.Last_ack_recv) * time.Millisecond,
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		distance:  time.Duration(info.Min_rtt) * time.Microsecond,
+		sent:      uint64(info.Data_segs_out),
+		resent:    uint64(info.Total_retrans),
+
+		room:         min(byRoute, byReceiver) - int(info.Notsent_bytes),
+		receiverFull: byReceiver < segment,
 	}, true
 }
 

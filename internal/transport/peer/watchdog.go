@@ -3,6 +3,7 @@ package peer
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -15,10 +16,16 @@ func (silence) Error() string { return "the other machine has fallen silent" }
 
 // tcpState is what the kernel knows about a connection's sending side.
 type tcpState struct {
-	pending   bool // bytes are unsent or unacknowledged
-	owed      bool // the other machine should answer: it isn't just full
-	sinceAck  time.Duration
-	roundTrip time.Duration
+	pending  bool // bytes are unsent or unacknowledged
+	owed     bool // the other machine should answer: it isn't just full
+	sinceAck time.Duration
+	// roundTrip is what one has lately taken, and distance the least.
+	roundTrip, distance time.Duration
+	// sent counts segments, and resent those of them that were repeats.
+	sent, resent uint64
+	// room is how many more bytes would leave at once, which may be less than none. receiverFull says who is to blame for that.
+	room         int
+	receiverFull bool
 }
 
 // watchdog gives up a connection whose other machine has fallen silent. Left
@@ -29,6 +36,8 @@ type watchdog struct {
 	conn   *idleConn
 	socket net.Conn
 	giveUp func(error)
+	// distantAndLossy is noted here, as the watchdog asks the kernel anyway.
+	distantAndLossy atomic.Bool
 
 	mu        sync.Mutex
 	timer     *time.Timer
@@ -66,6 +75,7 @@ func (w *watchdog) check() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	state, known := readTCPState(w.socket)
+	w.distantAndLossy.Store(state.distance >= distant && state.resent > 0)
 	if !w.armed || !known || !state.pending && !w.writing {
 		w.armed = false
 		return

@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/drill/rig"
+)
+
+// overLossyRoute returns two nodes with a route of 25 ms between them, which loses a packet in 100.
+func overLossyRoute(t *testing.T) (a, b *node, regions *rig.Regions) {
+	routes := rig.StockRoutes()
+	routes.RoundTrips, routes.Loss = []time.Duration{25 * time.Millisecond, 0, 0}, 0.01
+	regions, err := rig.NewRegions(routes)
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	t.Cleanup(regions.Close)
+	in := func(region int) func(*node) {
+		return func(n *node) {
+			n.server.Listener.Close()
+			n.spareFor = time.Second
+			require.NoError(t, regions.In(region, func() {
+				n.server.Listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(rig.RegionAddr(region), 0)))
+			}))
+			require.NoError(t, err)
+		}
+	}
+	var w network
+	a, b = w.start(t, 1, in(0)), w.start(t, 2, in(1))
+	connect(t, a, b)
+	return a, b, regions
+}
+
+func numbered(i int) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(i)), 1+i*7919%5000)
+}
+
+// carry sends packets of 20 kB on average, and checks that they arrive whole and in order.
+func carry(t *testing.T, a, b *node, count int) {
+	for i := range count {
+		a.Send(2, numbered(i))
+	}
+	for i := range count {
+		require.Equal(t, numbered(i), await(t, b.packets))
+	}
+}
+
+func TestALossyLinkTakesTheConnectionsThatItNeeds(t *testing.T) {
+	a, b, _ := overLossyRoute(t)
+	// One connection carries about 0.7 MB a second there, and would need half a minute.
+	for range 4 {
+		carry(t, a, b, 250)
+	}
+	require.Greater(t, a.Stats().Strands, uint64(8))
+	require.EqualValues(t, 1, a.Stats().Connects, "the link never broke")
+
+	busy := openFiles(t)
+	eventually(t, func() bool {
+		carry(t, a, b, 1)
+		return openFiles(t) <= busy-16
+	})
+	carry(t, a, b, 50)
+	require.EqualValues(t, 1, a.Stats().Connects, "closing strands breaks no link")
+}
+
+func openFiles(t *testing.T) int {
+	files, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	return len(files)
+}
+
+func TestABraidedLinkTellsOfSilenceAndOfDeath(t *testing.T) {
+	a, b, regions := overLossyRoute(t)
+	braid := func() {
+		for had := a.Stats().Strands; a.Stats().Strands == had; {
+			carry(t, a, b, 50)
+		}
+	}
+	braid()
+	regions.CutOff(1, true)
+	eventually(t, func() bool {
+		a.Send(2, []byte("lost"))
+		return a.silences.Load() > 0
+	})
+	require.Empty(t, a.gone)
+	regions.CutOff(1, false)
+	for a.Send(2, nil); len(await(t, b.packets)) > 0; {
+	}
+	braid()
+	b.stop()
+	require.EqualValues(t, 2, await(t, a.gone))
+}
+
+func TestANearLinkIsNeverBraided(t *testing.T) {
+	a, b, regions := overLossyRoute(t)
+	require.NoError(t, regions.Reroute(make([]time.Duration, 3), 0))
+	for range 100 { // The kernel must see one quick round trip, on a machine that may be busy.
+		carry(t, a, b, 1)
+	}
+	require.NoError(t, regions.Reroute(make([]time.Duration, 3), 0.01))
+	for range 2 {
+		carry(t, a, b, 250)
+	}
+	require.Zero(t, a.Stats().Strands)
+}
