@@ -46,8 +46,10 @@ type Report struct {
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.
 	NoRoomFor map[uint32]uint64 `json:"no_room_for,omitempty"`
-	// Slow is true while it leaves its shards to its peers.
-	Slow bool `json:"slow,omitempty"`
+	Space     Space             `json:"space,omitzero"`
+	// Slow is true while it leaves its shards to its peers, and SlowBecause says why.
+	SlowBecause string `json:"slow_because,omitempty"`
+	Slow        bool   `json:"slow,omitempty"`
 	// Suspended is true while a drill keeps its catalog member down.
 	Suspended bool `json:"suspended,omitempty"`
 	// Now is its cluster time, and Revision that of the map that it acts on.
@@ -62,6 +64,12 @@ type Report struct {
 	Replicas int          `json:"replicas"`
 	Owned    []OwnedShard `json:"owned"`
 	Traffic  Traffic      `json:"traffic"`
+}
+
+// Space is the bytes that a node's store takes, and those that are free on its disk. Both are 0 until they have been measured.
+type Space struct {
+	Stored uint64 `json:"stored"`
+	Free   uint64 `json:"free"`
 }
 
 // OwnedShard is a shard as its owner sees it.

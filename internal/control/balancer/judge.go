@@ -25,7 +25,7 @@ const (
 // is timed on one balancer's monotonic clock: a successor starts every wait anew.
 type judge struct {
 	cfg         Config
-	silentSince map[cluster.NodeID]time.Time
+	absent      map[cluster.NodeID]absence
 	stuckSince  map[cluster.NodeID]time.Time
 	relapses    map[cluster.NodeID]relapse
 	pinnedSince map[pin]time.Time
@@ -88,9 +88,13 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	}
 	view := placement.View{
 		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
-		Slow:       nodesThatSay(seen, func(r cluster.Report) bool { return r.Slow }),
-		Full:       nodesThatSay(seen, func(r cluster.Report) bool { return len(r.NoRoomFor) > 0 }),
+		Slow:     nodesThatSay(seen, func(r cluster.Report) bool { return r.Slow }),
+		Full:     nodesThatSay(seen, func(r cluster.Report) bool { return len(r.NoRoomFor) > 0 }),
+		Capacity: capacities(seen), Dismissed: map[cluster.NodeID]bool{},
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
+	}
+	for _, n := range state.Nodes {
+		view.Dismissed[n.ID] = n.Draining
 	}
 	d := decision{unfinished: view.RepairOnly, overtake: map[uint32]uint64{}}
 	for i, shard := range seen.Shards {
@@ -129,23 +133,17 @@ func nodesThatSay(seen *survey.Survey, says func(cluster.Report) bool) map[clust
 // statuses says which nodes are up, which may come back, and which are to go.
 func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Survey) []placement.Node {
 	m, needed := seen.Map, seen.Needed()
-	silentSince := map[cluster.NodeID]time.Time{}
+	j.noteAbsences(now, seen)
 	usable, missed := 0, 0
 	for _, n := range m.Nodes {
 		switch {
-		case !seen.Answered(n.ID):
-			silentSince[n.ID] = now
-			if since, ok := j.silentSince[n.ID]; ok {
-				silentSince[n.ID] = since
-			}
-			if needed[n.ID] > 0 && !n.Draining {
-				missed++
-			}
-		case !n.Draining:
+		case n.Draining:
+		case seen.Answered(n.ID):
 			usable++
+		case needed[n.ID] > 0:
+			missed++
 		}
 	}
-	j.silentSince = silentSince
 	// Replacing helps only if enough nodes are left for whole shards. And when
 	// many are silent at once the network is the likelier cause, while copying
 	// all their data would swamp the rest.
@@ -160,8 +158,7 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 	var nodes []placement.Node
 	for _, n := range m.Nodes {
 		status := placement.Up
-		since, silent := silentSince[n.ID]
-		overdue := silent && now.Sub(since) >= j.cfg.ReplaceAfter
+		silent, overdue := j.silence(now, n.ID)
 		switch {
 		case n.Draining, overdue && mayReplace(0):
 			status = placement.Leaving
@@ -184,8 +181,8 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 func (j *judge) goneOrBack(now time.Time, seen *survey.Survey) map[cluster.NodeID]bool {
 	changed, needed := map[cluster.NodeID]bool{}, seen.Needed()
 	for _, n := range seen.Map.Nodes {
-		since, silent := j.silentSince[n.ID]
-		gone := silent && needed[n.ID] == 0 && (n.Gone || n.Draining || now.Sub(since) >= j.cfg.ReplaceAfter)
+		silent, overdue := j.silence(now, n.ID)
+		gone := silent && needed[n.ID] == 0 && (n.Gone || n.Draining || overdue)
 		if gone != n.Gone {
 			changed[n.ID] = gone
 		}
@@ -198,7 +195,7 @@ func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
 		was := func(status placement.Status) bool {
 			return slices.Contains(j.nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
 		}
-		switch _, silent := j.silentSince[n.ID]; {
+		switch _, silent := j.absent[n.ID]; {
 		case n.Status != placement.Leaving || state.Nodes[i].Draining:
 		case silent && was(placement.Down):
 			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)

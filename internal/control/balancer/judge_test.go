@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -30,6 +31,8 @@ type world struct {
 	lagging []cluster.NodeID
 	// unready has the reports of the nodes whose replicas don't count.
 	unready map[cluster.NodeID]cluster.Report
+	// disks has how many replicas fill a node's disk. The others are vast.
+	disks map[cluster.NodeID]int
 }
 
 func newWorld(nodes int) *world {
@@ -59,6 +62,12 @@ func (w *world) survey() *survey.Survey {
 		if live := without(p.Nodes, w.dead...); len(live) >= 2 {
 			seen.Shards[i].Owner = append(without(live, w.lagging...), live...)[0]
 			seen.Shards[i].OwnedShard = cluster.OwnedShard{Voters: p.Nodes, Settled: true, Revision: p.Revision, Load: w.loads[i]}
+		}
+	}
+	for id, held := range seen.Needed() {
+		if report, ok := seen.Reports[id]; ok {
+			report.Replicas, report.Space = held, cluster.Space{Stored: uint64(held) << 20, Free: uint64(cmp.Or(w.disks[id], 1<<20)-held) << 20}
+			seen.Reports[id] = report
 		}
 	}
 	for id, report := range w.unready {
@@ -370,4 +379,58 @@ func TestOnlyASilentNodeThatHoldsNothingIsGone(t *testing.T) {
 	require.Equal(t, 3, presentAfter(0))
 	w.dead = nil
 	require.Equal(t, 5, presentAfter(0))
+}
+
+func TestAZoneMayComeBackOneNodeAtATime(t *testing.T) {
+	w := newWorld(9)
+	had := w.holds(3)
+	w.dead = []cluster.NodeID{3, 6, 9}
+	w.run(time.Hour)
+	for len(w.dead) > 0 {
+		w.dead = w.dead[1:]
+		w.run(50 * time.Second)
+		require.Equal(t, had, w.holds(3))
+	}
+}
+
+func TestANodeThatComesAndGoesPutsOffNoReplacementForLong(t *testing.T) {
+	w := newWorld(12)
+	for range 4 {
+		w.dead = []cluster.NodeID{1, 4}
+		w.run(40 * time.Second)
+		w.dead = []cluster.NodeID{1}
+		w.run(time.Second)
+	}
+	require.Zero(t, w.holds(1))
+}
+
+func TestTheFirstOfAZoneBackGetsNoMoreThanItsDiskHolds(t *testing.T) {
+	w := newWorld(9)
+	w.disks = map[cluster.NodeID]int{3: 30}
+	w.dead = []cluster.NodeID{3, 6, 9}
+	w.run(time.Hour)
+	w.dead = w.dead[1:]
+	w.run(time.Hour)
+	require.Equal(t, 25, w.holds(3), "85% of its disk")
+}
+
+func TestASmallDiskPassesReplicasOnAndThenNothingMoves(t *testing.T) {
+	for _, nodes := range []int{4, 6, 9} {
+		w := newWorld(nodes)
+		had := w.holds(1)
+		w.disks = map[cluster.NodeID]int{1: had}
+		w.run(time.Hour)
+		require.InDelta(t, 0.85*float64(had), w.holds(1), 1)
+		require.Zero(t, w.run(time.Hour))
+
+		w.disks[1] = 1000
+		w.run(time.Hour)
+		require.InDelta(t, had, w.holds(1), 1)
+	}
+}
+
+func TestDisksThatAreAllNearlyFullKeepWhatTheyHave(t *testing.T) {
+	w := newWorld(6)
+	w.disks = map[cluster.NodeID]int{1: 25, 2: 25, 3: 26, 4: 30, 5: 30, 6: 27}
+	require.Zero(t, w.run(time.Hour))
 }

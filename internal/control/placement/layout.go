@@ -52,7 +52,6 @@ func newLayout(v View) *layout {
 	}
 	l.replicas = min(v.Replicas, staying)
 	l.perZone = zoneLimit(zoneSizes, l.replicas)
-	l.setShares(zoneSizes, staying)
 	for _, s := range l.Shards {
 		l.count(s.Nodes, +1)
 		for _, id := range s.Arriving {
@@ -66,6 +65,8 @@ func newLayout(v View) *layout {
 			}
 		}
 	}
+	l.setShares(zoneSizes, staying)
+	l.fitShares()
 	return l
 }
 

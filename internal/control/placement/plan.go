@@ -54,6 +54,10 @@ type View struct {
 	Slow map[cluster.NodeID]bool
 	// Full has the nodes that have lately had no room for some shard. They keep what they hold, and get more only if no other node can take it.
 	Full map[cluster.NodeID]bool
+	// Capacity has how many replicas would fill each node's disk, where that is known.
+	Capacity map[cluster.NodeID]float64
+	// Dismissed has the nodes that an operator wants emptied. Only for those is a disk filled as far as it will go.
+	Dismissed map[cluster.NodeID]bool
 	// MovesPerNode bounds the copies that a node sends and receives at a time.
 	MovesPerNode int
 	// RepairOnly leaves uneven counts and loads as they are.

@@ -100,13 +100,17 @@ func (l *layout) insteadOf(s *Shard, full cluster.NodeID, next *holder) *holder 
 // waiting costs less than a replica that has to move twice.
 func (l *layout) destination(s *Shard, from cluster.NodeID) *holder {
 	var best *holder
-	var bestCost [5]float64
+	var bestCost [6]float64
+	// A node with a full disk fails with all its shards. That is worse than to wait for one that may yet come back.
+	mayWait := from != 0 && !l.Dismissed[from]
 	for _, to := range l.nodes {
-		if !l.fits(s, from, to) {
+		tight := !l.takes(to, mustShed)
+		if !l.fits(s, from, to) || tight && mayWait {
 			continue
 		}
-		cost := [5]float64{
+		cost := [6]float64{
 			bit(l.Full[to.ID]),
+			bit(tight),
 			float64(max(0, to.held+1-to.ceiling())),
 			bit(to.busy >= l.MovesPerNode),
 			float64(l.newPeers(s, from, to.ID)),
@@ -154,7 +158,7 @@ func roundabout(from, to *holder) bool {
 // fill starts as many allowed moves to one node as there is room for, and
 // reports whether any is possible, now or once others have finished.
 func (l *layout) fill(to *holder, allowed func(from, to *holder) bool) (possible bool) {
-	for slices.ContainsFunc(l.nodes, func(from *holder) bool { return allowed(from, to) }) {
+	for l.takes(to, mayFill) && slices.ContainsFunc(l.nodes, func(from *holder) bool { return allowed(from, to) }) {
 		if to.busy >= l.MovesPerNode {
 			return true
 		}

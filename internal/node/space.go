@@ -1,0 +1,54 @@
+package node
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// spaceGauge measures the store's files and the free disk, in the background: a report must not wait for a disk that has stalled.
+type spaceGauge struct {
+	mu        sync.Mutex
+	space     cluster.Space
+	at        time.Time
+	measuring bool
+}
+
+// read returns the last measurement, or zeros, and begins another if that is old.
+func (g *spaceGauge) read(dir string) cluster.Space {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.measuring && time.Since(g.at) > timeout.Longest {
+		g.measuring = true
+		go func() {
+			space := measureSpace(dir)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.space, g.at, g.measuring = space, time.Now(), false
+		}()
+	}
+	return g.space
+}
+
+func measureSpace(dir string) (space cluster.Space) {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err != nil {
+		return space
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return space
+	}
+	for _, file := range files {
+		if info, err := file.Info(); err == nil { // Otherwise it has just been deleted.
+			space.Stored += uint64(info.Size())
+		}
+	}
+	space.Free = usage.AvailBytes
+	return space
+}
