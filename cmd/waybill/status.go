@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -46,6 +48,9 @@ func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
+	for _, name := range slices.Sorted(maps.Keys(s.Slow)) {
+		fmt.Fprintf(w, "slow\t%s has given its shards away: %s\n", name, s.Slow[name])
+	}
 	if f := s.FollowUps; f.Queued+f.Refused > 0 {
 		fmt.Fprintf(w, "follow-ups\t%d queued, the oldest for %.1f s; %d refused\n", f.Queued, f.Lag, f.Refused)
 	}

@@ -102,7 +102,7 @@ func (n *Node) publishStatus() {
 
 func (n *Node) logChanges(was, is status) {
 	if is.slow && !was.slow {
-		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "pace", n.core.Stats().Pace)
+		n.config.Logger.Warn("this node is much slower than its peers, and gives them its shards", "why", n.core.Report().SlowBecause, "pace", n.core.Stats().Pace)
 	} else if was.slow && !is.slow {
 		n.config.Logger.Info("this node takes its shards back")
 	}

@@ -107,6 +107,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
@@ -216,6 +217,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
+- [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
@@ -424,6 +426,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-room-still-leaks](sqlite-outbox-room-still-leaks.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
+- [stale-name-sticks-to-another-node](stale-name-sticks-to-another-node.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
@@ -486,3 +489,4 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
 - [write-passes-a-future-id](write-passes-a-future-id.md)
 - [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)
+- [zone-piles-onto-first-back](zone-piles-onto-first-back.md)

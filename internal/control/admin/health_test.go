@@ -81,3 +81,12 @@ func TestNoAllClearWhileTheCatalogIsShortOfAVote(t *testing.T) {
 		assert.Equal(t, c.settled, describeShard(state, seen, 0).Settled, name)
 	}
 }
+
+func TestStatusNamesANodeThatHasGivenItsShardsAway(t *testing.T) {
+	state := new(catalog.State)
+	state.Nodes = []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}}
+	seen := survey.New(&state.Map)
+	seen.Add(cluster.Report{Node: 1})
+	seen.Add(cluster.Report{Node: 2, Slow: true, SlowBecause: "its links are late"})
+	require.Equal(t, map[string]string{"n2": "its links are late"}, sumUp(state, seen, catalog.Health{}).Slow)
+}

@@ -32,6 +32,9 @@ type Status struct {
 	// Waits is the one of them that says whom replicas in doubt wait for, and which nodes ignore each other.
 	Waits string `json:"waits,omitempty"`
 
+	// Slow has the nodes that have given their shards away, and why. That leaves the cluster Healthy, as it mends by itself.
+	Slow map[string]string `json:"slow,omitempty"`
+
 	Cluster      string `json:"cluster"`
 	Revision     uint64 `json:"revision"`
 	Replicas     int    `json:"replicas"`
@@ -106,6 +109,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
+	status.Slow = slowNodes(state, seen)
 	for _, report := range seen.Reports {
 		if report.Ready {
 			status.NodesReady++
@@ -146,6 +150,16 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Health = Healthy
 	}
 	return status
+}
+
+func slowNodes(state *catalog.State, seen *survey.Survey) map[string]string {
+	slow := map[string]string{}
+	for _, n := range state.Nodes {
+		if report := seen.Reports[n.ID]; report.Slow {
+			slow[n.Name] = report.SlowBecause
+		}
+	}
+	return slow
 }
 
 // disputes names the nodes that a rival map has stopped, with the reason of the last.

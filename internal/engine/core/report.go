@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
@@ -37,6 +39,9 @@ func (c *Core) Report() cluster.Report {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
 	report.Slow, report.Waits = c.Slow(), c.waits()
+	if report.Slow {
+		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk answered no reads, or fell too far behind to take writes")
+	}
 	if a := c.standing.accusation; a.err != nil {
 		report.Accuser = a.by
 	}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -44,6 +45,8 @@ type outlier struct {
 	lagging, outdone evidence
 	// overrun is set while the node is slow, and its rounds are late all the same.
 	overrun bool
+	// reason is what it was last found slow for.
+	reason string
 	// until is set while the node is slow. delay is what it took when it was found so.
 	until, delay time.Duration
 	// rest is the least that it last stayed slow. It doubles if the node is found so again before relapseBy.
@@ -86,6 +89,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	switch {
 	case lagging && !o.slow():
 		o.begin(now, own.delay(), byDisk || robbed)
+		o.reason = blame(own, usual, byDisk, robbed)
 	case lagging:
 		o.until = max(o.until, now+timeout.Memory)
 	case now >= o.until:
@@ -99,6 +103,16 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 		// With no load, a try costs nothing.
 		o.until = min(o.until, now+timeout.Memory)
 	}
+}
+
+func blame(own Pace, usual time.Duration, byDisk, robbed bool) string {
+	const unit = time.Millisecond / 10
+	if byDisk {
+		return fmt.Sprintf("its disk took %v to sync, while its peers logged a write in %v", own.Sync.Round(unit), usual.Round(unit))
+	} else if robbed {
+		return fmt.Sprintf("other programs took %d%% of its processors", own.Taken)
+	}
+	return fmt.Sprintf("its processors are slow: it logged a write in %v, and its peers in %v", own.delay().Round(unit), usual.Round(unit))
 }
 
 // begin sets how long the verdict stands. A follower syncs as an owner does, so a slow disk goes on

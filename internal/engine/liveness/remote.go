@@ -18,6 +18,8 @@ type remote struct {
 	soundAt time.Duration
 	// since and until are set while the node is slow.
 	since, until time.Duration
+	// lateBy is how late its links were when it was found so.
+	lateBy time.Duration
 	// rest is the least that it last stayed so. It doubles if the node is found slow again before relapseBy.
 	rest, relapseBy time.Duration
 	// loaded is set if it had work when its links were last sound. They may then be sound again only for want of that.
@@ -75,7 +77,7 @@ func (r *remote) judge(now, span time.Duration, own Pace, peers others) {
 			r.rest = 0
 		}
 		r.rest = min(max(2*r.rest, timeout.Memory), timeout.LongestRest)
-		r.since, r.until = now, now+r.rest
+		r.since, r.until, r.lateBy = now, now+r.rest, own.Link
 	case outdone:
 		// The peers' links cannot carry our shards either.
 		r.until, r.tryAt = 0, now+timeout.Rest

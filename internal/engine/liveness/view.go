@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -127,6 +128,16 @@ func (t *Table) LinksLate() bool { return t.meter.smoothed.Link >= leastLateness
 
 // Remote reports whether this node has given its shards away because of its links.
 func (t *Table) Remote() bool { return t.remote.slow() }
+
+// SlowBecause says why this node has found itself slow, if it has.
+func (t *Table) SlowBecause() string {
+	if t.outlier.slow() {
+		return t.outlier.reason
+	} else if t.remote.slow() {
+		return fmt.Sprintf("most of its links were full or late, by %v, and its peers' were not", t.remote.lateBy.Round(time.Millisecond))
+	}
+	return ""
+}
 
 // StallTime returns how long our disk may end no sync before we count as unfit. It goes by
 // what the others would take without us, since giving up our shards may only add elections.

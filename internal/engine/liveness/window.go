@@ -22,6 +22,8 @@ const (
 	packetsPerWindow = 4
 	// maxUnacked bounds the packets that are told apart. Later ones are counted together.
 	maxUnacked = 1024
+	// maxDistance is the longest round trip that is put down to the route. Any more is late.
+	maxDistance = timeout.Contact / timeout.Multiple
 	// The rates of two clocks differ by less than one part in maxDrift.
 	maxDrift = 1000
 )
@@ -87,7 +89,7 @@ func (w *window) heard(theirSent, ack, held, now, delay time.Duration) {
 	w.unacked = slices.Delete(w.unacked, 0, count)
 	w.inFlight -= size
 	if trip := now - acked.at; w.distance == 0 || trip < w.distance {
-		w.distance = min(trip, timeout.Contact/timeout.Multiple)
+		w.distance = min(trip, maxDistance)
 	}
 
 	// The next packet had been on its way for this long when the peer still lacked it.
@@ -106,6 +108,9 @@ func (w *window) heard(theirSent, ack, held, now, delay time.Duration) {
 		w.size = min(w.size+size/2, maxWindow)
 	}
 }
+
+// full reports whether it is the window that bounds what is sent.
+func (w *window) full() bool { return 2*w.inFlight > w.size }
 
 func (w *window) room() int {
 	if w.detour.closedAt != 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -185,4 +186,33 @@ func TestNoOwnerChangesHoweverThinTheLinks(t *testing.T) {
 	for _, o := range playLinks(allLinksBad("in one longer queue", sharing(0.15), d), allLinksBad("in one long queue", sharing(0.3), d), allLinksBad("thin", thinTo(0.3), d)) {
 		assert.Zero(t, o.figures.OwnerChanges, "%v", o)
 	}
+}
+
+func TestARouteThatHasGrownIsNoFault(t *testing.T) {
+	const d, far = 12 * time.Second, 10 * time.Millisecond
+	var because []string
+	grow := func(by time.Duration) trigger {
+		return trigger{name: fmt.Sprint("a route grows by ", 2*by), play: func(r *loadRun) {
+			// A node knows the shortest route since its peer started.
+			lateBy(far)(r, r.machines, r.machines, time.Hour)
+			r.machines[2].restart(killed, time.Second)
+			r.runFor(d)
+			lateBy(far+by)(r, r.machines, r.machines[2:], time.Hour)
+			lateBy(far+by)(r, r.machines[2:], r.machines, time.Hour)
+			r.every(100*time.Millisecond, func() {
+				if why := r.machines[2].process.core.Report().SlowBecause; why != "" && r.times.undone == 0 {
+					because = append(because, why)
+				}
+			})
+			r.runFor(d)
+			lateBy(0)(r, r.machines, r.machines, 0)
+			r.mended(0)
+		}}
+	}
+	assert.Nil(t, playLinks(grow(30 * time.Millisecond))[0].failure)
+	assert.Empty(t, because)
+
+	assert.Nil(t, playLinks(grow(200 * time.Millisecond))[0].failure)
+	require.NotEmpty(t, because, "no region is that far away")
+	assert.Contains(t, because[0], "its links were full or late")
 }
