@@ -62,7 +62,17 @@ Two more rules are for third parties, who have no mark against either side:
 
 ## The seeds
 
-SEEDS
+| Family | Fresh seeds | Failed |
+|---|--:|---|
+| Forks | 15,000 | 3: the new replica above; a wait that no node named, which is mended too; and one of [the open bug](bugs/copy-meets-only-new-disks.md). |
+| Ordinary and tight, with old and empty disks | 18,000 | 0 |
+| Disasters | 4,000 | 0 |
+| Expiring, and the real store | 4,400 | 1, with two wrong clocks and no harm to a disk: 1000000000007002415. |
+| Rehearsed recoveries | 1,000 | 4, by a check of time. In the one that we read, it took a halted node for one that hears its peers. |
+
+They ran from 7,000,000 and 9,000,000 past each family's first, as the code stood before each fix.
+
+We had meant the code for trust to shrink. It has grown, from 1,291 lines without comments to about 1,500. The guesses had no rule for a skipped node, or for a third party.
 
 ## What is left
 

@@ -8,6 +8,7 @@
 It follows n4, and applies the real entries on top of the copy's. It could then own the shard, and **answer from a history that never was**.
 
 **Cause.** Marks are between disks. The two that had run in both histories are gone, and n4 and n5 have never seen the real n3.
+A node that holds no replica and has rebooted counts as gone too, as it gives way to any mark. So in seed 6000000000009000929 a real replica took the place of a copy's.
 
 **Tried.** While one of the two is left, the copy waits for it, also if it is down.
 Not built: a random id for each term, which every append names. The log itself would then show the fork.

@@ -89,6 +89,11 @@ var plantedDiskBugs = []plantedBug{
 		old:  "case q.waived(node) && q.cannotWin(node):", new: "case false:",
 	},
 	{
+		name: "reboot-waits-in-silence", breaks: Liveness, script: "TestLongestLogAnswersAndIsLost",
+		file: "engine/shard/doubt.go",
+		old:  "r.raft.Last()), q.verdict().awaited...)", new: "r.raft.Last()), []cluster.NodeID{}...)",
+	},
+	{
 		name: "reboot-ignores-the-operator", breaks: Liveness, script: "TestOperatorEndsTheWait",
 		file: "engine/core/doubt.go",
 		old:  "l.shards.Waived = nodes", new: "_ = l",
