@@ -68,7 +68,7 @@ Two more rules are for third parties, who have no mark against either side:
 | Ordinary and tight, with old and empty disks | 18,000 | 0 |
 | Disasters | 4,000 | 0 |
 | Expiring, and the real store | 4,400 | 1, with two wrong clocks and no harm to a disk: 1000000000007002415. |
-| Rehearsed recoveries | 1,000 | 4, by a check of time. In the one that we read, it took a halted node for one that hears its peers. |
+| Rehearsed recoveries | 1,000 | 4, by a check of time. In the three that we read, it took a halted node for one that hears its peers, and it no longer does. |
 
 They ran from 7,000,000 and 9,000,000 past each family's first, as the code stood before each fix.
 

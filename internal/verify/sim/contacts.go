@@ -36,7 +36,7 @@ type contacts struct {
 // runsWell reports whether a machine has had its rounds, its disk and the latest map since the checkers last looked.
 func (w *world) runsWell(m *machine) bool {
 	p := m.process
-	return p != nil && p.core != nil && m.member && p.core.Trusted() && p.core.Map().Revision == w.layout().Revision &&
+	return p != nil && p.core != nil && !p.halted && m.member && p.core.Trusted() && p.core.Map().Revision == w.layout().Revision &&
 		w.now > max(p.started, p.pausedUntil, m.stalledUntil, m.leaptAt)+watchPeriod
 }
 
