@@ -177,6 +177,14 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 	}
 	c.decide("rehearsal", sound...)
 	c.awaitLogged(sound[0], "this node has halted") // And not that the cluster is retired.
+	// The rehearsal needed their addresses, and after so long a stop they wait for the real n3.
+	n3.Kill()
+	require.Eventually(t, func() bool {
+		c.verb(sound[0], "node", "do-without", "n3", "--accept-loss", "--anyway")
+		return try(sound[0], "/v1/record?key="+parcel, nil).Status == http.StatusOK
+	}, patience, 100*time.Millisecond)
+	require.NoError(t, n3.Restart())
+	c.awaitAnswering(n3)
 	c.collect(sound[0], parcel)
 	require.Equal(t, "12000", c.record(sound[1], parcel).Counters["cod_cents"])
 }
