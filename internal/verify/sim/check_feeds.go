@@ -204,8 +204,8 @@ func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {
 		// It is to wait with the cursor that it has been given, which notices if the history goes.
 	case len(page.Events) == 0:
 		w.reach(ReaderTimedOut)
-		// A node counts from the start of the round that took the call, by a clock that drifts.
-		if waited := w.now - a.arrived; waited < min(request.Wait(), timeout.Wait)*9/10 {
+		// A node counts from the start of the round that took the call, by a clock that drifts, or may even leap.
+		if waited := w.now - a.arrived; waited < min(request.Wait(), timeout.Wait)*9/10 && !w.hasWrongClocks() {
 			w.violate(ReadersWoken, "the %v is given up after %v", a, waited)
 		}
 	case v.at > a.arrived+200*time.Millisecond:

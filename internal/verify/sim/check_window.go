@@ -64,7 +64,9 @@ func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 		w.violate(FullWindow, "the %v is called expired %v after its first send", a, age)
 	case wr.recorded != nil && original == nil && !a.reuses():
 		w.violate(FullWindow, "the %v has lost its result %v after its first send", a, age)
-	case l.ownerChanged >= wr.stamp.sent && w.time.spoilt, w.time.wild:
+	case l.ownerChanged >= wr.stamp.sent && w.time.spoilt:
+	case w.time.loose && w.hasWrongClocks():
+		// An owner's leap that half of the nodes bear out looks like a pause, in which ids age.
 	case w.mostCounted(age)+w.lead()+age/100+wr.stamp.lag < lasts:
 		w.violate(FullWindow, "the %v is called expired %v after its first send, by the same owner or on right clocks", a, age)
 	}

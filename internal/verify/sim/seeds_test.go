@@ -152,6 +152,8 @@ func TestClockSeeds(t *testing.T) {
 	checkSeeds(t, ClockSeeds, defaultSeeds/3).checkReached(t, seedsToReachAll/3, slices.Concat(ClockMarks, AnyClockMarks)...)
 }
 
+func TestMixedClockSeeds(t *testing.T) { checkSeeds(t, MixedClockSeeds, defaultSeeds/10) }
+
 func TestTightSeeds(t *testing.T) {
 	checkSeeds(t, TightSeeds, defaultSeeds).checkReached(t, seedsToReachAll, TightMarks...)
 }

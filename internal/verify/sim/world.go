@@ -52,6 +52,9 @@ const FollowUpSeeds = 5 * ExpiringSeeds
 // ClockSeeds is the first of the seeds in which any number of clocks go wrong, in longer runs with expiry.
 const ClockSeeds = 7 * ExpiringSeeds
 
+// MixedClockSeeds is the first of those that also have follow-ups or feeds, whose notes and cursors go by shard time.
+const MixedClockSeeds = ClockSeeds + ExpiringSeeds/10
+
 // FeedSeeds is the first of the seeds that trim, delete and follow histories. Some also shrink the limits, or run package store.
 const FeedSeeds = 8 * ExpiringSeeds
 
@@ -97,6 +100,9 @@ func Run(seed uint64, log io.Writer) Result {
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
 	} else if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds {
+		if seed >= MixedClockSeeds {
+			pick(dice, shape.useFollowUps, shape.useFeeds)(dice)
+		}
 		shape.spoilAnyClocks(dice)
 	} else if seed >= CrowdedSeeds {
 		shape.faults = append(shape.faults, slices.Repeat([]string{"crowd"}, 1+len(shape.faults)/4)...)
