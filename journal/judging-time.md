@@ -41,4 +41,13 @@ The stand-in clocks of such scripts had also stopped working, unnoticed. Nodes n
 ## What is not judged
 
 Lateness outside a spell has no bound in the seeds, beyond that all goes in the calm. Stories bound it for failovers and outages.
-A shard counts from its first entry, so if the time leaps before that, an id that never applied gets `EXPIRED` from a look-up too.
+A shard counts from its first entry, so if the time leaps before that, it takes an id to be as old as its `seq` says. That id gets no `original`, and a look-up works for that much less.
+
+## The runs
+
+51,000 fresh seeds ran on two builds, before and after disks were judged by ancestry: 10,000 with any clocks, 12,000 expiring, 8,000 ordinary, and the rest in the nine other families but forks.
+One failed, as the simulator took a report from a paused node. Of 3,500 more, with any clocks and follow-ups or feeds, two failed once waits were excused for leaps. One was the shard's first entry, above.
+In the other an owner's clock leapt while another node's was fast, which looks like a pause. Both are excused now.
+
+The first 238 seeds of the sweep of load (`-sweep 238`) missed a limit in 49 runs before the new time, and in 54 with it. With room it was 7 in both.
+Eleven missed only with it, six of them by under 5%, and six only before. The port changed between the two builds too, so this does not show that the new time costs nothing without room.

@@ -58,8 +58,8 @@ func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 		return
 	}
 	switch l := w.ledgerOf(wr.request.Key); {
-	case w.time.spoilt && wr.recorded == nil && l.firstApplied >= wr.stamp.sent:
-		// A shard counts from its first entry.
+	case w.time.spoilt && l.firstApplied >= wr.stamp.sent:
+		// A shard counts from its first entry, and takes an older id's seq at its word.
 	case lookUp:
 		w.violate(FullWindow, "the %v is called expired %v after its first send", a, age)
 	case wr.recorded != nil && original == nil && !a.reuses():
