@@ -50,4 +50,4 @@ One failed, as the simulator took a report from a paused node. Of 3,500 more, wi
 In the other an owner's clock leapt while another node's was fast, which looks like a pause. Both are excused now.
 
 The first 238 seeds of the sweep of load (`-sweep 238`) missed a limit in 49 runs before the new time, and in 54 with it. With room it was 7 in both.
-Eleven missed only with it, six of them by under 5%, and six only before. The port changed between the two builds too, so this does not show that the new time costs nothing without room.
+Eleven missed only with it, six of them by under 5%, and six only before. That is about what chance does, but it does not show that the new time costs nothing without room.
