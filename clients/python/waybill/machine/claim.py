@@ -1,0 +1,108 @@
+"""Ids by a conditional write to the stream's record. Of two copies of a file only one can win, and the other takes its ids."""
+
+from .event import Claim, parse_claim
+from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
+from .lookback import cleared
+from .messages import Answer, Call, Reply
+from .settle import take_id
+from .state import State
+
+# It bounds the claims and reads under way. The files of older libraries have a stream for each write.
+_MAX_RECORD_CALLS = 8
+
+
+def claim(m: State, lanes: list[Lane]) -> None:
+    """Makes the calls for the streams at the lanes' fronts."""
+    lanes_of: dict[Record, list[Lane]] = {}
+    for lane in lanes:
+        lanes_of.setdefault(lane.writes[0].record, []).append(lane)
+    calls = sum(flight.record is not None for flight in m.flights.values())
+    for record, its in lanes_of.items():
+        if record.busy or calls == _MAX_RECORD_CALLS or not m.due(record.retry_at):
+            continue
+        if record.stale:  # The page starts with the last claim that is known, to show that it is still there.
+            record.stale = False
+            m.launch(Flight(Call("read", stream=record.name, position=max(record.claims, 1)), record=record))
+        elif writes := _unclaimed(m, its):
+            _claim_ids(m, record, writes)
+        calls += record.busy
+
+
+def _unclaimed(m: State, lanes: list[Lane]) -> list[Entry]:
+    """The oldest writes of these lanes that may get ids now, as far as there is room."""
+    room = m.limit - m.used
+    if room <= 0 or m.in_last_moments():
+        return []
+    writes = []
+    for lane in lanes:
+        ids, record = lane.ids(), lane.writes[0].record
+        if len(ids) == len(lane.writes) or not ids and lane.busy or not m.takes_ids(lane, ids):
+            continue
+        for e in lane.writes[len(ids) : len(ids) + room]:
+            if e.record is not record or e.has_id() or e.is_listed() or not cleared(m, lane, e):
+                break
+            writes.append(e)
+    writes.sort(key=by_number)
+    count = 0
+    while count < len(writes) and room > 0:
+        room -= writes[count].weight
+        count += 1
+    return writes[:count]
+
+
+def _claim_ids(m: State, record: Record, writes: list[Entry]) -> None:
+    """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
+    seq = m.next_seq()
+    for e in writes:
+        seq = m.above(m.above(seq, e.floor), e.seq)
+    seq += 1  # A search must not ask for this very id: if its record says LOST, that would pass for no sign.
+    m.high = seq + len(writes) - 1
+    m.used += weight_of(writes)
+    record.claimed_at, tag = m.now, m.tag()
+    client, event = record.name[: record.name.rfind("/") + 1] + tag, str(Claim(tag, seq, m.lineage, [e.number for e in writes]))
+    call = Call("claim", stream=record.name, client=client, seq=seq, lineage=m.lineage, source=record.last, target=tag, event=event)
+    m.launch(Flight(call, writes, record=record))
+
+
+def claim_answered(m: State, flight: Flight, record: Record, answer: Answer | None) -> None:
+    if not answer or answer.outcome != "APPLIED":
+        _fail(m, flight, record, answer)
+        return
+    _learn(m, record, flight.call.event)
+    first, end = flight.call.seq, flight.call.seq + len(flight.entries)
+    for lane in m.lanes.values():  # One whose ids have failed meanwhile takes these in their turn.
+        if lane.writes[0].record is not record or not (ids := lane.ids()) or any(e.is_listed() for e in ids):
+            continue
+        for e in lane.writes[len(ids) : len(ids) + len(flight.entries)]:
+            if e.record is not record or e.has_id() or not first <= e.listed_seq < end:
+                break
+            take_id(m, e)
+
+
+def read_answered(m: State, flight: Flight, record: Record, reply: Reply | None, refusal: Answer | None) -> None:
+    if not reply or reply.refusal:
+        _fail(m, flight, record, refusal)
+    elif record.claims and (not reply.events or parse_claim(reply.events[0]).tag != record.last):
+        record.claims, record.last, record.stale = 0, "", True  # A recovery or a restore has lost it.
+    else:
+        for event in reply.events[1:] if record.claims else reply.events:
+            _learn(m, record, event)
+        record.stale, record.trouble = record.stale or reply.more, None
+
+
+def _learn(m: State, record: Record, event: str) -> None:
+    """Takes the stream's next claim."""
+    made = parse_claim(event)
+    record.claims, record.last = record.claims + 1, made.tag
+    record.failures, record.retry_at, record.trouble = 0, 0, None
+    for seq, number in enumerate(made.numbers, made.seq):
+        if (e := m.entries.get(number)) and e.record is record:
+            e.listed_seq, e.listed_lineage = seq, made.lineage
+
+
+def _fail(m: State, flight: Flight, record: Record, answer: Answer | None) -> None:
+    """It pauses only from the second time on, as the first claim of an opening often fails."""
+    if answer and (answer.stuck or answer.cause == "RESTORING" or answer.outcome == "INVALID" and answer.cause != "UNAUTHENTICATED"):
+        record.trouble = answer
+    record.stale, record.retry_at = True, flight.sent_at + m.pause(record.failures, record.trouble)
+    record.failures += 1

@@ -1,0 +1,151 @@
+"""The unsettled writes, by shard, and the calls that are under way for them."""
+
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+from .messages import Answer, Call, Item, Save, Write
+
+# A large write counts as many small ones, so that a bound on writes is one on bytes too.
+_WEIGHT_BYTES = 512
+
+by_number = attrgetter("number")
+
+
+@dataclass(slots=True, eq=False)
+class Record:
+    """What is known of one stream's record of claims. It starts out empty: if that is wrong, the first claim fails."""
+
+    name: str
+    # How many claims are known, and the random value of the latest. A count alone would not do, as a restore repeats it.
+    claims: int = 0
+    last: str = ""
+    # It must be read before it is relied on.
+    stale: bool = False
+    busy: bool = False
+    claimed_at: int = 0
+    failures: int = 0
+    retry_at: int = 0
+    trouble: Answer | None = None
+
+    def known(self) -> bool:
+        return not self.stale and not self.busy
+
+
+class Entry(Save):
+    """An unsettled write, with what a restart may forget."""
+
+    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "answer", "invalid", "expired")
+
+    def __init__(self, w: Write, record: Record) -> None:
+        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor)
+        self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
+        # Its put is not yet known to be on disk; a claim for it is under way.
+        self.is_new = self.claimed = False
+        # The last id that its stream's record is known to have for it.
+        self.listed_seq, self.listed_lineage = 0, ""
+        # These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
+        self.answer: Answer | None = None
+        self.invalid: Answer | None = None
+        self.expired = False
+
+    def is_listed(self) -> bool:
+        """Whether the record has an id for it that it has not taken."""
+        return self.listed_seq != 0 and self.listed_seq != self.seq
+
+    def never_arrived(self, answer: Answer) -> bool:
+        """Whether its id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too."""
+        return answer.cause == "NEVER_ARRIVED" or answer.cause == "SUPERSEDED" and self.client != ""
+
+    def needs_record(self, answer: Answer) -> bool:
+        """Whether the answer may be outdated by an id that another copy of the file has claimed."""
+        return not answer.is_decision() and not self.never_arrived(answer)
+
+    def item(self, after: int = 0) -> Item:
+        return Item(self.number, self.client or self.stream, self.seq, self.lineage, after)
+
+    def save(self) -> Save:
+        return Save(self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.result)
+
+
+def weight_of(entries: list[Entry]) -> int:
+    return sum([e.weight for e in entries])
+
+
+@dataclass(slots=True)
+class Search:
+    """What a lane has learnt by a look-up above a floor, which any later record of the stream shows in."""
+
+    record: Record | None = None
+    floor: int = 0
+    lineage: str = ""
+    # Outcomes are not kept as far back as the floor.
+    too_old: bool = False
+    done: bool = False
+    found: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class Lane:
+    """One shard's writes, in order. It has at most one call under way, and only its first stream's writes get ids."""
+
+    shard: int
+    writes: list[Entry] = field(default_factory=list)
+    busy: bool = False
+    # Its calls in a row that settled nothing, with an answer and without.
+    failures: int = 0
+    silences: int = 0
+    retry_at: int = 0
+    # Its ids may stay unanswered for long, so they do not count against the limit.
+    stuck: bool = False
+    trouble: Answer | None = None
+    search: Search = field(default_factory=Search)
+
+    def ids(self) -> list[Entry]:
+        """The writes at the front that have ids."""
+        record = self.writes[0].record
+        for count, e in enumerate(self.writes):
+            if not e.seq or e.void or e.record is not record:
+                return self.writes[:count]
+        return self.writes[:]
+
+    def unanswered(self) -> list[Entry]:
+        return [e for e in self.ids() if e.answer is None]
+
+    def in_trouble(self) -> bool:
+        """Such a lane is sent apart, so that it holds up no other, and gets no more ids."""
+        return self.failures > 0 or self.silences > 1
+
+    def looks_next(self) -> bool:
+        """A gateway may refuse only this write, or lose its answers. So after two silences every other call is a look-up."""
+        return self.silences > 0 and self.silences % 2 == 0
+
+    def recover(self) -> None:
+        self.failures, self.silences, self.retry_at, self.stuck, self.trouble = 0, 0, 0, False, None
+
+
+@dataclass(slots=True, eq=False)
+class Flight:
+    """A call under way."""
+
+    call: Call
+    # The writes of its items or its claim, and the lane of each item.
+    entries: list[Entry] = field(default_factory=list)
+    lanes: list[Lane] = field(default_factory=list)
+    # That of a claim or a read.
+    record: Record | None = None
+    # It is for lanes in trouble.
+    apart: bool = False
+    sent_at: int = 0
+
+    def add(self, lane: Lane, e: Entry, item: Item) -> None:
+        self.call.items.append(item)
+        self.entries.append(e)
+        self.lanes.append(lane)
+
+    def occupy(self, busy: bool) -> None:
+        for lane in self.lanes:
+            lane.busy = busy
+        if self.record:
+            self.record.busy = busy
+            for e in self.entries:
+                e.claimed = busy

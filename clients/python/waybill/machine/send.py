@@ -1,0 +1,81 @@
+"""The calls for writes that have ids, and for those that must be looked for."""
+
+from .lanes import Flight, Lane, weight_of
+from .lookback import needs_search, search_item
+from .messages import Call, Kind
+from .state import MAX_ITEMS, MAX_REQUEST, State
+
+# Only a batch's last write may pass this.
+_BATCH_BYTES = 128 << 10
+# It bounds the calls under way for sound lanes, and as many again for those in trouble.
+_MAX_BATCHES = 4
+
+
+def send(m: State, lanes: list[Lane]) -> None:
+    free = [lane for lane in lanes if not lane.busy and m.due(lane.retry_at)]
+    _send_lanes(m, [lane for lane in free if not lane.in_trouble()], apart=False)
+    _send_lanes(m, sorted((lane for lane in free if lane.in_trouble()), key=lambda lane: lane.retry_at), apart=True)
+
+
+def _send_lanes(m: State, lanes: list[Lane], apart: bool) -> None:
+    """Gives the first lane that is left the next call, and has all others join it that need the same."""
+    flights = [flight for flight in m.flights.values() if flight.lanes and flight.apart == apart]
+    if (calls := len(flights)) >= _MAX_BATCHES or not lanes:
+        return
+    room = m.limit - sum(weight_of(flight.entries) for flight in flights if flight.call.kind == "send" and not apart)
+    needs = [(lane, need) for lane in lanes if (need := _next_call(m, lane))]
+    for i, (leader, kind) in enumerate(needs):
+        if calls == _MAX_BATCHES or leader.busy or kind == "send" and room <= 0:
+            continue
+        batch, size = Flight(Call(kind), apart=apart), 0
+        for lane, need in needs[i:]:
+            alone = kind == "cancel" or kind == "send" and lane.silences > 1
+            if lane.busy or need != kind or alone and batch.entries:
+                continue
+            if kind == "send":
+                room, size = _add_writes(batch, lane, room, size)
+            else:
+                _add_ids(m, batch, lane)
+            if alone:
+                break
+        if batch.entries:
+            m.launch(batch)
+            calls += 1
+
+
+def _next_call(m: State, lane: Lane) -> Kind | None:
+    ids = lane.ids()
+    if not ids and needs_search(m, lane):
+        return "look"
+    failed = False  # Behind an id that has failed, a write must not be helped to apply.
+    for e in ids:
+        if e.answer:
+            failed = failed or not e.answer.is_decision()
+        elif failed or e.expired or e.seq + m.window < m.latest():
+            return "look"
+        elif e.invalid or e.size > MAX_REQUEST:
+            return "cancel"
+        else:
+            return "look" if lane.looks_next() else "send"
+    return None
+
+
+def _add_writes(batch: Flight, lane: Lane, room: int, size: int) -> tuple[int, int]:
+    """Returns the room that is left, and the batch's size. A lane in trouble sends only its first."""
+    after = 0
+    for e in lane.unanswered():
+        full = room <= 0 or len(batch.entries) == MAX_ITEMS or size >= _BATCH_BYTES or batch.entries and e.size >= _BATCH_BYTES
+        if full or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after:
+            break
+        batch.add(lane, e, e.item(after))
+        room, size, after = room - e.weight, size + e.size, e.seq
+    return room, size
+
+
+def _add_ids(m: State, batch: Flight, lane: Lane) -> None:
+    """This is for a look-up or a cancel. Those are small, so more fit."""
+    room, writes = min(4 * m.limit, MAX_ITEMS) - len(batch.entries), lane.unanswered()
+    if not writes and room:
+        batch.add(lane, lane.writes[0], search_item(m, lane))
+    for e in writes[: min(room, 1) if batch.apart or batch.call.kind == "cancel" else room]:
+        batch.add(lane, e, e.item())

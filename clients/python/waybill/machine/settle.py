@@ -1,0 +1,112 @@
+"""What ends a write, and what gives it another id."""
+
+from .lanes import Entry, Lane, Search
+from .lookback import was_found
+from .messages import Answer
+from .state import State
+
+_SENT_ELSEWHERE = Answer("EXPIRED", reason="another copy of the outbox's file may have sent this write, under an id that is no longer known")
+
+
+def settle(m: State, lane: Lane) -> None:
+    """Does all for a lane that needs no call."""
+    while lane.writes:
+        first = lane.writes[0]
+        if first.result:
+            _drop_first(m, lane)
+        elif first.has_id():
+            if first.answer and first.answer.is_decision():
+                _finish(m, first, first.answer)
+            elif not first.answer or not _resolve(m, lane):
+                return
+        elif not first.record.known():
+            return
+        elif first.is_listed():
+            _take_listed(m, lane)
+        elif was_found(m, lane):
+            _finish(m, first, _SENT_ELSEWHERE)
+        else:
+            return
+
+
+def _finish(m: State, e: Entry, result: Answer) -> None:
+    e.result = result
+    del m.entries[e.number]
+    m.changed[e.number] = e
+
+
+def _drop_first(m: State, lane: Lane) -> None:
+    """Leaves the next write a floor above the first one's record. An id above that does as well."""
+    first = lane.writes.pop(0)
+    if not lane.writes or (following := lane.writes[0]).record is not first.record:
+        return
+    floor = max(first.seq, first.floor)
+    if floor > following.floor and (not following.has_id() or floor > following.seq):
+        following.floor = floor
+        m.changed[following.number] = following
+
+
+def _resolve(m: State, lane: Lane) -> bool:
+    """This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit."""
+    ids, floor = lane.ids(), 0
+    answers = []
+    for e in ids:
+        if not (a := e.answer) or not e.record.known() and (e.needs_record(a) or a.outcome == "APPLIED" or a.cause == "CONDITION_FAILED"):
+            return False
+        floor = max(floor, e.floor, m.earliest() if m.far_ahead(e.seq) else e.seq)
+        answers.append((e, a))
+    _end_or_void(m, answers, floor)
+    if len(lane.writes) > len(ids) and (following := lane.writes[len(ids)]).record is ids[0].record:
+        following.floor = max(following.floor, floor)
+        m.changed[following.number] = following
+    lane.writes[: len(ids)] = [e for e in ids if not e.result]
+    lane.search = Search()
+    return True
+
+
+def _end_or_void(m: State, answers: list[tuple[Entry, Answer]], floor: int) -> None:
+    # Whether a later write was decided, and whether one may have been.
+    passed = doubted = False
+    # Whether the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+    explained = any(e.listed_seq > e.seq or e.floor > e.seq for e, _ in answers)
+    for e, answer in reversed(answers):
+        if answer.cause == "CANCELLED" or answer.outcome == "INVALID":
+            _finish(m, e, answer)
+            explained = True
+        elif not answer.is_decision() and e.listed_seq > e.seq:
+            _void(m, e, floor)
+        elif answer.outcome == "EXPIRED":
+            _finish(m, e, answer)
+            doubted = True
+        elif answer.is_decision() or passed:
+            _finish(m, e, answer)
+            passed = True
+        elif e.never_arrived(answer):
+            _void(m, e, floor)
+        elif explained and not doubted:
+            _void(m, e, floor)
+            e.lineage = ""  # It must be looked for above the floor.
+        else:
+            _finish(m, e, _SENT_ELSEWHERE)
+            doubted = True
+
+
+def _void(m: State, e: Entry, floor: int) -> None:
+    e.void, e.client, e.floor = True, "", floor
+    e.answer, e.invalid, e.expired = None, None, False
+    m.changed[e.number] = e
+
+
+def _take_listed(m: State, lane: Lane) -> None:
+    """Gives the writes at the front the ids that the record has for them."""
+    for e in lane.writes:
+        if e.record is not lane.writes[0].record or e.has_id() or not e.is_listed():
+            break
+        take_id(m, e)
+    lane.search = Search()
+
+
+def take_id(m: State, e: Entry) -> None:
+    e.seq, e.lineage, e.void = e.listed_seq, e.listed_lineage, False
+    m.raise_high(e.seq)
+    m.changed[e.number] = e
