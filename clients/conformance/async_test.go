@@ -29,8 +29,6 @@ var asyncCases = []testCase{
 var withoutAsync = []string{
 	"go",
 
-	"python",
-
 	"typescript",
 }
 

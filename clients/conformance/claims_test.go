@@ -36,8 +36,6 @@ var claimCases = []testCase{
 
 // withoutClaims has the libraries whose outboxes do not claim their ids yet.
 var withoutClaims = []string{
-	"python",
-
 	"typescript",
 }
 

@@ -339,6 +339,37 @@ func TestPythonForks(t *testing.T) {
 		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
 }
 
+func TestPythonKeepsSQLitesRules(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("only Python can watch its own calls")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	for _, rule := range []string{"fork", "journal"} {
+		shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/sqlite_rules.py "+rule, "PYTHONPATH=site")
+	}
+}
+
+func TestPythonWritesFromAsyncio(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("only Python has asyncio")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	r := newRig(t, "", patience, 1)
+	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/tasks.py",
+		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
+}
+
+func TestPythonTakesANameAsAHint(t *testing.T) {
+	if !strings.Contains(*languages, "python") {
+		t.Skip("it replaces Python's resolver")
+	}
+	t.Parallel()
+	dir, _ := install(t, "python")
+	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/names.py", "PYTHONPATH=site")
+}
+
 func TestPythonTakesAnEnumByItsValue(t *testing.T) {
 	if !strings.Contains(*languages, "python") {
 		t.Skip("only Python's text can have a subclass")

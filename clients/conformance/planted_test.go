@@ -16,23 +16,20 @@ var plantedBugs = []struct {
 	caughtBy, with string
 }{
 	{
-		// A write's own identity would make up for the id, so that goes too.
-		"id-not-saved-before-the-send", "delivery.py",
-		map[string]string{"self._save(number, entry)  # No copy": "pass  #", `entry.setdefault("client", self.new_identity())`: "self.new_identity()"},
+		// A write's stream would make up for the id, so that goes too.
+		"id-not-saved-before-the-send", "rows.py",
+		map[string]string{`_STATE = ("stream", "client", "seq", "void", "lineage", "floor")`: "_STATE = ()"},
 		"outbox-killed", "Not equal",
 	},
 	{
-		// It can't make up for an id whose write has yet to apply.
-		"only-the-id-not-saved", "delivery.py",
-		map[string]string{"self._save(number, entry)  # No copy": "pass  #"},
-		"outbox-time-steps-back", `[]string{"from the future", "after it"}`,
+		// It can't make up for an id that no claim lists.
+		"only-the-id-not-saved", "rows.py",
+		map[string]string{`"client", "seq", "void"`: `"client", "void"`},
+		"outbox-killed", "Not equal",
 	},
 	{
-		"expired-write-issued-again", "delivery.py",
-		map[string]string{
-			"            if not self._drop_id(": "            if self._transport.clock.now() > id.seq + 5e6:\n" +
-				"                outcome = NotApplied(None, 'NEVER_ARRIVED', '')\n            if not self._drop_id(",
-		},
+		"expired-write-issued-again", "machine/answers.py",
+		map[string]string{"e.answer = answer\n": "e.answer = answer = Answer('NOT_APPLIED', 'NEVER_ARRIVED') if m.latest() > e.seq + 5e6 else answer\n"},
 		"outbox-offline", `"12000", "3"`,
 	},
 	{

@@ -24,8 +24,6 @@ var withoutRecords = []string{
 
 	"go",
 
-	"python",
-
 	"typescript",
 }
 

@@ -11,6 +11,8 @@ import (
 // is installed. It fails at the first line that differs, and otherwise prints how many it has played.
 var replays = map[string]string{
 	"java": "java -cp $JARS:waybill.jar $CLIENTS/conformance/drivers/Replay.java",
+
+	"python": "PYTHONPATH=site /usr/bin/python3 $CLIENTS/conformance/drivers/replay.py",
 }
 
 func TestTranscripts(t *testing.T) {

@@ -39,7 +39,7 @@ def strings(fields):
 def show(outcome):
     reply = {"outcome": re.sub("(?<=.)([A-Z])", r"_\1", type(outcome).__name__).upper()}
     if outcome.id:
-        reply["id"] = strings(vars(outcome.id))
+        reply["id"] = strings(vars(outcome.id)) | {"seal": outcome.id.seal}
     if isinstance(outcome, waybill.Applied):
         return reply | {"results": [json.dumps(result).strip('"') for result in outcome.results]}
     return reply | {"cause": outcome.cause, "reason": outcome.reason}
@@ -49,11 +49,16 @@ def show_page(page):
     return {"events": [strings(vars(event)) for event in page.events], "next": str(page.next or ""), "cursor": page.cursor}
 
 
+def show_record(record, field=None):
+    events = show_page(record.events[field]) if record and field in record.events else {}
+    return events | {kind: strings(getattr(record, kind)) for kind in ("counters", "states", "histories") if record}
+
+
 def run(command):
     key, ops, number = command.get("key"), map(op_of, command.get("ops", [])), command.get("number")
     then = [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])]
     if id := command.get("id"):
-        id = waybill.WriteID(id["client"], int(id["seq"]), id["key"])
+        id = waybill.WriteID(id["client"], int(id["seq"]), id["key"], id.get("lineage", ""), id.get("seal", 0))
     match command["do"]:
         case "write":
             return show(client.write(key, ops, then=then, timeout=timeout))
@@ -64,8 +69,14 @@ def run(command):
         case "outcome":
             return show(client.outcome(id, timeout=timeout))
         case "get":
-            record = client.get(key)
-            return {kind: strings(getattr(record, kind)) for kind in ("counters", "states", "histories") if record}
+            return show_record(client.get(key))
+        case "records":
+            return {"records": [show_record(record, command["field"]) for record in client.get_all(command["keys"], last=command["limit"])]}
+        case "write_async":
+            futures.append(client.write_async(key, ops, then=then))
+            return {"number": len(futures)}
+        case "wait_async":
+            return show(futures[number - 1].result())
         case "history":
             return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"]))
         case "newest":
@@ -83,7 +94,7 @@ def run(command):
             outbox.forget(number)
             return {}
         case "status":
-            return {"trouble": repr(outbox.trouble) if outbox.trouble else ""}
+            return {"trouble": repr(trouble) if (trouble := (outbox or client).trouble) else ""}
         case "read_file":
             Path(command["file"]).read_bytes()
             return {}
@@ -116,7 +127,7 @@ except Exception as error:
     print(json.dumps({"error": repr(error)}), flush=True)
     sys.exit()
 print("{}", flush=True)
-threads, begun = ThreadPoolExecutor(100), {}
+threads, begun, futures = ThreadPoolExecutor(100), {}, []
 for line in sys.stdin:
     command, reply = json.loads(line), {}
     if command["do"] == "join":

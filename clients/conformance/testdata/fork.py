@@ -15,6 +15,8 @@ outbox = Outbox("outbox.db", client)
 def write(worker):
     outcomes = [client.write(f"parcel/{worker}", [add("cents", worker)]) for _ in range(20)]
     assert [outcome.results for outcome in outcomes] == [[worker * n] for n in range(1, 21)], outcomes
+    batched = client.write_async(f"parcel/{worker}", [add("cents", worker)]).result()
+    assert batched.results == [worker * 21], batched
     return outcomes[0].id.client
 
 

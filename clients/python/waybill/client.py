@@ -2,9 +2,12 @@
 
 import os
 import ssl
-from typing import Callable, Iterable, Iterator, NamedTuple
+import threading
+from concurrent.futures import Future
+from typing import Callable, Iterable, Iterator
 
 from . import settle
+from .batches import Batcher
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, fits, integer, text
 from .clock import deadline_in
 from .errors import Unavailable
@@ -15,12 +18,24 @@ from .tokens import Token
 from .transport import Feed, Patience, Transport
 from .writer import Writer, new_tag
 
-_MAX_PAGE_EVENTS = 1000
+_MAX_PAGE_EVENTS = _MAX_KEYS = 1000
 
 
-class _Parts(NamedTuple):
-    transport: Transport
-    writer: Writer
+class _Parts:
+    """What each process has of its own."""
+
+    def __init__(self, name: str, transport: Transport) -> None:
+        self._name, self._lock = name, threading.RLock()
+        self.transport, self.writer = transport, Writer(name, transport)
+        # It has threads, so it is made only when it is needed.
+        self.batcher: Batcher | None = None
+
+    def need_batcher(self) -> Batcher:
+        with self._lock:
+            self.batcher = self.batcher or Batcher(self._name, self.transport)
+        if self.transport.monitor.closed:
+            self.batcher.stop()
+        return self.batcher
 
 
 class Client:
@@ -50,7 +65,25 @@ class Client:
 
     def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Applies ops to one record, all or none, and retries until it has a final answer or the time is up."""
-        return self._parts().writer.write(content(key, ops, then), deadline_in(timeout))
+        return self._parts().writer.write(content(key, ops, then)[0], deadline_in(timeout))
+
+    def write_async(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Future[Outcome]:
+        """Starts a write, which goes in a batch with others. Each key's apply in the order of the calls.
+
+        It is retried until it has a final answer, or the client is closed. The call waits while 10,000 are unsettled.
+        """
+        return self._parts().need_batcher().write(*content(key, ops, then), wait=True)
+
+    async def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Outcome:
+        """This is write_async for asyncio, and never blocks the loop. If its task is cancelled, the write goes on."""
+        import asyncio  # It takes longer to import than all of this library.
+
+        return await asyncio.wrap_future(self._parts().need_batcher().write(*content(key, ops, then), wait=False))
+
+    @property
+    def trouble(self) -> Exception | None:
+        """Why asynchronous writes are not going out. Being offline counts only after 30 s."""
+        return batcher.trouble if (batcher := self._parts().batcher) else None
 
     def new_id(self, key: str, *, timeout: float | None = 30) -> WriteID:
         """Returns an id to save, and then give to retry. It ages from now on, so this waits while offline."""
@@ -60,7 +93,7 @@ class Client:
 
     def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Sends a write under the given id, from any process, and returns its one true outcome."""
-        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then), deadline_in(timeout))
+        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then)[0], deadline_in(timeout))
 
     def cancel(self, id: WriteID, *, timeout: float | None = 30) -> Outcome:
         """Returns a write's result if it has applied, and otherwise makes sure that it never will."""
@@ -80,6 +113,16 @@ class Client:
         """Reads a record, with every write that has been acknowledged. None means never written."""
         body = self._parts().transport.read("/v1/record", {"key": text(key)}, _within(timeout))
         return None if body is None else record_of(body)
+
+    def get_all(self, keys: Iterable[str], *, last: int = 0, timeout: float | None = 30) -> list[Record | None]:
+        """Reads up to 1,000 records in one round trip, each with the last so many events of its histories. They are no snapshot of one moment."""
+        if isinstance(keys, str):
+            raise TypeError("keys must be a list of keys, not a str")
+        if len(keys := [text(key) for key in keys]) > _MAX_KEYS or not all(fits(key, MAX_KEY_BYTES) for key in keys):
+            raise ValueError(f"a call takes up to {_MAX_KEYS} keys, of 1 to {MAX_KEY_BYTES} bytes each")
+        query = {"keys": keys, "last": integer(last, 0, _MAX_PAGE_EVENTS)}
+        body = self._parts().transport.read("/v1/records", query, _within(timeout), post=True) if keys else None
+        return [record_of(record) if record.get("found") else None for record in body["records"]] if body else []
 
     def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
         """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100."""
@@ -111,7 +154,9 @@ class Client:
     def close(self) -> None:
         """Ends all retrying. A write that has left ends as Unknown, and one that waits for its turn as not sent."""
         self._closed = True
-        self._parts().transport.close()
+        (parts := self._parts()).transport.close()
+        if parts.batcher:
+            parts.batcher.stop()
 
     def __enter__(self) -> "Client":
         return self
@@ -126,7 +171,7 @@ class Client:
             transport = Transport(self._nodes, self._tls, self._token)
             if self._closed:
                 transport.close()
-            self._by_process.setdefault(pid, _Parts(transport, Writer(self._name, transport)))
+            self._by_process.setdefault(pid, _Parts(self._name, transport))
             for other in set(self._by_process) - {pid}:
                 self._by_process.pop(other, None)
         return self._by_process[pid]

@@ -25,8 +25,9 @@ class ClusterClock:
         # The highest time that was told, unless the time has since stepped back by more than clocks can leap.
         self._highest = 0
         self._window = 0
+        self.lineage = ""
 
-    def hear(self, now: int, asked: float, window: int) -> None:
+    def hear(self, now: int, asked: float, window: int, lineage: str) -> None:
         """Takes the time from the answer to a request that was sent at the given uptime."""
         self._window = window or self._window
         told, told_after, _ = self._sample
@@ -34,7 +35,11 @@ class ClusterClock:
             max_leap = 1e6 * (5 + self._window / 30)
             if not 0 < self._highest - now < max_leap:
                 self._highest = now
-            self._sample = (now, asked, uptime())
+            self._sample, self.lineage = (now, asked, uptime()), lineage or self.lineage
+
+    def stay_above(self, now: int) -> None:
+        """Takes a time that was told to a batch, so that no later id is earlier."""
+        self._highest = max(self._highest, now)
 
     def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.

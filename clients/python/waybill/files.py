@@ -3,27 +3,47 @@
 import contextlib
 import os
 import sqlite3
+import sys
 from pathlib import Path
 
 from .errors import Damaged, Locked, OutboxFull
+
+if sys.platform == "win32":
+    import msvcrt
+else:
+    import fcntl
 
 _SMALLEST_DATABASE = 512
 _ROOM_STEP = 4 << 10
 
 
-def connect(path: str, timeout: float = 0) -> sqlite3.Connection:
-    return sqlite3.connect(path, timeout=timeout, isolation_level=None, check_same_thread=False)
+def connect(path: str, timeout: float = 0, *, create: bool = True) -> sqlite3.Connection:
+    uri = Path(path).as_uri() + ("" if create else "?mode=rw")
+    return sqlite3.connect(uri, uri=True, timeout=timeout, isolation_level=None, check_same_thread=False)
 
 
-def lock(path: str) -> sqlite3.Connection:
-    """SQLite's lock is one that every system has. It is on a file of its own, as a process loses it by reading that file."""
-    held = connect(path + "-lock")
-    try:
-        held.executescript("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE")
-    except sqlite3.Error as error:
-        held.close()
-        raise Locked(f"{path} can't be locked: {error}") from error
-    return held
+class Lock:
+    """It is on a file of its own, as SQLite loses its locks when the process closes that file elsewhere."""
+
+    def __init__(self, path: str) -> None:
+        try:
+            with contextlib.ExitStack() as opened:
+                self._file = opened.enter_context(open(path + "-lock", "ab", buffering=0))
+                if sys.platform == "win32":
+                    msvcrt.locking(self._file.fileno(), msvcrt.LK_NBLCK, 1)
+                else:
+                    fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                opened.pop_all()
+        except (BlockingIOError, PermissionError) as error:
+            raise Locked(f"{path} can't be locked: {error}") from error
+
+    def release(self) -> None:
+        if sys.platform != "win32" and not self._file.closed:
+            fcntl.flock(self._file, fcntl.LOCK_UN)  # A child that has just been forked may still have the file open.
+        self._file.close()
+
+    def leave_to_parent(self) -> None:
+        self._file.close()
 
 
 def make_if_missing(path: str) -> None:
@@ -77,12 +97,14 @@ class Room:
         except OSError as error:
             raise OutboxFull(f"the disk lacks the room to send another write: {error}") from error
 
+    def journal_lacks(self, size: int) -> bool:
+        return os.path.getsize(self._journal) < size
+
     def lengthen_journal(self, size: int) -> None:
-        """SQLite keeps its journal, and ignores what lies behind the last commit's part. If this fails, the room must do."""
-        with contextlib.suppress(OSError):
-            if 0 < (length := os.path.getsize(self._journal)) < size:
-                with open(self._journal, "ab") as file:
-                    file.write(os.urandom(size - length + _ROOM_STEP))
+        """SQLite keeps its journal, and ignores what lies behind the last commit's part."""
+        if 0 < (length := os.path.getsize(self._journal)) < size:
+            with open(self._journal, "ab") as file:
+                file.write(os.urandom(size - length))
 
     def give(self, size: int) -> None:
         """Frees so much and a quarter of the rest. All at once might go to another program."""

@@ -12,6 +12,7 @@ from typing import Iterable
 from urllib.parse import urlsplit
 
 from .clock import uptime
+from .names import Name
 
 _CONNECT_TIMEOUT = 3.0
 # A node answers within this, also in a failover. Each byte that moves starts it again.
@@ -20,7 +21,8 @@ _SILENCE = 10.0
 _SLOWEST = 2000
 _PIECE = 8 << 10
 _MAX_ANSWER_BYTES = 16 << 20
-_MAX_IDLE_CONNECTIONS = 4
+# Four batches and a claim.
+_MAX_IDLE_CONNECTIONS = 5
 
 
 class Link:
@@ -34,6 +36,7 @@ class Link:
         if "http" in schemes and (tls or "https" in schemes):
             raise ValueError("with TLS, every node's URL must begin with https://")
         random.shuffle(self._nodes)
+        self._names = [Name(node.hostname or "", node.port or (443 if node.scheme == "https" else 80)) for node in self._nodes]
         self._tls = (tls or ssl.create_default_context()) if "https" in schemes else None
         self._lock = threading.RLock()  # A signal's handler may close the link while its own thread holds this.
         # Counts the nodes that were left.
@@ -59,7 +62,7 @@ class Link:
         sock = self._take(visit)
         new = sock is None
         if new:
-            sock = self._connect(node.hostname, node.port, allow(_CONNECT_TIMEOUT))
+            sock = self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
         try:
             with self._lock:
                 self._busy.add(sock)
@@ -119,12 +122,12 @@ class Link:
         for sock in idle:
             sock.close()
 
-    def _connect(self, host: str, port: int | None, timeout: float) -> socket.socket:
-        sock = socket.create_connection((host, port or (443 if self._tls else 80)), timeout)
+    def _connect(self, name: Name, timeout: float) -> socket.socket:
+        sock = name.connect(timeout)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # What was given up must not go on filling a slow link.
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        return self._tls.wrap_socket(sock, server_hostname=host, do_handshake_on_connect=False) if self._tls else sock
+        return self._tls.wrap_socket(sock, server_hostname=name.host, do_handshake_on_connect=False) if self._tls else sock
 
     def _take(self, visit: int) -> socket.socket | None:
         with self._lock:

@@ -3,15 +3,18 @@
 import sys
 import threading
 import time
-from typing import Callable
+from typing import TYPE_CHECKING, Callable
 
 from .clock import uptime
 
 
 class Monitor(threading.Condition):
-    # Condition's own are in Python, where a signal's handler could raise and leave the lock held.
-    __enter__ = property(lambda self: self._mutex.__enter__)
-    __exit__ = property(lambda self: self._mutex.__exit__)
+    if TYPE_CHECKING:
+        def _is_owned(self) -> bool:
+            ...
+    else:  # Condition's own are in Python, where a signal's handler could raise and leave the lock held.
+        __enter__ = property(lambda self: self._mutex.__enter__)
+        __exit__ = property(lambda self: self._mutex.__exit__)
 
     def __init__(self) -> None:
         self._mutex = threading.RLock()

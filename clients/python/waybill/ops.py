@@ -12,6 +12,7 @@ FollowUp = dict[str, Any]
 # That fits the largest write, if each of JSON's escapes counts as one byte.
 _MAX_WRITE_BYTES = 300_000
 _ESCAPE = re.compile(rb"\\u....|\\.")
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False)
 
 
 def add(field: str, amount: int, *, min: int | None = None, max: int | None = None) -> Op:
@@ -55,14 +56,16 @@ def follow_up(key: str, ops: Iterable[Op]) -> FollowUp:
     return {"key": text(key), "ops": list(ops)}
 
 
-def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> dict:
-    """Returns a write without its id, as a copy that the caller can no longer change."""
+def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> tuple[dict[str, Any], int]:
+    """Returns a write without its id, as a copy that the caller can no longer change, and its size."""
     write = {"key": key, "ops": list(ops), "then": list(then)}
-    data = json.dumps(write, ensure_ascii=False, allow_nan=False).encode()
+    data = (written := _ENCODER.encode(write)).encode()
     # A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
-    if not fits(key, MAX_KEY_BYTES) or len(_ESCAPE.sub(b"?", data)) > _MAX_WRITE_BYTES:
+    if not fits(key, MAX_KEY_BYTES) or len(data) > _MAX_WRITE_BYTES and len(_ESCAPE.sub(b"?", data)) > _MAX_WRITE_BYTES:
         raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
-    return json.loads(data, object_hook=_without_none)
+    if "null" in written:
+        json.loads(written, object_hook=_without_none)
+    return json.loads(written), len(data)
 
 
 def _without_none(fields: dict) -> dict:

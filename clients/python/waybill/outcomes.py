@@ -1,23 +1,29 @@
 """The five ways in which a write can end."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .checks import integer, text
 
 
 @dataclass(frozen=True)
 class WriteID:
-    """Client and seq name a write, and key finds its shard."""
+    """Client and seq name a write, and key finds its shard. Save all its fields."""
 
     client: str
     seq: int
     key: str
+    # The history of the cluster that it was made in, so that a restore or a recovery can't be taken for that.
+    lineage: str = field(default="", compare=False)
+    # A hash of the key, or 0. With another key the id is refused, as that key's shard would apply it again.
+    seal: int = field(default=0, compare=False)
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "client", text(self.client))
         object.__setattr__(self, "key", text(self.key))
-        # An id that was saved as JSON or in a table may come back with its seq as text.
+        object.__setattr__(self, "lineage", text(self.lineage))
+        # An id that was saved as JSON or in a table may come back with its numbers as text.
         object.__setattr__(self, "seq", int(self.seq) if isinstance(self.seq, str) else integer(self.seq))
+        object.__setattr__(self, "seal", int(self.seal))
 
 
 @dataclass(frozen=True)
@@ -58,6 +64,7 @@ _FAILURES = {"NOT_APPLIED": NotApplied, "INVALID": Invalid, "EXPIRED": Expired}
 
 
 def outcome_of(id: WriteID, answer: dict) -> Outcome:
+    answer = answer.get("original") or answer  # An id that has expired may still have its result.
     if answer.get("outcome") == "APPLIED":
         return Applied(id, [_result_of(result) for result in answer.get("results", [])])
     failure = _FAILURES.get(answer.get("outcome"), Unknown)

@@ -8,7 +8,7 @@ import sqlite3
 import threading
 import weakref
 import zlib
-from typing import Iterator, NamedTuple
+from typing import Any, Iterator, NamedTuple
 
 from . import files
 from .errors import Damaged, InDoubt, Locked, OutboxFull
@@ -27,14 +27,30 @@ _ADD_HEAD = [
     "CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL)",
     "DELETE FROM head",
     "INSERT INTO head VALUES ('', 0)",
-    "PRAGMA user_version = 2",
 ]
-# The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that.
-_COMMIT_ROOM, _WRITE_ROOM, _OP_ROOM = 32 << 10, 512, 32
+# Version 3 has claims, which an older library would not heed.
+_VERSION = 3
+# The room that is kept for a small commit's journal, and for each write's result.
+_COMMIT_ROOM, _WRITE_ROOM = 32 << 10, 512
+# A batch changes about so many bytes at most: the pages of 1,000 rows that lie apart.
+_BATCH_ROOM = 4 << 20
+_ROWS_AT_ONCE = 500
 # A longer row has pages of its own. SQLite would write the new ones before it freed the old.
 _LARGE_ROW = 4000
 
-Statement = tuple[str, tuple]
+Statement = tuple[str, list[tuple[int | str, ...]]]
+Entry = dict[str, Any]
+
+
+class Row(NamedTuple):
+    number: int
+    settled: bool
+    text: str
+
+    def values(self, size: int = 0) -> tuple[int | str, ...]:
+        """A row never shrinks, as it may need its room again."""
+        text = self.text.ljust(size)
+        return int(self.settled), text, _checksum(self.number, int(self.settled), text), self.number
 
 
 class _Head(NamedTuple):
@@ -49,11 +65,15 @@ class _Head(NamedTuple):
         return " ".join(map(str, self))
 
 
+def _parts(numbers: list[int]) -> Iterator[str]:
+    return (",".join(map(str, numbers[at : at + _ROWS_AT_ONCE])) for at in range(0, len(numbers), _ROWS_AT_ONCE))
+
+
 def _checksum(*parts: object) -> int:
     return zlib.crc32(" ".join(map(str, parts)).encode())
 
 
-# A forked process must close its copies of the connections, and would roll back a commit that was under way.
+# SQLite forbids a forked process to use a connection of its parent's, even to close it. So none is open in a fork.
 _no_fork = threading.RLock()
 _open: "weakref.WeakSet[Queue]" = weakref.WeakSet()
 
@@ -62,15 +82,22 @@ def this_thread_is_in_a_queue() -> bool:
     return _no_fork._is_owned()
 
 
-def _after_fork() -> None:
-    global _no_fork
-    _no_fork = threading.RLock()
+def _before_fork() -> None:
+    _no_fork.acquire()
     for queue in list(_open):
         queue._disconnect()
 
 
+def _in_child() -> None:
+    global _no_fork
+    _no_fork = threading.RLock()
+    for queue in list(_open):
+        queue._lock.leave_to_parent()
+    _open.clear()
+
+
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=lambda: _no_fork.acquire(), after_in_parent=lambda: _no_fork.release(), after_in_child=_after_fork)
+    os.register_at_fork(before=_before_fork, after_in_parent=lambda: _no_fork.release(), after_in_child=_in_child)
 
 
 class Queue:
@@ -80,103 +107,135 @@ class Queue:
         if os.fsdecode(path) in ("", ":memory:"):
             raise ValueError("an outbox needs a file")
         self._path = os.path.realpath(os.fsdecode(path))
-        self._room, self._connections = files.Room(self._path), contextlib.ExitStack()
+        self._room, self._connection = files.Room(self._path), contextlib.ExitStack()
+        self._connected = False
         # The head of a commit that failed, and may have been made all the same.
         self._doubted: _Head | None = None
         # It was made, and the disk may lack it.
         self._unsynced = False
         with _no_fork, self._naming_errors():
+            self._lock: files.Lock = files.Lock(self._path)
+            _open.add(self)
             try:
-                self._connections.callback(files.lock(self._path).close)
                 files.make_if_missing(self._path)
-                self._db = files.connect(self._path, timeout=2)  # A backup may be reading it.
-                self._connections.callback(self._db.close)
                 try:
                     self._take_over()
                 except sqlite3.OperationalError:
-                    self._roll_back()
+                    self._disconnect()
                     self._room.give(_COMMIT_ROOM)
                     self._take_over()
+                self._lengthen_journal(0)
             except BaseException:
-                self._disconnect()
+                self._release()
                 raise
-            _open.add(self)
 
-    def last(self) -> int:
-        with _no_fork, self._naming_errors():
-            self._confirm()
-            self._check_head()
-            return self._head.last
+    def last_and_count(self) -> tuple[int, int]:
+        with _no_fork, self._checked():
+            return self._head.last, self._head.count
 
-    def next_number(self) -> int:
-        with _no_fork, self._naming_errors():
+    def get(self, numbers: list[int]) -> dict[int, Entry]:
+        """Leaves out those that the file lacks."""
+        return dict(row for part in _parts(numbers) for row in self._select(f"number IN ({part})", _ROWS_AT_ONCE))
+
+    def settled(self, limit: int) -> list[tuple[int, Entry]]:
+        return self._select("settled = 1", limit)
+
+    def unsettled(self) -> Iterator[tuple[int, Entry]]:
+        after = 0
+        while rows := self._select(f"settled = 0 AND number > {after}", 64):
+            yield from rows
+            after = rows[-1][0]
+
+    def save(self, changes: list[Row], additions: list[Row]) -> None:
+        """The additions have the next numbers."""
+        with _no_fork, self._checked():
+            query = "SELECT number, length(entry) FROM writes WHERE number IN ({})"
+            sizes = dict(row for part in _parts([row.number for row in changes]) for row in self._db.execute(query.format(part)).fetchall())
+            statements: list[Statement] = [
+                ("UPDATE writes SET entry = '' WHERE number = ?", [(number,) for number, size in sizes.items() if size > _LARGE_ROW]),
+                ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", [row.values(sizes[row.number]) for row in changes]),
+                ("INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)", [row.values() for row in additions]),
+            ]
+            if not additions:
+                self._change_with_room(*statements)
+                return
+            count, kept, size = self._head.count + len(additions), self._room.size(), sum(len(row.text) for row in additions)
             try:
-                self._confirm()
-            except InDoubt as error:  # That is of an earlier change.
-                raise OSError(f"the outbox's disk has failed: {error.__cause__}") from error
-            return self._head.last + 1
-
-    def add(self, number: int, entry: dict, most: int) -> None:
-        # Blanks keep the room for its id and result inside the file, where no other program can take it.
-        text = json.dumps(entry) + " " * (_WRITE_ROOM + 2 * len(json.dumps(entry["write"]["key"])) + _OP_ROOM * len(entry["write"]["ops"]))
-        with _no_fork, self._naming_errors():
-            count = self._head.count + 1
-            if count > most:
-                raise OutboxFull(f"the outbox holds {most} writes")
-            # Rows that grow split their pages, so they may come to take twice as many.
-            used = (self._value("PRAGMA page_count") - self._value("PRAGMA freelist_count")) * self._value("PRAGMA page_size")
-            kept, row = self._room.size(), (number, text, _checksum(number, 0, text))
-            try:
-                self._room.keep(_COMMIT_ROOM + used + 2 * len(text) + _WRITE_ROOM * count, at_most=count == 1)
-                self._change(("INSERT INTO writes VALUES (?, 0, ?, ?)", row), last=number, count=count)
+                # Rows that grow split their pages, so they may come to take twice as many.
+                self._room.keep(_COMMIT_ROOM + self._used() + 2 * size + _WRITE_ROOM * count, at_most=not self._head.count)
+                self._change(*statements, last=additions[-1].number, count=count)
             except InDoubt:
                 raise
             except BaseException:
                 self._room.cut_to(kept)  # Smaller writes may still fit.
                 raise
-            self._room.lengthen_journal(2 * _COMMIT_ROOM + len(text))
+            self._lengthen_journal(max(len(row.text) for row in additions))
 
-    def take_back(self, number: int) -> None:
-        """Undoes an add that has raised, if it was made all the same. Nobody may have read it."""
-        with _no_fork, self._naming_errors():
-            self._confirm()
-            if self._head.last == number:
-                self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), last=number - 1, count=self._head.count - 1)
+    def take_back(self, count: int) -> None:
+        """Undoes the last so many additions. Nobody may have read them."""
+        with _no_fork, self._checked():
+            last = self._head.last - count
+            self._change_with_room(("DELETE FROM writes WHERE number > ?", [(last,)]), last=last, count=self._head.count - count)
 
-    def update(self, number: int, entry: dict) -> None:
-        with _no_fork, self._naming_errors():
-            size = self._value("SELECT length(entry) FROM writes WHERE number = ?", number) or 0
-            text, settled = json.dumps(entry).ljust(size), int("outcome" in entry)
-            row = (settled, text, _checksum(number, settled, text), number)
-            empty = [("UPDATE writes SET entry = '' WHERE number = ?", (number,))] if size > _LARGE_ROW else []
-            self._change_with_room(*empty, ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", row))
+    def forget(self, numbers: list[int]) -> None:
+        with _no_fork, self._checked():
+            query = "SELECT number FROM writes WHERE settled = 1 AND number IN ({})"
+            if found := list({row for part in _parts(numbers) for row in self._db.execute(query.format(part)).fetchall()}):
+                self._change_with_room(("DELETE FROM writes WHERE number = ?", found), count=self._head.count - len(found))
 
-    def select(self, condition: str, *args: int, limit: int = 1) -> list[tuple[int, dict]]:
-        query = f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?"
-        with _no_fork, self._naming_errors():
-            self._confirm()
-            self._check_head()
-            rows = self._db.execute(query, (*args, limit)).fetchall()
+    def close(self) -> None:
+        with _no_fork:
+            with contextlib.suppress(sqlite3.Error, InDoubt, Locked, Damaged, OutboxFull), self._checked():  # Then it is free once this process ends.
+                self._change_with_room(owner="-")
+            self._release()
+
+    def _select(self, condition: str, limit: int) -> list[tuple[int, Entry]]:
+        with _no_fork, self._checked():
+            rows = self._db.execute(f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?", (limit,)).fetchall()
         for number, settled, text, checksum in rows:
             if checksum != _checksum(number, settled, text):
                 raise Damaged(f"write {number} in the outbox is damaged")
         return [(number, json.loads(text)) for number, _, text, _ in rows]
 
-    def forget(self, number: int) -> None:
-        with _no_fork, self._naming_errors():
-            self._confirm()
-            if self._value("SELECT count(*) FROM writes WHERE number = ? AND settled = 1", number):
-                self._change_with_room(("DELETE FROM writes WHERE number = ?", (number,)), count=self._head.count - 1)
+    def _used(self) -> int:
+        [(used,)] = self._db.execute("SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size")
+        return int(used)
 
-    def close(self) -> None:
-        with _no_fork:
-            with contextlib.suppress(sqlite3.Error, InDoubt, Locked):  # Then it is free once this process ends.
-                self._change_with_room(owner="-")
-            self._disconnect()
+    def _lengthen_journal(self, largest_row: int) -> None:
+        """Keeps room in it for a batch. If this fails, the room must do."""
+        with contextlib.suppress(OSError, sqlite3.Error):
+            if self._room.journal_lacks(size := _COMMIT_ROOM + min(self._used(), _BATCH_ROOM + largest_row)):
+                try:
+                    self._db.execute("BEGIN IMMEDIATE")  # Only the holder of this lock may write to the journal.
+                    self._room.lengthen_journal(size + _COMMIT_ROOM)
+                finally:
+                    self._roll_back()
+
+    def _connect(self) -> None:
+        if not self._connected and self in _open:
+            self._connection.close()
+            self._db = files.connect(self._path, timeout=2, create=False)  # A backup may be reading it.
+            self._connection.callback(self._db.close)
+            self._db.executescript(_SETTINGS)
+            self._connected = True
 
     def _disconnect(self) -> None:
+        self._connected = False
+        self._connection.close()
+
+    def _release(self) -> None:
         _open.discard(self)
-        self._connections.close()
+        self._disconnect()
+        self._lock.release()
+
+    @contextlib.contextmanager
+    def _checked(self) -> Iterator[None]:
+        """The caller takes the lock itself: a handler that raised could leave one held that was taken here."""
+        with self._naming_errors():
+            self._connect()
+            self._confirm()
+            self._check_head()
+            yield
 
     @contextlib.contextmanager
     def _naming_errors(self) -> Iterator[None]:
@@ -191,15 +250,15 @@ class Queue:
 
     def _take_over(self) -> None:
         """Checks the file, and commits. A killed program can leave a commit that only the kernel holds."""
-        self._db.executescript(_SETTINGS)
+        self._connect()
         self._db.execute("BEGIN IMMEDIATE")
         version = self._value("PRAGMA user_version")
-        if version not in (0, 1, 2) or self._value("PRAGMA integrity_check") != "ok":
+        if version not in (0, 1, 2, _VERSION) or self._value("PRAGMA integrity_check") != "ok":
             raise Damaged(f"{self._path} is damaged, or is from a later release")
         for statement in _TABLES if version == 0 else []:
             self._db.execute(statement)
         count, highest = self._db.execute("SELECT count(*), coalesce(max(number), 0) FROM writes").fetchone()
-        if version == 2:
+        if version in (2, _VERSION):
             text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
             if checksum != _checksum(text) or int(text.split()[1]) != count:
                 raise Damaged(f"{self._path} is damaged")
@@ -210,6 +269,7 @@ class Queue:
             last = max(highest, self._value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"))
             for statement in _ADD_HEAD:
                 self._db.execute(statement)
+        self._db.execute(f"PRAGMA user_version = {_VERSION}")
         self._head = _Head(int(last), count, secrets.token_hex(8), files.process())
         self._commit(self._head)
 
@@ -251,7 +311,7 @@ class Queue:
             self._db.execute("BEGIN IMMEDIATE")
             self._check_head()
             for statement in statements:
-                self._db.execute(*statement)
+                self._db.executemany(*statement)
             self._doubted = head
             self._commit(head)
             self._head, self._doubted = head, None
@@ -267,7 +327,7 @@ class Queue:
             self._db.execute("ROLLBACK")
 
     def _check_head(self) -> None:
-        if self._value("SELECT head FROM head") != str(self._head) or self._value("PRAGMA user_version") != 2:
+        if self._value("SELECT head FROM head") != str(self._head) or self._value("PRAGMA user_version") != _VERSION:
             raise Locked(f"another process has taken {self._path}, or it has been replaced")
 
     def _value(self, query: str, *args: int) -> int | str | None:

@@ -1,6 +1,6 @@
 """What reads return."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -11,6 +11,8 @@ class Record:
     histories: dict[str, int]
     # Cluster time in microseconds, or 0 for never.
     expires_at: int
+    # From get_all: the newest events of each history.
+    events: dict[str, "Page"] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -33,9 +35,10 @@ class Page:
 
 def record_of(body: dict) -> Record:
     def numbers(kind: str) -> dict[str, int]:
-        return {field: int(n) for field, n in body.get(kind, {}).items()}
+        return {name: int(n) for name, n in body.get(kind, {}).items()}
 
-    return Record(numbers("counters"), body.get("states", {}), numbers("histories"), int(body.get("expiresAt", 0)))
+    events = {name: page_of(page) for name, page in body.get("events", {}).items()}
+    return Record(numbers("counters"), body.get("states", {}), numbers("histories"), int(body.get("expiresAt", 0)), events)
 
 
 def page_of(body: dict, cursor: str | None = None) -> Page:

@@ -1,61 +1,56 @@
 """What each answer about an id means. These raise Unavailable while its outcome is unknown."""
 
-import contextlib
-from dataclasses import asdict, replace
-from typing import Callable
+from dataclasses import replace
+from typing import Any
 from urllib.parse import urlencode
 
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
 from .errors import Unavailable
+from .keys import seal_of
 from .outcomes import Expired, Invalid, NotApplied, Outcome, WriteID, outcome_of
 from .response import Response
 from .transport import Patience, Transport
 
 
 def impossible(id: WriteID) -> Invalid | None:
-    """No node takes such an id, so no copy can have applied."""
-    if fits(id.client, MAX_CLIENT_BYTES) and fits(id.key, MAX_KEY_BYTES) and MIN_SEQ <= id.seq <= MAX_SEQ:
-        return None
-    return Invalid(id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time")
+    """Refuses an id that no node takes, or that was made for another key."""
+    if not (fits(id.client, MAX_CLIENT_BYTES) and fits(id.key, MAX_KEY_BYTES) and MIN_SEQ <= id.seq <= MAX_SEQ):
+        return Invalid(id, "MALFORMED", "the id's client or key is empty or too long, or its seq is no time")
+    if id.seal and id.seal != seal_of(id.key):
+        return Invalid(id, "ID_REUSED", "the id was made for another key")
+    return None
 
 
-def send(transport: Transport, id: WriteID, write: dict, patience: Patience, shut_out: Callable[[], None] | None = None) -> Outcome:
-    """shut_out closes the id by other means than its cancel, so that CANCELLED is someone else's decision."""
+def send(transport: Transport, id: WriteID, write: dict[str, Any], patience: Patience) -> Outcome:
     outcome = _post(transport, "/v1/write", id, write, patience)
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
     # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-    if shut_out:
-        shut_out()
     cancelled = cancel(transport, id, patience)
-    if not isinstance(cancelled, NotApplied) or cancelled.cause == "CONDITION_FAILED":
-        return cancelled
-    # The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
-    with contextlib.suppress(Unavailable):
-        if isinstance(_post(transport, "/v1/write", id, write, patience), Invalid):
-            return outcome
-    if shut_out and cancelled.cause == "CANCELLED":
-        return cancelled
-    return NotApplied(id, "NEVER_ARRIVED", f"the write was refused on its way: {outcome.reason}")
+    return outcome if isinstance(cancelled, NotApplied) and cancelled.cause != "CONDITION_FAILED" else cancelled
 
 
 def cancel(transport: Transport, id: WriteID, patience: Patience) -> Outcome:
     outcome = _post(transport, "/v1/cancel", id, {}, patience)
-    if isinstance(outcome, Invalid):  # That is the way's fault, and says nothing of the write.
+    if isinstance(outcome, Invalid):  # That says nothing of the write.
         raise Unavailable(outcome.cause, outcome.reason)
     return outcome
 
 
 def look_up(transport: Transport, id: WriteID, patience: Patience) -> Response:
-    response = transport.call("/v1/outcome?" + urlencode(asdict(id)), None, patience)
+    response = transport.call("/v1/outcome?" + urlencode(_fields_of(id)), None, patience)
     if response.outcome == "INVALID":
         raise Unavailable(response.cause, response.reason)
     return response
 
 
+def _fields_of(id: WriteID) -> dict[str, str]:
+    return {"client": id.client, "seq": str(id.seq), "key": id.key} | ({"lineage": id.lineage} if id.lineage else {})
+
+
 def _post(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Outcome:
-    outcome = outcome_of(id, _ask(transport, path, id, write, patience).body)
-    if not isinstance(outcome, Expired):
+    answer = _ask(transport, path, id, write, patience).body
+    if not isinstance(outcome := outcome_of(id, answer), Expired) or "original" in answer:
         return outcome
     found = look_up(transport, id, patience)
     if found.outcome == "UNKNOWN":
@@ -81,7 +76,7 @@ def _ask(transport: Transport, path: str, id: WriteID, write: dict, patience: Pa
         return found is None and patience.gives_up(last)
 
     try:
-        return transport.call(path, write | asdict(id) | {"seq": str(id.seq)}, replace(patience, gives_up=gives_up))
+        return transport.call(path, write | _fields_of(id), replace(patience, gives_up=gives_up))
     except Unavailable:
         if not too_old:
             raise

@@ -11,22 +11,11 @@ from .errors import Unavailable
 from .monitor import Monitor
 
 _RENEWAL_TIMEOUT = 10.0
-# A token's last moments are so many seconds, or a quarter of its life, and one more for the nodes' clocks.
-_LAST_MOMENTS = 5.0
 
 
 class Token:
     def __init__(self, value: str, renew: Callable[[], str] | None):
         self.value, self.renewal = _checked(value), renew
-
-    def last_moments_left(self, now: int) -> float:
-        """In seconds, and 0 if the cluster's time is not in them, or the token does not tell."""
-        try:
-            claims = json.loads(base64.urlsafe_b64decode(self.value.split(".")[1] + "=="))
-            left = claims["exp"] - now / 1e6
-            return left + 1 if -1 < left < min(_LAST_MOMENTS, (claims["exp"] - claims["iat"]) / 4) else 0
-        except (ValueError, LookupError, TypeError):
-            return 0
 
     def renew(self, refused: str, monitor: Monitor, deadline: float) -> None:
         """Returns once there may be a better token. A renewal that is late is no longer waited for, but still counts."""
@@ -48,6 +37,15 @@ class Token:
             done = monitor.wait_until(lambda: failures, min(deadline, uptime() + _RENEWAL_TIMEOUT))
         if failure := failures[0] if done else "it took too long":
             raise Unavailable("UNAUTHENTICATED", f"the token could not be renewed: {failure}")
+
+
+def times_of(token: str) -> tuple[int, int]:
+    """When it was issued and when it ends, in microseconds, or 0 if it does not tell."""
+    try:
+        claims = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))
+        return int(claims["iat"]) * 10**6, int(claims["exp"]) * 10**6
+    except (ValueError, LookupError, TypeError, OverflowError):
+        return 0, 0
 
 
 def _checked(token: str) -> str:

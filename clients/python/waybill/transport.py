@@ -7,7 +7,7 @@ import random
 import ssl
 import sys
 from dataclasses import dataclass
-from typing import Callable, Iterable, Iterator
+from typing import Any, Callable, Iterable, Iterator
 from urllib.parse import urlencode
 
 from .clock import FRESH, ClusterClock, uptime
@@ -23,9 +23,10 @@ _TRY_ELSEWHERE = ("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE")
 # A node holds a read of a quiet feed for so many seconds, and a connection with it. One that takes _HELD to fail was kept waiting for its shard.
 _FEED_WAIT, _HELD = 10, 2
 # So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
-# to be held in, and as many to poll from. With a write and an outbox, that makes a token's 16.
+# to be held in, and as many to poll from. With a write and a batch, that makes a token's 16.
 _PLACES, _CROWDED_PLACES, _FEED_PLACES = 64, 6, 4
 _LARGE = 8 << 10
+_CROWDED = "the token has as many connections to the node as it may: share one client, or issue the token with more --clients"
 
 
 @dataclass
@@ -60,8 +61,7 @@ class Transport:
 
     def call(self, path: str, body: dict | None, patience: Patience) -> Response:
         """Returns a node's response that no retry would change."""
-        # An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused.
-        data = b"" if body is None else json.dumps(body, ensure_ascii=False).encode(errors="backslashreplace")
+        data = _encode(body)
         backoff, moved, renewed, refused_before, stuck = _FIRST_BACKOFF, False, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
@@ -70,6 +70,8 @@ class Transport:
                     break
                 visit, token, sent = self._link.visit, self.token.value, uptime()
                 last = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
+                if last.garbled:
+                    last = _unknown("UNREACHABLE", f"the request was damaged on its way: {last.reason}")
                 if patience.feed:  # Before the next feed gets this place.
                     stuck |= self._learn(patience.feed, last, sent)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
@@ -88,14 +90,12 @@ class Transport:
                     break  # That says nothing of earlier copies.
                 refused_before = True
                 continue
-            self.clock.hear(last.now, sent, last.window)
+            self.clock.hear(last.now, sent, last.window, last.lineage)
             if last.outcome != "UNKNOWN" or last.cause == "STILL_OPEN":
                 return last
 
             renewed = False
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
-            if last.crowded:
-                self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
             if last.cause in _TRY_ELSEWHERE or last.crowded:
                 self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
@@ -106,12 +106,26 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF)
             if patience.gives_up(last):
                 break
-        error = Unavailable(last.cause, last.reason)
+        error = Unavailable(last.cause, _CROWDED if last.crowded else last.reason)
         error.shard = last.shard
         raise error
 
-    def read(self, path: str, query: dict, patience: Patience) -> dict | None:
-        response = self.call(f"{path}?{urlencode(query)}", None, patience)
+    def once(self, path: str, body: dict[str, Any] | None) -> Response:
+        """Sends a request once. If another node might do better, the next request goes to one."""
+        if self.monitor.closed:
+            return _unknown("UNREACHABLE", "the client is closed")
+        visit = self._link.visit
+        response = self._ask(visit, path, self.token.value, _encode(body), float("inf"), 0)
+        answers = response.body["answers"] if response.status == 200 and path in ("/v1/writes", "/v1/outcomes") else [response.body]
+        refused = response.cause == "UNAUTHENTICATED" or response.cause == "FORBIDDEN" and response.shard is None
+        if refused or response.crowded or all(answer.get("cause") in _TRY_ELSEWHERE for answer in answers):
+            self._link.leave(visit)
+        else:
+            self.clock.stay_above(response.now)
+        return response
+
+    def read(self, path: str, query: dict[str, Any], patience: Patience, *, post: bool = False) -> dict[str, Any] | None:
+        response = self.call(path, query, patience) if post else self.call(f"{path}?{urlencode(query)}", None, patience)
         if response.outcome:
             raise Refused(response.cause, response.reason, int(response.body.get("position", 0)))
         return response.body if response.status == 200 else None
@@ -123,10 +137,6 @@ class Transport:
         if not page.get("events"):
             self.monitor.pause_until(began + random.uniform(0.75, 1.25))
         return page
-
-    def shard_of(self, key: str, patience: Patience) -> int | None:
-        """Any node says so at once, where it would hold a look-up for a shard that is stuck."""
-        return self.call("/v1/time?" + urlencode({"key": key}), None, patience).shard
 
     def refresh_clock(self, patience: Patience) -> None:
         """An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow."""
@@ -201,13 +211,20 @@ class Transport:
             return _unknown("UNREACHABLE", type(error).__name__)  # Its text may quote an echo of the token.
         shard, window = _number(head, "Waybill-Shard"), _number(head, "Waybill-Window")
         try:
-            response = Response(head.status, json.loads(body), shard, head.will_close, window or 0)
+            response = Response(head.status, json.loads(body), shard, head.will_close, window or 0, data or path.partition("?")[2].encode())
             if response.is_from_node(path):
                 self._link.hear(visit, head.getheader("Waybill-Cluster", ""))
+                if response.crowded:
+                    self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
                 return response
         except (ValueError, RecursionError):
             pass
         return _unknown("UNREACHABLE", f"an answer with the status {head.status} did not come from a node, or not whole")
+
+
+def _encode(body: dict[str, Any] | None) -> bytes:
+    """An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused."""
+    return b"" if body is None else json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode(errors="backslashreplace")
 
 
 def _number(head: http.client.HTTPResponse, name: str) -> int | None:

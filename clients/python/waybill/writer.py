@@ -4,6 +4,7 @@ import secrets
 
 from . import settle
 from .errors import Refused, Unavailable
+from .keys import seal_of
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
 from .transport import Patience, Transport
 from .turns import Place, Turns
@@ -20,7 +21,7 @@ class Writer:
     def __init__(self, name: str, transport: Transport):
         self._name, self._transport, self._turns = name, transport, Turns(transport.monitor)
         # These are guarded by the turn, but that any thread may add a doubt.
-        self._identity, self._last_seq = f"{name}/{new_tag()}", 0
+        self._identity, self._last_seq, self._lineage = f"{name}/{new_tag()}", 0, ""
         # The writes that ended as Unknown, and whether a later one has gone ahead although they could not be cancelled.
         self._doubts: dict[WriteID, bool] = {}
 
@@ -28,11 +29,14 @@ class Writer:
         def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
-                id = self._stamp(write["key"], deadline)
+                outcome = self._send(id := self._stamp(write["key"], deadline), write, deadline)
+                # An id that was made before a restore can't apply after it.
+                if isinstance(outcome, NotApplied) and outcome.cause == "NEVER_ARRIVED" and id.lineage != self._transport.clock.lineage:
+                    return self._send(self._stamp(id.key, deadline), write, deadline)
+                return outcome
             except (Unavailable, Refused) as error:
                 self._turns.drop_later(place)
                 return NotApplied(None, "NOT_SENT", error.reason)
-            return self._send(id, write, deadline)
 
         return self._turns.join(write["key"], call)
 
@@ -60,11 +64,12 @@ class Writer:
     def _stamp(self, key: str, deadline: float) -> WriteID:
         clock = self._transport.clock
         self._transport.refresh_clock(Patience(deadline))
-        if clock.far_ahead(self._last_seq):  # Time has stepped back, and an identity's seq must not.
-            self._identity, self._last_seq = f"{self._name}/{new_tag()}", 0
+        # An identity has one lineage, and its seq must not step back with the time.
+        if clock.far_ahead(self._last_seq) or clock.lineage != self._lineage:
+            self._identity, self._last_seq, self._lineage = f"{self._name}/{new_tag()}", 0, clock.lineage
         self._shut_out_doubts(key, deadline)
         self._last_seq = max(self._last_seq + 1, clock.seq())
-        return WriteID(self._identity, self._last_seq, key)
+        return WriteID(self._identity, self._last_seq, key, self._lineage, seal_of(key))
 
     def _shut_out_doubts(self, key: str, deadline: float) -> None:
         """A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel."""

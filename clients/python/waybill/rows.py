@@ -1,0 +1,54 @@
+"""A queued write, as its row in the outbox's file has it."""
+
+import json
+
+from . import outcomes
+from .courier import Json
+from .dispatcher import result_of
+from .machine import Save, Write
+from .outcomes import Outcome, WriteID
+
+_STATE = ("stream", "client", "seq", "void", "lineage", "floor")
+# The room that a row keeps for its id and result, and for each operation's part of that.
+_STATE_ROOM, _OP_ROOM = 512, 32
+
+
+def new_text(write: Json, note: str, save: Save) -> str:
+    """Blanks keep the room for its id and result inside the file, where no other program can take it."""
+    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps(save.key)) + _OP_ROOM * len(write["ops"]))
+
+
+def text_of(write: Json, note: str, save: Save) -> str:
+    """Older rows have a "write". These must not, as 1.0.0 opens a file of any version, and would give that another id."""
+    if not save.result:
+        return json.dumps({"content": write, "note": note, "state": {name: value for name in _STATE if (value := getattr(save, name))}})
+    outcome = result_of(save, save.result)
+    fields = vars(outcome) | {"kind": type(outcome).__name__}
+    return json.dumps({"content": write, "note": note, "id": vars(fields.pop("id")), "outcome": fields})
+
+
+def write_in(row: Json) -> Json:
+    write: Json = row.get("content") or row["write"]
+    return write
+
+
+def outcome_in(row: Json) -> Outcome:
+    fields = row["outcome"] | {"id": WriteID(**row["id"])}
+    outcome: Outcome = getattr(outcomes, fields.pop("kind"))(**fields)
+    return outcome
+
+
+def state_in(number: int, row: Json) -> Write:
+    write = write_in(row)
+    state = Write(number, write["key"], len(json.dumps(write, ensure_ascii=False).encode(errors="backslashreplace")), **row.get("state", {}))
+    if "state" in row:
+        return state
+    # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.
+    state.stream, state.floor = row.get("client", ""), max(row.get("floor", 0) - 1, 0)
+    if "id" in row:
+        client, state.seq = row["id"]["client"], int(row["id"]["seq"])
+        state.stream = state.stream or f"{client.rpartition('/')[0]}/{state.seq:016x}"  # Its backup must come to the same, under any name.
+        state.client = "" if client == state.stream else client
+        if row.get("cancelling"):
+            state.floor = state.seq + 1
+    return state
