@@ -5,22 +5,18 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
-- [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
-- [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
-- [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
@@ -34,6 +30,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
+- [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md). Fixed, but for writes whose claims are on a dead shard.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
@@ -41,7 +38,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
-- [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md). Fixed, but for a remnant.
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md). Fixed, but for writes that are put before their node has found the shard dead.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
@@ -74,6 +70,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
+- [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
@@ -294,6 +291,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
+- [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
+- [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
@@ -370,6 +369,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-old-outbox-under-another-name](restored-old-outbox-under-another-name.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
+- [restored-outbox-drops-a-write](restored-outbox-drops-a-write.md)
 - [restored-outbox-says-cancelled-for-invalid](restored-outbox-says-cancelled-for-invalid.md)
 - [restored-outbox-takes-its-own-cancel](restored-outbox-takes-its-own-cancel.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)

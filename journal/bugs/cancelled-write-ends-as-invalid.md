@@ -1,6 +1,6 @@
 # cancelled-write-ends-as-invalid
 
-**State.** Open.
+**State.** Fixed after 1.1.0.
 
 **Found by** an independent test of the latest fixes. [An earlier fix](restored-outbox-says-cancelled-for-invalid.md) caused it.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A second refusal is taken to show that the write is at fault, also if the id is `CANCELLED`. In a restored file that cancel may be the outbox's own.
 
-**What was tried.** Nothing. To let `CANCELLED` win would undo that fix.
+**Fix.** The refusal of a garbled copy [counts as silence](restored-outbox-drops-a-write.md). After two silences the outbox looks the id up, and hears `CANCELLED`.
 
-**Test.** `test/known/cancelled-write-ends-as-invalid`, which is expected to fail.
+**Test.** `outbox-cancelled-by-a-person` in `clients/conformance`.

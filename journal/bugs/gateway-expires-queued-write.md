@@ -15,6 +15,6 @@ Go's outbox sends writes and look-ups on one stream, where a gateway can't tell 
 
 **Cost.** That look-up, which on a silent link puts off `trouble` by up to 10 s, and two commits in each window.
 
-**What is left.** The outbox still [waits at such a write](oversize-put-wedges-outbox.md).
+**What is left.** Its own shard still [waits at such a write](oversize-put-wedges-outbox.md).
 
 **Test.** `outbox-behind-a-refusal` and `outbox-gets-no-answer` in `clients/conformance`.

@@ -1,15 +1,18 @@
 # many-dead-shards-stop-sqlite-outbox
 
-**State.** Open. A fix was undone.
+**State.** Fixed, but for writes whose claims are on a dead shard.
 
 **Found by** an independent test of the clients.
 
 **How it showed.** Two nodes of five were down. A Java, Python or TypeScript outbox had one write for each of 12 dead shards, and then one for a live shard, which took 57 s.
 
-**Cause.** One sender learnt of each dead shard in turn, by a look-up that a node holds for 4 s. It now asks each twice, as it [can't otherwise tell them from an outage of all](outage-shuffles-sqlite-outbox.md).
+**Cause.** One sender learnt of each dead shard in turn, by a look-up that a node holds for 4 s. 1.1.0 asked each twice, as it [could not otherwise tell them from an outage of all](outage-shuffles-sqlite-outbox.md).
 
 **Tried.** Twelve scouts looked up the shards of the writes behind a dead one, all at once. That took the 57 s to 12.5, but [shuffled the queue after an outage](scouts-shuffle-queue-after-outage.md).
-A short look-up would let writes pass a shard that was only slow for a moment, and the order across shards is promised unless one is silent for seconds.
-A full fix needs a node to say at once that a shard has long had no owner.
 
-**Test.** `test/known/many-dead-shards-stop-sqlite-outbox`, which is expected to fail.
+**Fix.** A node says at once that a shard has long had no owner, and [the outbox](../outbox-claims.md) sends each shard's writes apart from those in trouble. It no longer keeps an order between shards.
+With 101 of 256 shards dead, and a write for each of 60 of them, one for a live shard went on within 14 s in 8 of 9 runs.
+
+**What is left.** A write that was saved without an id needs a claim, and so waits for the shard of its stream's record. A second record would let two copies of a file both win.
+
+**Test.** `outbox-dead-shard` and `outbox-full-queues` in `clients/conformance`. `test/known/many-dead-shards-stop-sqlite-outbox` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # oversize-put-wedges-outbox
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed.
 
 **Found by** an independent test of the clients, by reading.
 
@@ -12,7 +12,7 @@
 
 Taking a gateway's 413 for `INVALID` was not done: one that is set wrongly for a while would end sound writes, where they now wait.
 
-**Cost.** A direct write of that size gets an error at the call, where it ended as invalid. A gateway must still pass what a node would take, or the outbox waits until it does. So does a write that was too large and is already in a file.
+**Cost.** A direct write of that size gets an error at the call, where it ended as invalid. A gateway must still pass what a node would take, or that write waits until it does, with the later ones of its shard.
+In 1.1.0 all shards waited. [Now](../outbox-claims.md) a write that gets no answer is sent alone, and holds up no other shard.
 
-**Test.** `too-large-for-a-gateway` in `clients/conformance`.
-`test/known/oversize-put-wedges-outbox` shows what is left, and is expected to fail.
+**Test.** `too-large-for-a-gateway` and `outbox-write-swallowed` in `clients/conformance`.

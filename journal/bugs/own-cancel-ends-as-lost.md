@@ -1,6 +1,6 @@
 # own-cancel-ends-as-lost
 
-**State.** Open.
+**State.** Fixed after 1.1.0.
 
 **Found by** an independent test of the latest fixes. [An earlier fix](outbox-reissues-a-persons-cancel.md) caused it.
 
@@ -8,6 +8,7 @@
 
 **Cause.** The outbox cancels `seq` + 1, so the id itself has no record. Below a recovery's fence such an id is `LOST`, and not `SUPERSEDED`, and that allows no new one.
 
-**What was tried.** Nothing. `LOST` says that nobody knows, which is never false. To send the write again, the outbox would have to be sure that no sound copy applied in the entries that were lost.
+**Fix.** [The outbox sends no such cancel](restored-outbox-drops-a-write.md). It goes on sending the garbled write.
+If that is still unanswered at a forced recovery, it ends as `LOST`, as any write does: either no sound copy arrived, or one applied on the disks that were lost.
 
-**Test.** `test/known/own-cancel-ends-as-lost`, which is expected to fail.
+**Test.** `outbox-garbled-then-recovered` in `clients/conformance`.

@@ -1,6 +1,6 @@
 # restored-outbox-drops-a-write
 
-**State.** Open.
+**State.** Fixed after 1.1.0.
 
 **Found by** an independent test of the latest fixes.
 
@@ -9,6 +9,8 @@ If a forced recovery comes after the write, a restored outbox may also give `LOS
 
 **Cause.** The note that the cancel is the outbox's own went with the file, and the cluster's record is the same as for a person's.
 
-**What was tried.** Nothing. Writes could take even `seq`s, so that an odd one is the outbox's. But a write that had ended as `INVALID` behind a garbling gateway would then apply from its backup, and so twice if someone had entered it again.
+**Fix.** An `INVALID` has the checksum of the request that the node read, and counts as silence if that differs. So [an outbox](../outbox-claims.md) never cancels a write that it still wants, and any cancel is a decision.
 
-**Test.** `test/known/restored-outbox-drops-a-write`, which is expected to fail.
+Writes could have taken even `seq`s, so that an odd one was the outbox's cancel. But a write that had ended as `INVALID` behind a garbling gateway would then apply from its backup, and so twice if someone had entered it again.
+
+**Test.** `outbox-garbled` in `clients/conformance`.

@@ -8,7 +8,7 @@
 
 **Cause.** The identity's only record is the outbox's own cancel, so the restored write took that id, and its `CANCELLED` passed for a person's.
 
-**Fix.** After `CANCELLED` the second copy is still sent. If it is `INVALID` too, that is the result. A write that was `INVALID` only because a gateway garbled every copy [still ends as `CANCELLED`](restored-outbox-drops-a-write.md) once the gateway is mended.
+**Fix.** After `CANCELLED` the second copy is still sent. If it is `INVALID` too, that is the result. A write that was `INVALID` only because a gateway garbled every copy [still ended as `CANCELLED`](restored-outbox-drops-a-write.md) once the gateway was mended.
 
 **Cost.** One more copy, which can't apply. A malformed write that a person has cancelled ends as `INVALID`.
 

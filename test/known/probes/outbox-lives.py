@@ -1,5 +1,10 @@
 """Runs Python outboxes behind a gateway, one life at a time. The story comes on the standard input."""
-import http.client, http.server, json, os, shutil, subprocess, sys, threading, time
+import http.client
+import http.server
+import os
+import subprocess
+import sys
+import threading
 
 T, CONTROL = os.environ["T"], os.environ["CONTROL"]
 DEVICE = """
@@ -22,14 +27,9 @@ def ask(method, path, body=None):
 class Gateway(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        fault = self.server.faults.get(self.path, "")
-        if "drop" in fault:
+        if self.server.dies and self.path.startswith("/v1/write"):
             return self.server.device.kill()
-        if "cancel" in fault:  # As a person would.
-            ask("POST", "/v1/cancel", json.dumps({name: json.loads(body)[name] for name in ("client", "seq", "key")})).read()
-        answer = ask(self.command, self.path, body[:-5] if "garble" in fault else body or None)
-        if "die" in fault:
-            return self.server.device.kill()
+        answer = ask(self.command, self.path, body or None)
         self.send_response_only(answer.status)
         for header in answer.getheaders():
             self.send_header(*header)
@@ -39,11 +39,11 @@ class Gateway(http.server.BaseHTTPRequestHandler):
     do_POST = do_GET
 
 
-def live(folder, library="clients/python", **faults):
-    """Returns how the folder's one write ended, or nothing if a fault killed the device. The faults are for `write` and `cancel`."""
+def live(folder, library="clients/python", dies=False):
+    """Returns how the folder's one write ended, or nothing if the device dies as the write leaves."""
     os.makedirs(f"{T}/{folder}", exist_ok=True)
     gateway = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
-    gateway.faults = {"/v1/" + call: fault for call, fault in faults.items()}
+    gateway.dies = dies
     command = [sys.executable, "-Bc", DEVICE, f"{T}/{folder}/o.db", f"http://127.0.0.1:{gateway.server_port}"]
     device = gateway.device = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": library}, stdout=subprocess.PIPE, text=True)
     threading.Thread(target=gateway.serve_forever, daemon=True).start()
