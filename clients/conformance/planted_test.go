@@ -30,7 +30,7 @@ var plantedBugs = []struct {
 	{
 		"expired-write-issued-again", "machine/answers.py",
 		map[string]string{"e.answer = answer\n": "e.answer = answer = Answer('NOT_APPLIED', 'NEVER_ARRIVED') if m.latest() > e.seq + 5e6 else answer\n"},
-		"outbox-offline", `"12000", "3"`,
+		"outbox-offline", `"16000", "4"`,
 	},
 	{
 		"seq-from-the-wall-clock", "clock.py",

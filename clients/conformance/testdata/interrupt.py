@@ -67,6 +67,7 @@ def on_the_outboxs_thread(frame, event, function):
 
 
 # A put spends its time in SQLite, which runs on the outbox's thread. There Ctrl-C must end the program, queue nothing, and spare other puts.
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A program that a shell starts in the background ignores it.
 with socket.create_server(("127.0.0.1", 0)) as node, ThreadPoolExecutor(1) as other_thread:
     other_thread.submit(int).result()
     for nth in itertools.count(1):
