@@ -44,3 +44,11 @@ One order for the whole link means that each loss holds all up for about a round
 ## Clients and snapshots
 
 Neither is braided. A snapshot has a connection of its own, and eight run at once.
+A client has a connection to each owner's node, and its calls in flight bound it before cubic does. One hub server alone, with `bench --regions 12ms,20ms,25ms --hubs 1`:
+
+| Calls in flight, writes a second | p99 with no loss | At 0.1% |
+|---|---|---|
+| 256, the default; 4,000 | 62 | 61 |
+| 4,096; 30,000 | 71 | 206 |
+
+So only a client that sends some 10,000 writes a second to each distant node feels it, and two clients have twice the room. A braid in four libraries is not worth that.
