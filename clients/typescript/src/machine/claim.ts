@@ -1,0 +1,141 @@
+// A write that was saved without an id gets it by a conditional write to its stream's record, which only one copy of the file can win.
+
+import { claimOf, eventOf } from "./event.js";
+import type { Flight } from "./flight.js";
+import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.js";
+import { cleared } from "./lookback.js";
+import type { Machine } from "./machine.js";
+import { divide, type Answer, type Reply } from "./messages.js";
+import { takeID } from "./settle.js";
+
+/** It bounds the claims and reads under way. The files of older libraries have a stream for each write. */
+const maxRecordCalls = 8;
+
+/** Makes the calls for the streams at the lanes' fronts. */
+export function claim(m: Machine, lanes: Lane[]): void {
+  const lanesOf = new Map<Stream, Lane[]>();
+  for (const l of lanes) {
+    const its = lanesOf.get(l.writes[0].stream) ?? [];
+    its.push(l);
+    lanesOf.set(l.writes[0].stream, its);
+  }
+  let calls = [...m.flights.values()].filter((f) => f.stream).length;
+  for (const [s, its] of lanesOf) {
+    if (s.busy || calls === maxRecordCalls || !m.due(s.retryAt)) {
+      continue;
+    }
+    if (s.stale) { // The page starts with the last claim that is known, to show that it is still there.
+      s.stale = false;
+      m.launch({ kind: "read", stream: s.name, position: Math.max(s.claims, 1) }, { stream: s });
+    } else {
+      claimIDs(m, s, unclaimed(m, its));
+    }
+    calls += s.busy ? 1 : 0;
+  }
+}
+
+/** Whether new ids would expire, or be fenced, together with those that l has. */
+export function takesIDs(m: Machine, l: Lane): boolean {
+  const [seq, span] = [m.nextSeq(), divide(m.grace(), 2)];
+  const isOpen = (e: Entry): boolean => !e.answer && !e.invalid && !e.expired && !e.isListed();
+  return !l.inTrouble() && !m.dead.has(l.shard) &&
+    l.ids().every((e) => isOpen(e) && e.state.lineage === m.lineage && e.state.seq < seq && seq - e.state.seq <= span);
+}
+
+/** Returns the oldest writes of these lanes that may get ids now, as far as there is room. */
+function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
+  let room = m.limit - m.used;
+  if (room <= 0 || m.inLastMoments()) {
+    return [];
+  }
+  const writes: Entry[] = [];
+  for (const l of lanes) {
+    const count = l.ids().length;
+    if (count === l.writes.length || (count === 0 && l.busy) || !takesIDs(m, l)) {
+      continue;
+    }
+    for (const e of l.writes.slice(count, count + room)) {
+      if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || !cleared(m, l, e)) {
+        break;
+      }
+      writes.push(e);
+    }
+  }
+  writes.sort(byNumber);
+  let count = 0;
+  for (; count < writes.length && room > 0; count++) {
+    room -= writes[count].weight;
+  }
+  return writes.slice(0, count);
+}
+
+/** The claim has an identity of its own, as it would shut out the stream's writes to the record's shard. */
+function claimIDs(m: Machine, s: Stream, writes: Entry[]): void {
+  if (writes.length === 0) {
+    return;
+  }
+  // One more, as a search must not ask for this very id: if its record says LOST, that would pass for no sign.
+  const seq = writes.reduce((least, { state }) => m.above(m.above(least, state.floor), state.seq), m.nextSeq()) + 1;
+  m.high = seq + writes.length - 1;
+  m.used += weightOf(writes);
+  s.claimedAt = m.now;
+  const [tag, name, lineage] = [m.config.tag(), s.name.slice(0, s.name.lastIndexOf("/") + 1), m.lineage];
+  const event = eventOf({ tag, seq, lineage, numbers: writes.map((e) => e.number) });
+  m.launch({ kind: "claim", stream: s.name, client: name + tag, seq, lineage, from: s.last, to: tag, event }, { stream: s, entries: writes });
+}
+
+export function claimAnswered(m: Machine, f: Flight, { seq, event }: { seq: number; event: string }, a?: Answer): void {
+  const s = f.stream!;
+  if (a?.outcome !== "APPLIED") {
+    return streamFailed(m, f, a);
+  }
+  learn(m, s, event);
+  for (const l of m.lanes.values()) { // A lane whose ids have failed meanwhile takes these in their turn.
+    const ids = l.ids();
+    if (l.writes[0].stream !== s || ids.length === 0 || ids.some((e) => e.isListed())) {
+      continue;
+    }
+    for (const e of l.writes.slice(ids.length, ids.length + f.entries.length)) {
+      if (e.stream !== s || e.hasID() || e.listedSeq < seq || e.listedSeq >= seq + f.entries.length) {
+        break;
+      }
+      takeID(m, e);
+    }
+  }
+}
+
+export function readAnswered(m: Machine, f: Flight, r?: Reply, refusal?: Answer): void {
+  const s = f.stream!;
+  if (!r || r.refusal) {
+    return streamFailed(m, f, refusal);
+  }
+  const events = r.events ?? [];
+  if (s.claims > 0 && (events.length === 0 || claimOf(events[0]).tag !== s.last)) {
+    [s.claims, s.last, s.stale] = [0, "", true]; // A recovery or a restore has lost it.
+    return;
+  }
+  events.slice(s.claims > 0 ? 1 : 0).forEach((event) => learn(m, s, event));
+  s.stale ||= Boolean(r.more);
+  s.trouble = undefined;
+}
+
+/** Takes the stream's next claim. */
+function learn(m: Machine, s: Stream, event: string): void {
+  const { tag, seq, lineage, numbers } = claimOf(event);
+  [s.claims, s.last, s.failures, s.retryAt, s.trouble] = [s.claims + 1, tag, 0, 0, undefined];
+  numbers.forEach((number, i) => {
+    const e = m.entries.get(number);
+    if (e?.stream === s) {
+      [e.listedSeq, e.listedLineage] = [seq + i, lineage];
+    }
+  });
+}
+
+/** It pauses only from the second time on, as the first claim of an opening often fails. */
+function streamFailed(m: Machine, f: Flight, a?: Answer): void {
+  const s = f.stream!;
+  if (a && (a.stuck || a.cause === "RESTORING" || (a.outcome === "INVALID" && a.cause !== "UNAUTHENTICATED"))) {
+    s.trouble = a;
+  }
+  [s.stale, s.retryAt] = [true, f.sentAt + m.pause(s.failures++, s.trouble)];
+}

@@ -1,0 +1,126 @@
+// What goes into the machine and comes out. All times are in microseconds, and all numbers are whole and under 2^53.
+
+export const millisecond = 1000;
+export const second = 1000 * millisecond;
+export const hour = 3600 * second;
+
+export const divide = (a: number, b: number): number => Math.trunc(a / b);
+
+export interface Config {
+  name: string;
+  /** Bounds the unanswered ids, apart from those of stuck shards. */
+  maxInFlight: number;
+  /** Scales each pause, in thousandths. */
+  jitter: number;
+  /** Returns a new random text. */
+  tag: () => string;
+}
+
+/** What the file keeps of a write's progress. */
+export interface State {
+  /** Its identity. One that 1.0.0 queued may have none yet. */
+  stream: string;
+  /** Set if 1.0.0 gave it an id under another identity. */
+  client: string;
+  /** That of its latest id, or 0. Void says that this id can never apply. */
+  seq: number;
+  void: boolean;
+  /** That of its id. Without an id, the latest under which the write is known not to have been sent. */
+  lineage: string;
+  /** At or above each record that the file can account for, of this stream in this shard. */
+  floor: number;
+}
+
+export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };
+
+export const hasID = (state: State): boolean => state.seq !== 0 && !state.void;
+
+export interface Write {
+  number: number;
+  key: string;
+  /** About how many bytes it takes in a request. */
+  size: number;
+  state: State;
+}
+
+export interface Save extends Write {
+  /** It settles the write, which the machine has then forgotten. */
+  result?: Answer;
+}
+
+export interface Answer {
+  outcome: string;
+  cause?: string;
+  reason?: string;
+  position?: number;
+  stuck?: boolean;
+  checksum?: string;
+  /** The machine passes these on. */
+  results?: unknown[];
+}
+
+/** An id, for the key and the operations of a queued write. */
+export interface Item {
+  number: number;
+  client: string;
+  seq: number;
+  lineage?: string;
+  after?: number;
+}
+
+export type ItemsKind = "send" | "look" | "cancel";
+
+export type Request =
+  | { kind: "greet"; client: string }
+  | { kind: ItemsKind; items: Item[] }
+  | { kind: "claim"; stream: string; client: string; seq: number; lineage: string; from: string; to: string; event: string }
+  | { kind: "read"; stream: string; position: number };
+
+/** It is sent once, and never again by the driver: a late copy could pass an expired write. */
+export type Call = Request & { id: number };
+
+/** What a node said to a call. Anything else is silence. */
+export interface Reply {
+  now?: number;
+  lineage?: string;
+  /** The call was refused whole. */
+  refusal?: Answer;
+  /** That of the request as it was sent. */
+  checksum?: string;
+  /** One for each item, or one for a claim. */
+  answers?: Answer[];
+
+  // These answer a greeting.
+  shards?: number;
+  window?: number;
+  writable?: boolean;
+  stuckShards?: number[];
+
+  // These answer a read.
+  events?: string[];
+  more?: boolean;
+}
+
+/** The work of one step. */
+export interface Output {
+  /** They go into one commit, and include the puts. */
+  saves: Save[];
+  /** They are made once that has succeeded. */
+  calls: Call[];
+  /** When the next step is due if nothing happens, or 0. */
+  wakeAt: number;
+  /** Why writes wait, if that is more than being offline. Troubled is the first of those, or 0 for all. */
+  trouble?: Answer;
+  troubled: number;
+}
+
+export const isTokenCause = (a: Answer): boolean => a.cause === "UNAUTHENTICATED" || a.cause === "FORBIDDEN";
+
+/** Whether a is about a request that was damaged on its way. A node refuses a token before it reads the request. */
+export function garbled(a: Answer, checksum = ""): boolean {
+  return a.outcome === "INVALID" && (a.checksum ?? "") !== checksum && !(!a.checksum && isTokenCause(a));
+}
+
+export function refusesToken(a: Answer | undefined, r: Reply | undefined): boolean {
+  return a !== undefined && isTokenCause(a) && !garbled(a, r?.checksum);
+}

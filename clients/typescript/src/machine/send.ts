@@ -1,0 +1,120 @@
+// The calls for writes that have ids, and for those that must be looked for.
+
+import type { Load } from "./flight.js";
+import { weightOf, type Entry, type Lane } from "./lane.js";
+import { needsSearch, searchItem } from "./lookback.js";
+import type { Machine } from "./machine.js";
+import type { Item, ItemsKind } from "./messages.js";
+import { isDecision } from "./settle.js";
+
+// A node's limits on a batch, and ours, which only its last write may pass.
+const maxItems = 1000;
+export const maxRequest = 2 << 20;
+const batchBytes = 128 << 10;
+/** It bounds the calls under way for sound lanes, and as many again for those in trouble. */
+const maxBatches = 4;
+
+class Batch implements Load {
+  readonly items: Item[] = [];
+  readonly entries: Entry[] = [];
+  readonly lanes: Lane[] = [];
+  bytes = 0;
+
+  constructor(readonly apart: boolean) {}
+
+  add(l: Lane, e: Entry, item: Item): void {
+    this.items.push(item);
+    this.entries.push(e);
+    this.lanes.push(l);
+    this.bytes += e.size;
+  }
+}
+
+export function send(m: Machine, lanes: Lane[]): void {
+  const ready = lanes.filter((l) => !l.busy && m.due(l.retryAt));
+  sendLanes(m, ready.filter((l) => !l.inTrouble()), false);
+  sendLanes(m, ready.filter((l) => l.inTrouble()).sort((a, b) => a.retryAt - b.retryAt), true);
+}
+
+/** The first lane that is left gets the next call, and all others join it that need the same. */
+function sendLanes(m: Machine, lanes: Lane[], apart: boolean): void {
+  let [calls, room] = [0, m.limit];
+  for (const f of m.flights.values()) {
+    if (f.apart === apart) {
+      calls++;
+      room -= f.call.kind === "send" && !apart ? weightOf(f.entries) : 0;
+    }
+  }
+  for (let i = 0; i < lanes.length && calls < maxBatches; i++) {
+    const kind = nextCall(m, lanes[i]);
+    if (!kind || (kind === "send" && room <= 0)) {
+      continue;
+    }
+    const b = new Batch(apart);
+    for (const l of lanes.slice(i)) {
+      const alone = kind === "cancel" || (kind === "send" && l.silences > 1);
+      if (nextCall(m, l) !== kind || (alone && b.items.length > 0)) {
+        continue;
+      }
+      if (kind === "send") {
+        room = addWrites(b, l, room);
+      } else {
+        addIDs(m, b, l, kind);
+      }
+      if (alone) {
+        break;
+      }
+    }
+    if (b.items.length > 0) {
+      m.launch({ kind, items: b.items }, b);
+      calls++;
+    }
+  }
+}
+
+function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
+  if (l.busy) {
+    return undefined;
+  }
+  const ids = l.ids();
+  if (ids.length === 0 && needsSearch(m, l)) {
+    return "look";
+  }
+  let failed = false; // Behind an id that has failed, a write must not be helped to apply.
+  for (const e of ids) {
+    if (e.answer) {
+      failed ||= !isDecision(e.answer);
+    } else if (failed || e.expired || e.state.seq + m.window < m.latest()) {
+      return "look";
+    } else if (e.invalid || e.size > maxRequest) {
+      return "cancel";
+    } else { // A gateway may refuse only this write, or lose its answers.
+      return l.silences > 0 && l.silences % 2 === 0 ? "look" : "send";
+    }
+  }
+  return undefined;
+}
+
+/** Returns the room that is left. A lane in trouble sends only its first. */
+function addWrites(b: Batch, l: Lane, room: number): number {
+  let after = 0;
+  for (const e of l.unanswered()) {
+    const full = room <= 0 || b.items.length === maxItems || b.bytes >= batchBytes || (b.items.length > 0 && e.size >= batchBytes);
+    if (full || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== 0)) {
+      break;
+    }
+    b.add(l, e, e.item(after));
+    room -= e.weight;
+    after = e.state.seq;
+  }
+  return room;
+}
+
+/** Look-ups and cancels are small, so more fit. */
+function addIDs(m: Machine, b: Batch, l: Lane, kind: ItemsKind): void {
+  const [open, room] = [l.unanswered(), Math.min(4 * m.limit, maxItems) - b.items.length];
+  if (open.length === 0 && room > 0) {
+    b.add(l, l.writes[0], searchItem(m, l));
+  }
+  open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => b.add(l, e, e.item(0)));
+}

@@ -1,0 +1,137 @@
+// An id is void once the cluster says that no copy arrived and none now can. Any other final answer is its write's result.
+
+import type { Entry, Lane } from "./lane.js";
+import { wasFound } from "./lookback.js";
+import type { Machine } from "./machine.js";
+import type { Answer } from "./messages.js";
+
+const sentElsewhere: Answer = {
+  outcome: "EXPIRED",
+  reason: "another copy of the outbox's file may have sent this write, under an id that is no longer known",
+};
+
+/** Whether a is a write's result, whatever else is known. */
+export function isDecision(a: Answer): boolean {
+  return a.outcome !== "EXPIRED" && a.cause !== "NEVER_ARRIVED" && a.cause !== "SUPERSEDED";
+}
+
+/** Whether e's id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too. */
+function neverArrived(e: Entry, a: Answer): boolean {
+  return a.cause === "NEVER_ARRIVED" || (a.cause === "SUPERSEDED" && e.state.client !== "");
+}
+
+/** Whether e's answer may be outdated by an id that another copy of the file has claimed. */
+export function needsRecord(e: Entry, a: Answer): boolean {
+  return !isDecision(a) && !neverArrived(e, a);
+}
+
+/** Does all for l that needs no call. */
+export function settle(m: Machine, l: Lane): void {
+  while (l.writes.length > 0) {
+    const first = l.writes[0];
+    if (first.result) {
+      dropFirst(m, l);
+    } else if (first.hasID() && first.answer && isDecision(first.answer)) {
+      finish(m, first, first.answer);
+    } else if (first.hasID()) {
+      if (!resolve(m, l)) {
+        return;
+      }
+    } else if (!first.stream.known()) {
+      return;
+    } else if (first.isListed()) {
+      takeListed(m, l);
+    } else if (wasFound(m, l)) {
+      finish(m, first, sentElsewhere);
+    } else {
+      return;
+    }
+  }
+}
+
+export function takeID(m: Machine, e: Entry): void {
+  Object.assign(e.state, { seq: e.listedSeq, lineage: e.listedLineage, void: false });
+  m.raiseHigh(e.state.seq);
+  m.changed.add(e);
+}
+
+function finish(m: Machine, e: Entry, result: Answer): void {
+  e.result = result;
+  m.entries.delete(e.number);
+  m.changed.add(e);
+}
+
+/** The next write is left a floor above the first one's record. An id above that does as well. */
+function dropFirst(m: Machine, l: Lane): void {
+  const [first, next] = [l.writes.shift()!, l.writes.at(0)];
+  const floor = Math.max(first.state.seq, first.state.floor);
+  if (next?.stream === first.stream && floor > next.state.floor && (!next.hasID() || floor > next.state.seq)) {
+    next.state.floor = floor;
+    m.changed.add(next);
+  }
+}
+
+/** This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit. */
+function resolve(m: Machine, l: Lane): boolean {
+  const ids = l.ids();
+  let floor = 0;
+  for (const e of ids) {
+    const a = e.answer;
+    if (!a || (!e.stream.known() && (needsRecord(e, a) || a.outcome === "APPLIED" || a.cause === "CONDITION_FAILED"))) {
+      return false;
+    }
+    floor = Math.max(floor, e.state.floor, m.farAhead(e.state.seq) ? m.earliest() : e.state.seq);
+  }
+  // A later write was decided, or may have been.
+  let [passed, doubted] = [false, false];
+  // The file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+  let explained = ids.some((e) => e.listedSeq > e.state.seq || e.state.floor > e.state.seq);
+  for (const e of [...ids].reverse()) {
+    const a = e.answer!;
+    if (a.cause === "CANCELLED" || a.outcome === "INVALID") {
+      finish(m, e, a);
+      explained = true;
+    } else if (!isDecision(a) && e.listedSeq > e.state.seq) {
+      makeVoid(m, e, floor);
+    } else if (a.outcome === "EXPIRED") {
+      finish(m, e, a);
+      doubted = true;
+    } else if (isDecision(a) || passed) {
+      finish(m, e, a);
+      passed = true;
+    } else if (neverArrived(e, a)) {
+      makeVoid(m, e, floor);
+    } else if (explained && !doubted) {
+      makeVoid(m, e, floor);
+      e.state.lineage = ""; // It must be looked for above the floor.
+    } else {
+      finish(m, e, sentElsewhere);
+      doubted = true;
+    }
+  }
+  const next = l.writes.at(ids.length);
+  if (next?.stream === ids[0].stream) {
+    next.state.floor = Math.max(next.state.floor, floor);
+    m.changed.add(next);
+  }
+  l.writes = l.writes.filter((e) => !e.result);
+  l.search = {};
+  return true;
+}
+
+function makeVoid(m: Machine, e: Entry, floor: number): void {
+  Object.assign(e.state, { void: true, client: "", floor });
+  [e.answer, e.invalid, e.expired] = [undefined, undefined, false];
+  m.changed.add(e);
+}
+
+/** Gives the writes at l's front the ids that the record has for them. */
+function takeListed(m: Machine, l: Lane): void {
+  for (const e of l.writes) {
+    if (e.stream !== l.writes[0].stream || e.hasID() || !e.isListed()) {
+      break;
+    }
+    takeID(m, e);
+  }
+  l.search = {};
+}
