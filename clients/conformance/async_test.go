@@ -28,8 +28,6 @@ var asyncCases = []testCase{
 // withoutAsync has the libraries that have no such writes. Go's go on the stream, and have tests of their own.
 var withoutAsync = []string{
 	"go",
-
-	"typescript",
 }
 
 func (d *driver) writeAsync(key string, ops ...object) (number int) {

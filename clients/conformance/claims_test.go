@@ -35,9 +35,7 @@ var claimCases = []testCase{
 }
 
 // withoutClaims has the libraries whose outboxes do not claim their ids yet.
-var withoutClaims = []string{
-	"typescript",
-}
+var withoutClaims = []string{}
 
 // beforeClaims has the cases that play a node's part in those outboxes' steps. They go with the last of them.
 var beforeClaims = []string{

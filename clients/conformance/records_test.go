@@ -23,8 +23,6 @@ var withoutRecords = []string{
 	"go",
 
 	"go",
-
-	"typescript",
 }
 
 func manyRecords(t *testing.T, r *rig) {

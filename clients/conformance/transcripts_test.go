@@ -12,7 +12,8 @@ import (
 var replays = map[string]string{
 	"java": "java -cp $JARS:waybill.jar $CLIENTS/conformance/drivers/Replay.java",
 
-	"python": "PYTHONPATH=site /usr/bin/python3 $CLIENTS/conformance/drivers/replay.py",
+	"python":     "PYTHONPATH=site /usr/bin/python3 $CLIENTS/conformance/drivers/replay.py",
+	"typescript": "node $CLIENTS/conformance/drivers/replay.mjs node_modules/@parcelwise/waybill/dist",
 }
 
 func TestTranscripts(t *testing.T) {

@@ -17,6 +17,7 @@ var upgraded = []string{
 	"java",
 
 	"python",
+	"typescript",
 }
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.
@@ -30,7 +31,7 @@ func TestOutboxesOfOlderReleases(t *testing.T) {
 				t.Parallel()
 				_, newer := install(t, language)
 				dir := t.TempDir()
-				shell(t, dir, "git -C $CLIENTS/.. archive "+commit+" clients | tar -x")
+				shell(t, dir, "git -C $CLIENTS/.. archive "+commit+" clients | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/")
 				older := shell(t, dir, installs[language], "CLIENTS="+dir+"/clients")
 				for _, at := range []moment{leaving, answered} {
 					upgradeOutbox(t, newRig(t, older, time.Hour, 1), at, newer)

@@ -8,6 +8,7 @@ import * as waybill from "@parcelwise/waybill";
 import { Outbox } from "@parcelwise/waybill/outbox";
 
 let client, outbox, timeout;
+const started = [];
 
 const number = (value) => (typeof value === "string" ? BigInt(value) : value);
 
@@ -32,18 +33,28 @@ const verbs = {
     timeout = timeout_ms;
   },
   write: ({ key, ops, then }) => client.write(key, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
+  async write_async({ key, ops, then }) {
+    await client.room();
+    return { number: started.push(client.writeAsync(key, ops.map(opOf), { followUps: followUpsOf(then) })) };
+  },
+  wait_async: ({ number }) => started[number - 1],
   retry: ({ id, ops, then }) => client.retry(id, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
   cancel: ({ id }) => client.cancel(id, inTime()),
   outcome: ({ id }) => client.outcome(id, inTime()),
   get: ({ key }) => client.get(key),
+  async records({ keys, field, limit }) {
+    return { records: (await client.getAll(keys, { last: limit })).map((record) => ({ ...record, events: record?.events[field]?.events })) };
+  },
   history: ({ key, field, from, limit }) => client.history(key, field, { from: BigInt(from), limit }),
   newest: ({ key, field, limit }) => client.newest(key, field, limit),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
-  put: ({ key, ops, then, note }) => ({ number: outbox.put(key, ops.map(opOf), { note, followUps: followUpsOf(then) }) }),
+  async put({ key, ops, then, note, ticket }) {
+    return { number: await outbox[ticket ? "putAsync" : "put"](key, ops.map(opOf), { note, followUps: followUpsOf(then) }) };
+  },
   last: () => ({ number: outbox.last() }),
   wait: ({ number }) => outbox.wait(number),
   forget: ({ number }) => outbox.forget(number),
-  status: () => ({ trouble: String(outbox.trouble ?? "") }),
+  status: () => ({ trouble: String((outbox ?? client).trouble ?? "") }),
   read_file: ({ file }) => void readFileSync(file),
   close: () => (outbox ?? client).close(),
 };

@@ -1,11 +1,12 @@
 // The calls that a program makes.
 
+import { AsyncWriter } from "./async.js";
 import { fits, integer, maxClientBytes, maxKeyBytes, text } from "./checks.js";
 import { content, type FollowUp, type Op } from "./ops.js";
 import { copyOf, outcomeOf, type Body, type Outcome, type WriteID } from "./outcomes.js";
-import { pageOf, recordOf, type Page, type StoredRecord } from "./reads.js";
+import { pageOf, recordOf, withEventsOf, type Page, type RecordWithEvents, type StoredRecord } from "./reads.js";
 import * as settle from "./settle.js";
-import { Transport, type TransportOptions } from "./transport.js";
+import { bodyOf, Transport, type TransportOptions } from "./transport.js";
 import { newTag, Writer } from "./writer.js";
 
 export interface ClientOptions extends TransportOptions {
@@ -23,6 +24,7 @@ export interface WriteOptions extends CallOptions {
 }
 
 const maxPageEvents = 1000;
+const maxRecords = 1000;
 
 const signalOf = (options: CallOptions) => options.signal ?? AbortSignal.timeout(30_000);
 
@@ -34,6 +36,7 @@ export class Client {
   readonly #name: string;
   readonly #transport: Transport;
   readonly #writer: Writer;
+  readonly #async: AsyncWriter;
 
   static {
     partsOf = (client) => ({ name: client.#name, transport: client.#transport });
@@ -46,11 +49,30 @@ export class Client {
     }
     this.#transport = new Transport(options);
     this.#writer = new Writer(this.#name, this.#transport);
+    this.#async = new AsyncWriter(this.#name, this.#transport);
+  }
+
+  /** Why asynchronous writes are not going out, if they are not. Being offline counts only after 30 s. */
+  get trouble(): Error | undefined {
+    return this.#async.trouble;
   }
 
   /** Applies ops to one record, all or none, and retries until it has a final answer or the signal comes. */
   async write(key: string, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
     return this.#writer.write(content(key, ops, options), signalOf(options));
+  }
+
+  /**
+   * Starts a write beside any others that this has started. They go in batches, and those to one key apply in the order of the calls.
+   * It has no deadline, and ends as UNKNOWN only at a close. A bad argument throws at once, and so does a full queue: see room.
+   */
+  writeAsync(key: string, ops: readonly Op[], options: { followUps?: readonly FollowUp[] } = {}): Promise<Outcome> {
+    return this.#async.write(content(key, ops, options));
+  }
+
+  /** Returns once fewer than 10,000 asynchronous writes wait, with one more counted for each 4 KiB. At twice as many, writeAsync throws QueueFull. */
+  room(): Promise<void> {
+    return this.#async.room();
   }
 
   /** Returns an id to save, and then give to retry. It ages from now on, so this waits while offline. */
@@ -84,6 +106,18 @@ export class Client {
   async get(key: string, options: CallOptions = {}): Promise<StoredRecord | undefined> {
     const body = await this.#transport.read("/v1/record", { key: text(key) }, { signal: signalOf(options), inLine: true });
     return body && recordOf(body);
+  }
+
+  /** Reads up to 1,000 records in one request, each with the `last` events of its histories. Undefined means never written. */
+  async getAll(keys: readonly string[], options: CallOptions & { last?: number } = {}): Promise<(RecordWithEvents | undefined)[]> {
+    if (keys.length > maxRecords || !keys.every((key) => fits(text(key), maxKeyBytes))) {
+      throw new RangeError(`a call reads at most ${maxRecords} records, and a key has 1 to ${maxKeyBytes} bytes`);
+    }
+    if (keys.length === 0) {
+      return [];
+    }
+    const request = { keys, last: Number(integer(options.last ?? 0, 0n, BigInt(maxPageEvents))) };
+    return bodyOf(await this.#transport.call("/v1/records", request, { signal: signalOf(options), inLine: true }))!.records.map(withEventsOf);
   }
 
   /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100. */
@@ -125,6 +159,7 @@ export class Client {
 
   /** Ends all retrying. A write that has left ends as UNKNOWN, and one that waits for its turn as not sent. */
   close(): void {
+    this.#async.close();
     this.#transport.close();
   }
 

@@ -10,7 +10,18 @@ export function uptime(): number {
   return os.uptime() * 1000;
 }
 
+let slept = -Infinity;
+
+/** That clock in microseconds. Uptime is too coarse for those, so it only tells how far performance.now has fallen behind. */
+export function micros(): number {
+  const [coarse, fine] = [uptime(), performance.now()];
+  slept = Math.max(slept, coarse - fine);
+  return Math.floor(1000 * (fine + slept));
+}
+
 export class ClusterClock {
+  /** It names the cluster and its latest recovery, and goes with each new id. */
+  lineage = "";
   #now = 0n;
   #asked = -Infinity;
   #heard = 0;
@@ -19,11 +30,12 @@ export class ClusterClock {
   #window = 0;
 
   /** Takes the time from the answer to a request that was sent at the given uptime. */
-  hear(now: bigint, asked: number, window = 0): void {
+  hear(now: bigint, asked: number, window = 0, lineage = ""): void {
     this.#window = window || this.#window;
     if (now > this.#now || (now > 0n && asked >= this.#asked)) {
       const [behind, maxLeap] = [Number(this.#highest - now), 1e6 * (5 + this.#window / 30)];
       this.#highest = behind > 0 && behind < maxLeap ? this.#highest : now;
+      this.lineage = lineage || this.lineage;
       [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
     }
   }

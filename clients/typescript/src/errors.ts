@@ -40,6 +40,9 @@ export class Damaged extends Error {}
 /** The outbox did not take the write. Forget some results first, or make room on its disk. */
 export class OutboxFull extends Error {}
 
+/** The client did not take an asynchronous write, as too many wait. */
+export class QueueFull extends Error {}
+
 /** The disk failed in a put, which may have been queued all the same. Don't put it again until last has said that it was not. */
 export class InDoubt extends Error {}
 

@@ -10,6 +10,9 @@ import { Damaged, Locked, OutboxFull } from "./errors.js";
 const smallestDatabase = 512;
 const roomStep = 4 << 10;
 
+/** Whole steps of random bytes, as zeros may take no room. */
+const filler = (least: number): Buffer => randomBytes(Math.ceil(least / roomStep) * roomStep);
+
 /** Follows links, also to a file that is yet to be made. Node's own functions would cancel ".." before following the link in front of it. */
 export function realPath(path: string): string {
   if (fs.existsSync(path)) {
@@ -77,34 +80,37 @@ export class Room {
     this.#journal = `${path}-journal`;
   }
 
+  /** If it throws, it has taken nothing. */
   keep(size: number, atMost: boolean): void {
-    if (atMost && this.size() > size + 2 * roomStep) {
+    const kept = this.size();
+    if (atMost && kept > size + 2 * roomStep) {
       this.cutTo(size);
     }
     try {
-      while (this.size() < size) {
-        fs.appendFileSync(this.#path, randomBytes(roomStep)); // Zeros may take no room.
+      if (kept < size) {
+        fs.appendFileSync(this.#path, filler(size - kept));
       }
     } catch (error) {
+      this.cutTo(kept);
       throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);
     }
   }
 
   /** SQLite keeps its journal, and ignores what lies behind the last commit's part. */
-  lengthenJournal(size: number): void {
-    try {
-      const length = fs.statSync(this.#journal).size;
-      if (length > 0 && length < size) {
-        fs.appendFileSync(this.#journal, randomBytes(size - length + roomStep));
-      }
-    } catch {
-      // Then the room must do.
-    }
+  journalLacks(size: number): number {
+    const length = fs.statSync(this.#journal).size;
+    return length > 0 ? size - length : 0;
   }
 
-  /** Frees so much and a quarter of the rest. All at once might go to another program. */
-  give(size: number): void {
-    this.cutTo(Math.floor(Math.max(this.size() - size, 0) * 0.75));
+  lengthenJournal(by: number): void {
+    fs.appendFileSync(this.#journal, filler(by));
+  }
+
+  /** Frees so much and a quarter of the rest, and returns whether there was any. All at once might go to another program. */
+  give(size: number): boolean {
+    const kept = this.size();
+    this.cutTo(Math.floor(Math.max(kept - size, 0) * 0.75));
+    return this.size() < kept;
   }
 
   cutTo(size: number): void {

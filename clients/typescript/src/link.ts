@@ -6,6 +6,8 @@ import https from "node:https";
 import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
+import { newLookup } from "./names.js";
+
 /** A node answers within this many milliseconds, also in a failover. Each byte that moves starts it again. */
 const silence = 10_000;
 /** Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a millisecond. */
@@ -19,6 +21,7 @@ export class Link {
   readonly #nodes: URL[];
   readonly #secure: boolean;
   readonly #tls?: SecureContextOptions;
+  readonly #lookup = newLookup();
   #agent: http.Agent;
   #slow = false;
   // The cluster that requests are meant for, and the one that each address has last named.
@@ -129,7 +132,7 @@ export class Link {
   }
 
   #newAgent(): http.Agent {
-    const pooling = { keepAlive: true, maxFreeSockets: 4 };
+    const pooling = { keepAlive: true, maxFreeSockets: 4, autoSelectFamily: true, lookup: this.#lookup };
     return this.#secure ? new https.Agent({ ...pooling, ...this.#tls }) : new http.Agent(pooling);
   }
 }

@@ -1,17 +1,35 @@
 // The five ways in which a write can end.
 
 import { integer, text } from "./checks.js";
+import { hashOf } from "./machine/hash.js";
+import type { Answer, State } from "./machine/messages.js";
 
 /** Client and seq name a write, and key finds its shard. Seq is a string of digits, so an id can be saved as JSON. */
 export interface WriteID {
   readonly client: string;
   readonly seq: string;
   readonly key: string;
+  /** Names the cluster, and its latest recovery, that the id was made for. */
+  readonly lineage?: string;
+  /** A hash of the key. Another key's shard would not know the id, and apply it again. */
+  readonly seal?: number;
+}
+
+export const sealOf = (key: string): number => Number(BigInt.asUintN(32, hashOf(key)) | 1n);
+
+export function idOf(key: string, { client, stream, seq, lineage }: State): WriteID {
+  return { client: client || stream, seq: String(seq), key, ...(lineage && { lineage }), seal: sealOf(key) };
 }
 
 /** Returns a copy that nobody can change. */
-export function copyOf({ client, seq, key }: WriteID): WriteID {
-  return Object.freeze({ client: text(client), seq: integer(typeof seq === "string" ? BigInt(seq) : seq), key: text(key) });
+export function copyOf({ client, seq, key, lineage, seal }: WriteID): WriteID {
+  return Object.freeze({
+    client: text(client),
+    seq: integer(typeof seq === "string" ? BigInt(seq) : seq),
+    key: text(key),
+    ...(lineage && { lineage: text(lineage) }),
+    ...(seal && { seal: Number(integer(seal)) }),
+  });
 }
 
 /** A total, a position or a deadline; a state; or whether a field existed. */
@@ -32,7 +50,7 @@ export interface Failed {
    * - UNKNOWN: it may have applied, or may yet. Retry or cancel its id, and never issue it again.
    */
   outcome: "NOT_APPLIED" | "INVALID" | "EXPIRED" | "UNKNOWN";
-  /** Missing only with the cause NOT_SENT. */
+  /** Missing only with the cause NOT_SENT, and if another copy of an outbox's file sent the write under an id that is not known. */
   id?: WriteID;
   cause: string;
   reason: string;
@@ -43,15 +61,26 @@ export type Outcome = Applied | Failed;
 /** The body of a response. */
 export type Body = Record<string, any>;
 
+export const notSent = (reason: string): Failed => ({ outcome: "NOT_APPLIED", cause: "NOT_SENT", reason });
+
+/** Returns the outcome of a write that a machine has settled. */
+export function resultOf(key: string, state: State, answer: Answer): Outcome {
+  const outcome = outcomeOf(idOf(key, state), answer);
+  return state.seq === 0 ? ({ ...outcome, id: undefined } as Failed) : outcome;
+}
+
 export function outcomeOf(id: WriteID, answer: Body): Outcome {
+  if (answer.outcome === "EXPIRED" && answer.original) { // A leap of the clocks has expired the id, and its record is still there.
+    return outcomeOf(id, answer.original);
+  }
   if (answer.outcome === "APPLIED") {
-    return { outcome: "APPLIED", id, results: (answer.results ?? []).map(resultOf) };
+    return { outcome: "APPLIED", id, results: (answer.results ?? []).map(valueOf) };
   }
   const outcome = ["NOT_APPLIED", "INVALID", "EXPIRED"].includes(answer.outcome) ? answer.outcome : "UNKNOWN";
   return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "" };
 }
 
-function resultOf(result: Body): Result {
+function valueOf(result: Body): Result {
   const number = result.total ?? result.position ?? result.first ?? result.expiresAt;
   return number === undefined ? (result.state ?? result.existed) : BigInt(number);
 }

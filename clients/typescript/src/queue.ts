@@ -1,27 +1,17 @@
 // The outbox's file. clients/README.md gives the reasons for its settings.
 
-import { createHash, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import Database from "better-sqlite3";
 
+import { checksum, entryOf, rowOf, rowSize, type Entry, type Row } from "./entry.js";
 import { Damaged, InDoubt, Locked, OutboxFull } from "./errors.js";
 import * as files from "./files.js";
+import type { Save } from "./machine/messages.js";
 import type { Content } from "./ops.js";
-import type { Outcome, WriteID } from "./outcomes.js";
+import { resultOf } from "./outcomes.js";
 
-export interface Entry {
-  number: number;
-  write: Content;
-  note: string;
-  /** The write's own identity. Those that 1.0.0 queued have none yet. */
-  client?: string;
-  /** The least seq that its identity has left. */
-  floor?: string;
-  id?: WriteID;
-  /** The outbox has set out to shut that id out, by a cancel of the next seq. */
-  cancelling?: true;
-  outcome?: Outcome;
-}
-
+/** Release 1.1.0 refuses any above 2. */
+const version = 3;
 // Setting the journal's mode rolls back what a kill left. Only under an exclusive lock does that keep the journal, and so its room.
 const settings = `
 PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA locking_mode = NORMAL;
@@ -33,12 +23,15 @@ CREATE INDEX IF NOT EXISTS by_state ON writes (settled, number);`;
 const addHead = `
 CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL);
 DELETE FROM head;
-INSERT INTO head VALUES ('', 0);
-PRAGMA user_version = 2;`;
-// The room that is kept for a commit's journal, for each write's id and result, and for each operation's part of that.
+INSERT INTO head VALUES ('', 0);`;
+// The room that is kept for a commit's journal, and for each write's growth.
 const commitRoom = 32 << 10;
 const writeRoom = 512;
-const opRoom = 32;
+/** The journal is kept long enough for so many bytes of rows, which is two batches. */
+const batchRoom = 256 << 10;
+const rowsAtOnce = 100;
+const update = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
+const columns = "SELECT number, settled, entry, checksum FROM writes";
 // A longer row has pages of its own. SQLite would write the new ones before it freed the old.
 const largeRow = 4000;
 
@@ -50,22 +43,34 @@ interface Head {
   owner: string;
 }
 
-type Statement = [sql: string, ...args: (string | number)[]];
+// eslint-disable-next-line @typescript-eslint/no-explicit-any -- Each query knows the types of its columns.
+type Value = any;
+
+/** One commit, as it is put together. */
+export interface Batch {
+  /** Keeps the room for a new write, and returns its number. */
+  admit(write: Content, note: string): number;
+  /** The saves include the new writes. It returns their entries. */
+  commit(saves: readonly Save[]): Entry[];
+}
+
+/** A write that is yet to have its row, of so many bytes. */
+type Admitted = Pick<Entry, "write" | "note"> & { size: number };
 
 const textOf = ({ last, count, change, owner }: Head) => `${last} ${count} ${change} ${owner}`;
 const newChange = () => randomBytes(8).toString("hex");
-const checksum = (...parts: unknown[]) => createHash("sha256").update(parts.join(" ")).digest().readUInt32BE();
 const fromSQLite = (error: unknown, code = /./) => error instanceof Database.SqliteError && code.test(error.code);
 
-// JSON has no bigint.
-const wrapBigints = (_: string, value: unknown) => (typeof value === "bigint" ? { bigint: String(value) } : value);
-const unwrapBigints = (_: string, value: any) => (value?.bigint ? BigInt(value.bigint) : value);
+/** For a put that finds an earlier change in doubt, and is in none itself. */
+export const earlierDoubt = (error: unknown): unknown => (error instanceof InDoubt ? new Error(`the outbox's disk has failed: ${error.cause}`) : error);
 
 /** Numbered entries. Each change is on disk when it returns. */
 export class Queue {
   readonly #path: string;
   readonly #room: files.Room;
   readonly #lock: Database.Database;
+  readonly #most: number;
+  readonly #statements = new Map<string, Database.Statement>();
   #db!: Database.Database;
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */
@@ -73,10 +78,11 @@ export class Queue {
   /** It was made, and the disk may lack it. */
   #unsynced = false;
 
-  constructor(path: string) {
+  constructor(path: string, most: number) {
     if (!path || path === ":memory:") {
       throw new TypeError("an outbox needs a file");
     }
+    this.#most = most;
     this.#path = files.realPath(path);
     this.#room = new files.Room(this.#path);
     this.#lock = files.lock(this.#path);
@@ -94,57 +100,67 @@ export class Queue {
     return this.#reading(() => this.#head.last);
   }
 
-  add(unnumbered: Omit<Entry, "number">, most: number): number {
-    try {
-      this.#confirm();
-    } catch (error) { // That is of an earlier change.
-      throw new Error(`the outbox's disk has failed: ${(error as Error).cause}`);
-    }
-    const [number, count] = [this.#head.last + 1, this.#head.count + 1];
-    if (count > most) {
-      throw new OutboxFull(`the outbox holds ${most} writes`);
-    }
-    const { key, ops } = unnumbered.write;
-    // Blanks keep the room for its id and result inside the file, where no other program can take it.
-    const text = JSON.stringify({ number, ...unnumbered }) + " ".repeat(writeRoom + 2 * Buffer.byteLength(key) + opRoom * ops.length);
-    // Rows that grow split their pages, so they may come to take twice as many.
-    const used = this.#using(() => (this.#value("PRAGMA page_count") - this.#value("PRAGMA freelist_count")) * this.#value("PRAGMA page_size"));
-    const kept = this.#room.size();
-    try {
-      this.#room.keep(commitRoom + used + 2 * Buffer.byteLength(text) + writeRoom * count, count === 1);
-      this.#using(() => this.#change({ last: number, count }, ["INSERT INTO writes VALUES (?, 0, ?, ?)", number, text, checksum(number, 0, text)]));
-    } catch (error) {
-      if (!(error instanceof InDoubt)) {
-        this.#room.cutTo(kept); // Smaller writes may still fit.
+  batch(): Batch {
+    const admitted = new Map<number, Admitted>();
+    let [used, kept] = [0, 0];
+    const admit = (write: Content, note: string): number => {
+      if (admitted.size === 0) {
+        [used, kept] = [this.#usedBytes(), this.#room.size()];
       }
-      throw error;
-    }
-    this.#room.lengthenJournal(2 * commitRoom + Buffer.byteLength(text));
-    return number;
-  }
-
-  update(entry: Entry): void {
-    const size = this.#using(() => this.#value("SELECT length(CAST(entry AS BLOB)) FROM writes WHERE number = ?", entry.number)) ?? 0;
-    const [json, settled] = [JSON.stringify(entry, wrapBigints), entry.outcome ? 1 : 0];
-    const text = json + " ".repeat(Math.max(size - Buffer.byteLength(json), 0));
-    const sql = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
-    const empty: Statement[] = size > largeRow ? [["UPDATE writes SET entry = '' WHERE number = ?", entry.number]] : [];
-    this.#using(() => this.#withRoom(() => this.#change({}, ...empty, [sql, settled, text, checksum(entry.number, settled, text), entry.number])));
-  }
-
-  select(condition: string, args: number[] = [], limit = 1): Entry[] {
-    const query = `SELECT number, settled, entry, checksum FROM writes WHERE ${condition} ORDER BY number LIMIT ?`;
-    return this.#reading(() => this.#rows(query, ...args, limit)).map(([number, settled, text, sum]) => {
-      if (sum !== checksum(number, settled, text)) {
-        throw new Damaged(`write ${number} in the outbox is damaged`);
+      const [number, count, size] = [this.#head.last + admitted.size + 1, this.#head.count + admitted.size + 1, rowSize(write, note)];
+      if (count > this.#most) {
+        throw new OutboxFull(`the outbox holds ${this.#most} writes`);
       }
-      return JSON.parse(text, unwrapBigints);
-    });
+      // Rows that grow split their pages, so they may come to take twice as many.
+      this.#room.keep(commitRoom + used + 2 * size + writeRoom * count, count === 1);
+      used += size;
+      admitted.set(number, { write, note, size });
+      return number;
+    };
+    const commit = (saves: readonly Save[]): Entry[] => {
+      if (admitted.size === 0) {
+        return saves.length === 0 ? [] : this.#using(() => this.#withRoom(() => this.#save(saves, admitted)));
+      }
+      try {
+        const entries = this.#using(() => this.#save(saves, admitted));
+        this.#lengthenJournal([...admitted.values()].reduce((most, { size }) => Math.max(most, size), Math.min(used, batchRoom)));
+        return entries;
+      } catch (error) {
+        if (!(error instanceof InDoubt)) {
+          this.#room.cutTo(kept); // Smaller writes may still fit.
+        }
+        throw error;
+      }
+    };
+    return { admit, commit };
   }
 
-  forget(number: number): void {
-    if (this.#reading(() => this.#value("SELECT count(*) FROM writes WHERE number = ? AND settled = 1", number))) {
-      this.#using(() => this.#withRoom(() => this.#change({ count: this.#head.count - 1 }, ["DELETE FROM writes WHERE number = ?", number])));
+  /** Returns an entry for each number, or undefined if there is none. */
+  get(numbers: readonly number[]): (Entry | undefined)[] {
+    const rows = this.#reading(() => this.#rows(`${columns} WHERE number IN (SELECT value FROM json_each(?))`, JSON.stringify(numbers)));
+    const found = new Map(rows.map((row) => [row[0], entryOf(row as Row)]));
+    return numbers.map((number) => found.get(number));
+  }
+
+  settled(limit: number): Entry[] {
+    return this.#reading(() => this.#rows(`${columns} WHERE settled = 1 ORDER BY number LIMIT ?`, limit)).map((row) => entryOf(row as Row));
+  }
+
+  *unsettled(): Generator<Entry> {
+    const after = (number: number): Row[] =>
+      this.#reading(() => this.#rows(`${columns} WHERE settled = 0 AND number > ? ORDER BY number LIMIT ?`, number, rowsAtOnce)) as Row[];
+    for (let rows = after(0); rows.length > 0; rows = after(rows[rows.length - 1][0])) {
+      for (const row of rows) {
+        yield entryOf(row);
+      }
+    }
+  }
+
+  forget(numbers: readonly number[]): void {
+    const [those, list] = ["FROM writes WHERE number IN (SELECT value FROM json_each(?)) AND +settled = 1", JSON.stringify(numbers)];
+    const count = this.#reading(() => this.#value(`SELECT count(*) ${those}`, list));
+    if (count > 0) {
+      this.#using(() => this.#withRoom(() => this.#change({ count: this.#head.count - count }, () => this.#prepared(`DELETE ${those}`).run(list))));
     }
   }
 
@@ -155,6 +171,54 @@ export class Queue {
       // Then it is free once this process ends.
     }
     this.#disconnect();
+  }
+
+  #usedBytes(): number {
+    try {
+      return this.#reading(() => (this.#value("PRAGMA page_count") - this.#value("PRAGMA freelist_count")) * this.#value("PRAGMA page_size"));
+    } catch (error) {
+      throw earlierDoubt(error);
+    }
+  }
+
+  #save(saves: readonly Save[], admitted: ReadonlyMap<number, Admitted>): Entry[] {
+    let entries: Entry[] = [];
+    this.#change({ last: this.#head.last + admitted.size, count: this.#head.count + admitted.size }, () => {
+      entries = saves.map(({ number, key, state, result }) => {
+        const { write, note, size } = admitted.get(number) ?? this.#takeOut(number);
+        const entry = { number, write, note, state, outcome: result && resultOf(key, state, result) };
+        const [, ...row] = rowOf(entry, result, size);
+        const sql = admitted.has(number) ? "INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)" : update;
+        this.#prepared(sql).run(...row, number);
+        return entry;
+      });
+    });
+    return entries;
+  }
+
+  /** Reads a row that is about to be written again. */
+  #takeOut(number: number): Admitted {
+    const [row] = this.#rows(`${columns} WHERE number = ?`, number) as Row[];
+    if (!row) {
+      throw new Damaged(`write ${number} is missing from the outbox`);
+    }
+    const [{ write, note }, size] = [entryOf(row), Buffer.byteLength(row[2])];
+    if (size > largeRow) {
+      this.#prepared(update).run(0, "", 0, number);
+    }
+    return { write, note, size };
+  }
+
+  /** Only the holder of SQLite's write lock may touch its journal. */
+  #lengthenJournal(rowBytes: number): void {
+    try {
+      const lacking = this.#room.journalLacks(2 * commitRoom + rowBytes);
+      if (lacking > 0) {
+        this.#transact(() => this.#room.lengthenJournal(lacking));
+      }
+    } catch {
+      // Then the room must do.
+    }
   }
 
   #disconnect(): void {
@@ -181,15 +245,16 @@ export class Queue {
     });
   }
 
-  #withRoom(change: () => void): void {
-    try {
-      change();
-    } catch (error) {
-      if (!fromSQLite(error, /FULL|IOERR|CANTOPEN/)) {
-        throw error;
+  /** A full disk gets more of the room each time, and any other fault one more try. */
+  #withRoom<T>(change: () => T): T {
+    for (let first = true; ; first = false) {
+      try {
+        return change();
+      } catch (error) {
+        if (!fromSQLite(error, first ? /FULL|IOERR|CANTOPEN/ : /FULL/) || !(this.#room.give(commitRoom) || first)) {
+          throw error;
+        }
       }
-      this.#room.give(commitRoom);
-      change();
     }
   }
 
@@ -197,14 +262,14 @@ export class Queue {
   #takeOver(): void {
     this.#db.exec(settings);
     this.#transact(() => {
-      const version = this.#value("PRAGMA user_version");
-      if (![0, 1, 2].includes(version) || this.#value("PRAGMA integrity_check") !== "ok") {
+      const found = this.#value("PRAGMA user_version");
+      if (![0, 1, 2, version].includes(found) || this.#value("PRAGMA integrity_check") !== "ok") {
         throw new Damaged(`${this.#path} is damaged, or is from a later release`);
       }
-      this.#db.exec(version === 0 ? tables : "");
+      this.#db.exec(found === 0 ? tables : "");
       const [[count, highest]] = this.#rows("SELECT count(*), coalesce(max(number), 0) FROM writes");
       let last: number;
-      if (version === 2) {
+      if (found >= 2) {
         const [text, sum] = this.#rows("SELECT head, checksum FROM head")[0] ?? ["", -1];
         const [lastThen, countThen, , owner] = String(text).split(" ");
         if (sum !== checksum(text) || Number(countThen) !== count) {
@@ -218,6 +283,7 @@ export class Queue {
         last = Math.max(highest, this.#value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
         this.#db.exec(addHead);
       }
+      this.#db.exec(`PRAGMA user_version = ${version}`);
       this.#head = { last, count, change: newChange(), owner: files.processName() };
       this.#commit(this.#head);
     });
@@ -240,11 +306,11 @@ export class Queue {
   }
 
   /** Throws InDoubt, or else an error means that nothing has changed. */
-  #change(changes: Partial<Head>, ...statements: Statement[]): void {
+  #change(changes: Partial<Head>, work?: () => void): void {
     this.#confirm();
     const before = this.#head;
     try {
-      this.#tryChange(changes, ...statements);
+      this.#tryChange(changes, work);
     } catch (error) {
       this.#confirm();
       if (this.#head === before) {
@@ -253,13 +319,11 @@ export class Queue {
     }
   }
 
-  #tryChange(changes: Partial<Head>, ...statements: Statement[]): void {
+  #tryChange(changes: Partial<Head>, work?: () => void): void {
     const head = { ...this.#head, ...changes, change: newChange() };
     this.#transact(() => {
       this.#checkHead();
-      for (const [sql, ...args] of statements) {
-        this.#db.prepare(sql).run(...args);
-      }
+      work?.();
       this.#doubted = head;
       this.#commit(head);
       [this.#head, this.#doubted] = [head, undefined];
@@ -278,21 +342,29 @@ export class Queue {
   }
 
   #commit(head: Head): void {
-    this.#db.prepare("UPDATE head SET head = ?, checksum = ?").run(textOf(head), checksum(textOf(head)));
+    this.#prepared("UPDATE head SET head = ?, checksum = ?").run(textOf(head), checksum(textOf(head)));
     this.#db.exec("COMMIT");
   }
 
   #checkHead(): void {
-    if (this.#value("SELECT head FROM head") !== textOf(this.#head) || this.#value("PRAGMA user_version") !== 2) {
+    if (this.#value("SELECT head FROM head") !== textOf(this.#head) || this.#value("PRAGMA user_version") !== version) {
       throw new Locked(`another process has taken ${this.#path}, or it has been replaced`);
     }
   }
 
-  #rows(query: string, ...args: number[]): any[][] {
-    return this.#db.prepare(query).raw().all(...args) as any[][];
+  #prepared(sql: string): Database.Statement {
+    const statement = this.#statements.get(sql) ?? this.#db.prepare(sql);
+    if (!sql.startsWith("PRAGMA")) { // SQLite may read a pragma's value as it prepares it.
+      this.#statements.set(sql, statement);
+    }
+    return statement;
   }
 
-  #value(query: string, ...args: number[]): any {
+  #rows(query: string, ...args: (string | number)[]): Value[][] {
+    return this.#prepared(query).raw().all(...args) as unknown[][];
+  }
+
+  #value(query: string, ...args: (string | number)[]): Value {
     return this.#rows(query, ...args)[0]?.[0];
   }
 }

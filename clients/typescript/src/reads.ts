@@ -11,6 +11,11 @@ export interface StoredRecord {
   expiresAt: bigint;
 }
 
+export interface RecordWithEvents extends StoredRecord {
+  /** The newest events of each history, oldest first. A page that is full ends early, and has next. */
+  events: Record<string, Page>;
+}
+
 export interface HistoryEvent {
   position: bigint;
   event: string;
@@ -38,6 +43,11 @@ export function recordOf(body: Body): StoredRecord {
     histories: numbers(body.histories),
     expiresAt: BigInt(body.expiresAt ?? 0),
   };
+}
+
+export function withEventsOf(body: Body): RecordWithEvents | undefined {
+  const pages = Object.entries<Body>(body.events ?? {}).map(([field, page]) => [field, pageOf(page)]);
+  return body.found ? { ...recordOf(body), events: Object.fromEntries(pages) } : undefined;
 }
 
 export function pageOf(body: Body, cursor?: string): Page {

@@ -1,6 +1,9 @@
 // Tells a node's answer from that of a gateway on the way, which may be any JSON at all.
 
+import { createHash } from "node:crypto";
+
 import { maxSeq, minSeq } from "./checks.js";
+import { garbled, type Answer } from "./machine/messages.js";
 import type { Body } from "./outcomes.js";
 
 export interface Response {
@@ -12,6 +15,8 @@ export interface Response {
   last?: boolean;
   /** The cluster's window in seconds, if the node said. */
   window?: number;
+  /** That of the request as it was sent, if the body may have one to compare it with. */
+  checksum?: string;
 }
 
 const statuses = new Map([
@@ -32,21 +37,35 @@ export const isCrowded = ({ body, last }: Response) => body.cause === "OVERLOADE
 
 const isObject = (value: unknown) => typeof value === "object" && value !== null && !Array.isArray(value);
 
+const areObjects = (list: unknown): boolean => Array.isArray(list) && list.every(isObject);
+
+/** It is that of the body, or of the query if there is none. */
+export function checksumOf(path: string, data?: Buffer): string {
+  return createHash("sha256").update(data ?? path.replace(/^[^?]*\??/, "")).digest("hex").slice(0, 16);
+}
+
+/** The refusal of a request that was damaged on its way counts as no answer. */
 export function isFromNode(path: string, response: Response): boolean {
   const { status, body } = response;
-  if (!isObject(body)) {
+  if (!isObject(body) || garbled(body as Answer, response.checksum)) {
     return false;
   }
   const hasTime = nowOf(response) > 0n;
   if (body.outcome) { // A node that is starting has no time, and then settles nothing.
     const plain = Boolean(statuses.get(body.outcome)?.includes(status)) && (hasTime || [401, 403, 503].includes(status));
-    return plain && (!/^\/v1\/(time|history|record)/.test(path) || ["INVALID", "UNKNOWN"].includes(body.outcome));
+    return plain && (!/^\/v1\/(time|history|record|writes|outcomes)/.test(path) || ["INVALID", "UNKNOWN"].includes(body.outcome));
+  }
+  if (path === "/v1/writes" || path === "/v1/outcomes") {
+    return status === 200 && hasTime && areObjects(body.answers);
+  }
+  if (path === "/v1/records") {
+    return status === 200 && areObjects(body.records);
   }
   if (path.startsWith("/v1/record")) {
     return (status === 200 && [body.counters, body.states, body.histories].some(isObject)) || (status === 404 && hasTime);
   }
   if (path.startsWith("/v1/history")) { // Every page is asked for with a cursor, as it might otherwise be {}.
-    return status === 200 && typeof body.cursor === "string" && body.cursor !== "";
+    return status === 200 && typeof body.cursor === "string" && body.cursor !== "" && areObjects(body.events ?? []);
   }
   return path.startsWith("/v1/time") && status === 200 && hasTime;
 }

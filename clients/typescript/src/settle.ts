@@ -3,12 +3,15 @@
 import { fits, maxClientBytes, maxKeyBytes, maxSeq, minSeq } from "./checks.js";
 import { Unavailable } from "./errors.js";
 import type { Content } from "./ops.js";
-import { outcomeOf, type Outcome, type WriteID } from "./outcomes.js";
+import { outcomeOf, sealOf, type Outcome, type WriteID } from "./outcomes.js";
 import type { Response } from "./response.js";
 import type { Patience, Transport } from "./transport.js";
 
-/** No node takes such an id, so no copy can have applied. */
+/** No node takes such an id, so no copy can have applied. One with another key than it was made for must reach none. */
 export function impossible(id: WriteID): Outcome | undefined {
+  if (id.seal && id.seal !== sealOf(id.key)) {
+    return { outcome: "INVALID", id, cause: "ID_REUSED", reason: "the id was made for another key" };
+  }
   if (fits(id.client, maxClientBytes) && fits(id.key, maxKeyBytes) && BigInt(id.seq) >= minSeq && BigInt(id.seq) <= maxSeq) {
     return undefined;
   }
@@ -20,39 +23,26 @@ export function unknown(id: WriteID): (error: Error) => Outcome {
   return (error) => ({ outcome: "UNKNOWN", id, cause: error instanceof Unavailable ? error.cause : "", reason: error.message });
 }
 
-/** shutOut closes the id by other means than its cancel, so that CANCELLED is someone else's decision. */
-export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience, shutOut?: () => Promise<unknown>): Promise<Outcome> {
+export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience): Promise<Outcome> {
   const answer = await post(transport, "/v1/write", id, write, patience);
   if (answer.outcome !== "INVALID" || answer.cause === "ID_REUSED") {
     return answer;
   }
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-  await shutOut?.();
   const cancelled = await cancel(transport, id, patience);
-  if (cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED") {
-    return cancelled;
-  }
-  // The way to the nodes is sound now. Only a second refusal shows that the write was at fault, and not the way.
-  const again = await post(transport, "/v1/write", id, write, patience).catch(unknown(id));
-  if (again.outcome === "INVALID") {
-    return answer;
-  }
-  if (shutOut && cancelled.cause === "CANCELLED") {
-    return cancelled;
-  }
-  return { outcome: "NOT_APPLIED", id, cause: "NEVER_ARRIVED", reason: `the write was refused on its way: ${answer.reason}` };
+  return cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED" ? cancelled : answer;
 }
 
 export async function cancel(transport: Transport, id: WriteID, patience: Patience): Promise<Outcome> {
   const answer = await post(transport, "/v1/cancel", id, {}, patience);
-  if (answer.outcome === "INVALID") { // That is the way's fault, and says nothing of the write.
+  if (answer.outcome === "INVALID") { // That says nothing of the write.
     throw new Unavailable(answer.cause, answer.reason);
   }
   return answer;
 }
 
-export async function lookUp(transport: Transport, { client, seq, key }: WriteID, patience: Patience): Promise<Response> {
-  const found = await transport.call(`/v1/outcome?${new URLSearchParams({ client, seq, key })}`, undefined, patience);
+export async function lookUp(transport: Transport, { client, seq, key, lineage }: WriteID, patience: Patience): Promise<Response> {
+  const found = await transport.call(`/v1/outcome?${new URLSearchParams({ client, seq, key, ...(lineage && { lineage }) })}`, undefined, patience);
   if (found.body.outcome === "INVALID") {
     throw new Unavailable(found.body.cause ?? "", found.body.reason ?? "");
   }
@@ -61,7 +51,7 @@ export async function lookUp(transport: Transport, { client, seq, key }: WriteID
 
 async function post(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Outcome> {
   let { body } = await ask(transport, path, id, write, patience);
-  if (body.outcome === "EXPIRED") {
+  if (body.outcome === "EXPIRED" && !body.original) {
     ({ body } = await lookUp(transport, id, patience));
   }
   if (body.outcome === "UNKNOWN") {
@@ -91,7 +81,7 @@ async function ask(transport: Transport, path: string, id: WriteID, write: Parti
     return (await patience.givesUp?.(last)) ?? false;
   };
   try {
-    return await transport.call(path, { ...write, client: id.client, seq: id.seq, key: id.key }, { ...patience, givesUp });
+    return await transport.call(path, { ...write, client: id.client, seq: id.seq, key: id.key, lineage: id.lineage }, { ...patience, givesUp });
   } catch (error) {
     if (!tooOld) {
       throw error;

@@ -1,14 +1,20 @@
 // The token, and its renewal. No message here may hold one.
 
+import { uptime } from "./clock.js";
 import { Unavailable } from "./errors.js";
 import { until, withAny } from "./signals.js";
 
 const renewalTimeout = 10_000;
-/** A token's last moments are so many seconds, or a quarter of its life, and one more for the nodes' clocks. */
-const lastMoments = 5;
+// A renewal may give a refused token each time. So those that nobody waits for are so many milliseconds apart, until one is taken.
+const firstGap = 250;
+const maxGap = 30_000;
 
 export class Token {
   value: string;
+  /** Why the last such renewal failed. */
+  failure = "";
+  #gap = 0;
+  #renewAt = 0;
 
   constructor(
     value: string,
@@ -17,15 +23,27 @@ export class Token {
     this.value = checked(value);
   }
 
-  /** In milliseconds, and 0 if the cluster's time is not in them, or the token does not tell. */
-  lastMomentsLeft(now: bigint): number {
+  /** When it was issued and when it ends, in microseconds, or zeros if it does not tell. */
+  times(): [issued: number, expires: number] {
     try {
       const { iat, exp } = JSON.parse(Buffer.from(this.value.split(".")[1] ?? "", "base64url").toString());
-      const left = exp - Number(now) / 1e6;
-      return -1 < left && left < Math.min(lastMoments, (exp - iat) / 4) ? 1000 * (left + 1) : 0;
+      return [1e6 * iat || 0, 1e6 * exp || 0];
     } catch {
-      return 0;
+      return [0, 0];
     }
+  }
+
+  async renewSparingly(refused: string, signal: AbortSignal): Promise<void> {
+    if (this.renewal && this.value === refused && uptime() >= this.#renewAt) {
+      this.#renewAt = Infinity;
+      this.failure = await this.renew(refused, signal).then(() => "", (error: Error) => error.message);
+      this.#renewAt = uptime() + this.#gap;
+      this.#gap = Math.min(Math.max(2 * this.#gap, firstGap), maxGap);
+    }
+  }
+
+  noteTaken(): void {
+    this.#gap = 0;
   }
 
   /** Returns once there may be a better token. A renewal that is late is no longer waited for, but still counts. */

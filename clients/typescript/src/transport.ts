@@ -7,7 +7,7 @@ import { Refused, Unavailable } from "./errors.js";
 import { Line } from "./line.js";
 import { Link } from "./link.js";
 import type { Body } from "./outcomes.js";
-import { isCrowded, isFromNode, nowOf, type Response } from "./response.js";
+import { checksumOf, isCrowded, isFromNode, nowOf, type Response } from "./response.js";
 import { pause, withAny } from "./signals.js";
 import { Token } from "./token.js";
 
@@ -52,6 +52,14 @@ export interface Patience {
 
 const unknown = (cause: string, reason: string): Response => ({ status: 0, body: { outcome: "UNKNOWN", cause, reason } });
 
+/** Returns what a read has found. */
+export function bodyOf({ status, body }: Response): Body | undefined {
+  if (body.outcome) {
+    throw new Refused(body.cause ?? "", body.reason ?? "", BigInt(body.position ?? 0));
+  }
+  return status === 200 ? body : undefined;
+}
+
 export class Transport {
   readonly clock = new ClusterClock();
   readonly #closing = new AbortController();
@@ -77,12 +85,25 @@ export class Transport {
     return withAny([patience.signal, this.closed], (either) => this.#retry(path, data, { ...patience, signal: either.signal }));
   }
 
-  async read(path: string, query: Record<string, string>, patience: Patience): Promise<Body | undefined> {
-    const { status, body } = await this.call(`${path}?${new URLSearchParams(query)}`, undefined, patience);
-    if (body.outcome) {
-      throw new Refused(body.cause ?? "", body.reason ?? "", BigInt(body.position ?? 0));
+  /** Sends a request once. If another node might do better, the next request goes to one. */
+  async once(path: string, body?: Body): Promise<Response> {
+    if (this.closed.aborted) {
+      return unknown("UNREACHABLE", "the client is closed");
     }
-    return status === 200 ? body : undefined;
+    const [{ visit }, data] = [this.#link, body && Buffer.from(JSON.stringify(body))];
+    const response = await withAny([this.closed], ({ signal }) => this.#ask(path, this.token.value, data, signal, 0));
+    const { cause, answers } = response.body;
+    const failed = (Array.isArray(answers) ? answers : [response.body]).every((answer: Body) => tryElsewhere.includes(answer?.cause));
+    const refused = cause === "UNAUTHENTICATED" || (cause === "FORBIDDEN" && response.shard === undefined);
+    if (this.#noteCrowding(response) || failed || refused) {
+      this.#link.leave(visit);
+    }
+    return response;
+  }
+
+  /** Undefined means never written. */
+  async read(path: string, query: Record<string, string>, patience: Patience): Promise<Body | undefined> {
+    return bodyOf(await this.call(`${path}?${new URLSearchParams(query)}`, undefined, patience));
   }
 
   /** Returns a page, which is empty if no event has come for a while. */
@@ -93,11 +114,6 @@ export class Transport {
       await pause(began + 750 + 500 * Math.random() - uptime(), signal);
     }
     return page;
-  }
-
-  /** Any node says so at once, where it would hold a look-up for a shard that is stuck. */
-  async shardOf(key: string, patience: Patience): Promise<number | undefined> {
-    return (await this.call(`/v1/time?${new URLSearchParams({ key })}`, undefined, patience)).shard;
   }
 
   /** An answer that took long may have outlasted a sleep. So it is asked for again, with more allowed in case the link is slow. */
@@ -117,6 +133,7 @@ export class Transport {
     let [backoff, moved, renewed, refusedBefore, stuck] = [firstBackoff, false, false, false, false];
     let last = unknown("TIMED_OUT", "the call was aborted, or the client is closed");
     while (!signal.aborted) {
+      const earlier = last;
       let [visit, token, sent] = [-1, "", 0];
       await this.#inPlace(patience, stuck, async (wait) => {
         [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
@@ -127,6 +144,10 @@ export class Transport {
       });
       if (visit < 0) {
         continue; // It got no place in time, or belongs in another line by now.
+      }
+      if (signal.aborted && last.status === 0 && earlier.status !== 0) {
+        last = earlier; // A node's reason says more than that the attempt was cut short.
+        break;
       }
       const { outcome, cause } = last.body;
       if (cause === "UNAUTHENTICATED" && this.token.renewal && !renewed) {
@@ -148,18 +169,14 @@ export class Transport {
         refusedBefore = true;
         continue;
       }
-      this.clock.hear(nowOf(last), sent, last.window);
+      this.clock.hear(nowOf(last), sent, last.window, last.body.lineage);
       if (outcome !== "UNKNOWN" || cause === "STILL_OPEN") {
         return last;
       }
 
       renewed = false;
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
-      const crowded = isCrowded(last);
-      if (crowded) {
-        [this.#crowded, this.#line.places, this.#holds.places] = [true, crowdedPlaces, feedPlaces];
-      }
-      if (tryElsewhere.includes(cause) || crowded) {
+      if (this.#noteCrowding(last) || tryElsewhere.includes(cause)) {
         this.#link.leave(visit);
         if (!moved && !(await givesUp?.(last))) {
           moved = true;
@@ -174,6 +191,14 @@ export class Transport {
       }
     }
     throw new Unavailable(last.body.cause ?? "", last.body.reason ?? "", last.shard);
+  }
+
+  /** Returns whether the node has too many of this token's connections. */
+  #noteCrowding(response: Response): boolean {
+    if (isCrowded(response)) {
+      [this.#crowded, this.#line.places, this.#holds.places] = [true, crowdedPlaces, feedPlaces];
+    }
+    return isCrowded(response);
   }
 
   /** Makes an attempt once it has a place, and tells it for how long the node may hold it. It makes none if a feed's shard has died or come back meanwhile. */
@@ -250,6 +275,7 @@ export class Transport {
         shard: number("waybill-shard"),
         window: number("waybill-window"),
         last: head.headers.connection === "close",
+        checksum: body.includes("INVALID") ? checksumOf(path, data) : undefined,
       };
       if (isFromNode(path, response)) {
         this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""));

@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 
 import { Unavailable } from "./errors.js";
 import type { Content } from "./ops.js";
-import type { Outcome, WriteID } from "./outcomes.js";
+import { notSent, sealOf, type Outcome, type WriteID } from "./outcomes.js";
 import * as settle from "./settle.js";
 import type { Patience, Transport } from "./transport.js";
 import { Turns } from "./turns.js";
@@ -38,15 +38,20 @@ export class Writer {
 
   write(write: Content, signal: AbortSignal): Promise<Outcome> {
     return this.#turns.join<Outcome>(write.key, signal, async (place) => {
-      let id: WriteID;
+      const send = async (): Promise<Outcome> => {
+        const id = await this.#stamp(write.key, place.signal);
+        return this.#send(id, write, place.signal).catch(settle.unknown(id));
+      };
       try {
         await place.wait();
-        id = await this.#stamp(write.key, place.signal);
+        const sent = await send();
+        // An id that was made for the cluster before a restore can't apply in this one.
+        const outdated = sent.outcome === "NOT_APPLIED" && sent.cause === "NEVER_ARRIVED" && sent.id!.lineage !== this.#transport.clock.lineage;
+        return outdated ? await send() : sent;
       } catch (error) {
         place.dropLater();
-        return { outcome: "NOT_APPLIED", cause: "NOT_SENT", reason: (error as Error).message };
+        return notSent((error as Error).message);
       }
-      return this.#send(id, write, place.signal).catch(settle.unknown(id));
     });
   }
 
@@ -83,7 +88,7 @@ export class Writer {
     await this.#shutOutDoubts(key, signal);
     const seq = clock.seq();
     this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
-    return { client: this.#identity, seq: String(this.#lastSeq), key };
+    return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
   }
 
   /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
