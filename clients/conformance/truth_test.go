@@ -472,11 +472,14 @@ func badArguments(t *testing.T, r *rig) {
 	r.requireStored(parcel)
 }
 
-func TestTypeScriptRefusesThen(t *testing.T) {
+// TestTypeScriptPrograms runs the checks that need no cluster. Each says what it is for.
+func TestTypeScriptPrograms(t *testing.T) {
 	if !strings.Contains(*languages, "typescript") {
-		t.Skip("only JavaScript takes an option that it does not know")
+		t.Skip("these are TypeScript's own")
 	}
 	t.Parallel()
 	dir, _ := install(t, "typescript")
-	shell(t, dir, "cp $CLIENTS/conformance/testdata/then.mjs . && node then.mjs")
+	for _, program := range []string{"then.mjs", "promises.mjs", "names.mjs"} {
+		shell(t, dir, "cp $CLIENTS/conformance/testdata/"+program+" . && node "+program)
+	}
 }

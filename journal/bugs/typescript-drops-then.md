@@ -12,4 +12,4 @@
 
 **Cost.** None. Other options that the library does not know are still ignored, as is usual in JavaScript.
 
-**Test.** `TestTypeScriptRefusesThen` in `clients/conformance`.
+**Test.** `TestTypeScriptPrograms` in `clients/conformance`.
