@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ var recordCases = []testCase{
 	{"saved-ids", time.Hour, savedIDs},
 	{"garbled-write-applies", time.Hour, garbledWriteApplies},
 	{"expired-with-its-original", time.Hour, expiredWithItsOriginal},
+	{"crowded-write-says-why", time.Hour, crowdedWriteSaysWhy},
 }
 
 // withoutRecords has the libraries whose drivers do not take those. Go's has tests of its own.
@@ -90,4 +92,16 @@ func expiredWithItsOriginal(t *testing.T, r *rig) {
 	before := r.network.asked.Load()
 	requireApplied(t, d.do("retry", object{"id": id, "ops": collect("once")}), collected(1)...)
 	require.EqualValues(t, 1, r.network.asked.Load()-before)
+}
+
+// crowdedWriteSaysWhy has nodes refuse each connection, as at a token's limit. The write never had an id, so there is none to retry.
+func crowdedWriteSaysWhy(t *testing.T, r *rig) {
+	r.network.meddleWith(math.MaxInt64, "", func(w http.ResponseWriter, request *http.Request) bool {
+		w.Header().Set("Connection", "close")
+		return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED","reason":"retry the same id"}`)(w, request)
+	})
+	got := r.start(object{"timeout_ms": 5000}).write(parcel, collect("")...)
+	requireOutcome(t, got, "NOT_APPLIED", "NOT_SENT")
+	require.Contains(t, got.Reason, "connections")
+	require.NotContains(t, got.Reason, "same id")
 }

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
@@ -29,7 +30,7 @@ import javax.net.ssl.SSLSocketFactory;
  */
 final class Connection {
     static final int PIECE = 8 << 10;
-    private static final int CONNECT_TIMEOUT = 3000;
+    private static final int CONNECT_TIMEOUT = 3000, LOOK_UP_TIMEOUT = 3000;
     private static final int MAX_LINE = 16 << 10, MAX_HEADERS = 256, MAX_ANSWER = 16 << 20;
 
     static final class Reply {
@@ -44,7 +45,9 @@ final class Connection {
     private final URI node;
     private final SSLSocketFactory tls;
     private final Proxy proxy;
-    private final Socket socket;
+    /** This connection's monitor guards changes of both. */
+    private Socket socket;
+    private boolean closed;
     private InputStream in;
     private OutputStream out;
 
@@ -53,7 +56,6 @@ final class Connection {
         this.tls = tls;
         ProxySelector system = ProxySelector.getDefault();
         proxy = system == null ? Proxy.NO_PROXY : system.select(node).get(0);
-        socket = new Socket(proxy.type() == Proxy.Type.SOCKS ? proxy : Proxy.NO_PROXY);
     }
 
     /** Runs moved after each piece of the request. */
@@ -96,9 +98,12 @@ final class Connection {
         return reply;
     }
 
-    void close() {
+    synchronized void close() {
+        closed = true;
         try {
-            socket.close();
+            if (socket != null) {
+                socket.close();
+            }
         } catch (IOException e) {
             // It is of no more use either way.
         }
@@ -110,7 +115,7 @@ final class Connection {
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
         boolean relayed = proxy.type() == Proxy.Type.HTTP;
         InetSocketAddress to = relayed ? (InetSocketAddress) proxy.address() : InetSocketAddress.createUnresolved(host, port);
-        socket.connect(new InetSocketAddress(to.getHostString(), to.getPort()), CONNECT_TIMEOUT);
+        connect(Host.named(to.getHostString()), to.getPort());
         socket.setTcpNoDelay(true);
         socket.setSoLinger(true, 0); // What was given up must not go on filling a slow link.
         use(socket);
@@ -136,6 +141,31 @@ final class Connection {
             throw new SSLPeerUnverifiedException("the certificate is not for " + host);
         }
         use(secured);
+    }
+
+    /** Tries each of the host's addresses. */
+    private void connect(Host host, int port) throws IOException {
+        IOException failure = null;
+        for (InetAddress address : host.addresses(Moment.uptime() + LOOK_UP_TIMEOUT)) {
+            Socket next = newSocket();
+            try {
+                next.connect(new InetSocketAddress(address, port), CONNECT_TIMEOUT);
+                return;
+            } catch (IOException e) {
+                next.close();
+                host.passOver(address);
+                failure = e;
+            }
+        }
+        throw failure;
+    }
+
+    private synchronized Socket newSocket() throws IOException {
+        if (closed) {
+            throw new IOException("the connection was given up");
+        }
+        socket = new Socket(proxy.type() == Proxy.Type.SOCKS ? proxy : Proxy.NO_PROXY);
+        return socket;
     }
 
     private void use(Socket streams) throws IOException {

@@ -106,10 +106,11 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
             try {
                 response = courier.send(call, writes);
                 reply = Courier.replyOf(call, response);
-                silence = reply == null ? response.reason : null;
-            } finally { // Whatever goes wrong, the call must end.
-                answer(caller, call, reply);
+            } catch (RuntimeException e) { // Whatever goes wrong, the call must end.
+                response = new Response("UNREACHABLE", e.getClass().getName());
             }
+            silence = reply == null ? response.reason : null;
+            answer(caller, call, reply);
             if (response.cause.equals("UNAUTHENTICATED")) {
                 transport.token.renewSparingly(response.token, transport.monitor);
                 post(() -> {});

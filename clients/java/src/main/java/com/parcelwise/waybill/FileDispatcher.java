@@ -22,7 +22,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
     private final Map<Long, String> unsettled = new HashMap<>();
     /** Those of them that have ids. The others stay in the file, as they may be many and large. */
     private final Map<Long, Entry> active = new HashMap<>();
-    /** The writes before a damaged one are still sent, and no others. */
+    /** A file with a damaged write takes no more. Of those that it had at its opening, only the ones before that are sent. */
     private Damaged damage;
     private volatile IOException fault;
     private long pause;
@@ -237,6 +237,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
             call(call, writes);
         } catch (IOException e) {
             fault = e;
+            damage = e instanceof Damaged ? (Damaged) e : damage;
             queue.notifyAll();
             answer(machine, call, null);
         }

@@ -1,6 +1,5 @@
 package com.parcelwise.waybill;
 
-import org.json.JSONException;
 import org.json.JSONObject;
 
 /** One operation of a write. It is immutable. */
@@ -8,15 +7,11 @@ public final class Op {
     final String json;
 
     private Op(String kind, String... namesAndValues) {
-        try {
-            JSONObject fields = new JSONObject();
-            for (int i = 0; i < namesAndValues.length; i += 2) {
-                fields.put(namesAndValues[i], Checks.text(namesAndValues[i + 1]));
-            }
-            json = new JSONObject().put(kind, fields).toString();
-        } catch (JSONException e) {
-            throw new IllegalArgumentException(e);
+        StringBuilder text = new StringBuilder("{\"").append(kind).append("\":{");
+        for (int i = 0; i < namesAndValues.length; i += 2) {
+            text.append(i == 0 ? "\"" : ",\"").append(namesAndValues[i]).append("\":").append(JSONObject.quote(Checks.text(namesAndValues[i + 1])));
         }
+        json = text.append("}}").toString();
     }
 
     /** Adds to a counter. The result is the total. */

@@ -17,11 +17,12 @@ import org.json.JSONObject;
 final class Transport {
     private static final int FIRST_BACKOFF = 250, MAX_BACKOFF = 1000;
     private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE");
+    private static final String CROWDED = "the token has all the connections that it may have: use fewer clients, or issue it with more --clients";
     /** A node holds a read of a quiet feed for so long, and a connection with it. One that takes HELD to fail was kept waiting for its shard. */
     private static final int FEED_WAIT = 10_000, HELD = 2000;
     /**
      * So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
-     * to be held in, and as many to poll from. With a write and an outbox, that makes a token's 16.
+     * to be held in, and as many to poll from. That leaves two of a token's 16 for writes.
      */
     private static final int PLACES = 64, CROWDED_PLACES = 6, FEED_PLACES = 4;
 
@@ -69,7 +70,11 @@ final class Transport {
                 sent = new Moment();
                 visit = link.visit;
                 shown = token.value;
-                last = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, patience.deadline, wait);
+                Response got = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, patience.deadline, wait);
+                if (got.status == 0 && last.isCrowded() && Moment.uptime() >= patience.deadline) {
+                    break; // An attempt that the deadline has cut short says less than that.
+                }
+                last = got;
                 if (feed != null) { // Before the next feed gets this place.
                     stuck |= learn(feed, last, sent);
                 }
@@ -122,7 +127,7 @@ final class Transport {
                 break;
             }
         }
-        throw new Unavailable(last.cause, last.reason, last.shard);
+        throw new Unavailable(last.cause, last.isCrowded() ? CROWDED : last.reason);
     }
 
     /** Sends a request once. If another node might do better, the next request goes to one. */

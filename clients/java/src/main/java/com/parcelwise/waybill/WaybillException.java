@@ -18,16 +18,8 @@ public class WaybillException extends IOException {
     public static final class Unavailable extends WaybillException {
         private static final long serialVersionUID = 1;
 
-        /** Set if nodes answer, and it is the key's shard that can't. */
-        final Integer shard;
-
         Unavailable(String code, String reason) {
-            this(code, reason, null);
-        }
-
-        Unavailable(String code, String reason, Integer shard) {
             super(code, reason);
-            this.shard = shard;
         }
     }
 

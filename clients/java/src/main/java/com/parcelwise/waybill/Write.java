@@ -2,7 +2,6 @@ package com.parcelwise.waybill;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.json.JSONArray;
 import org.json.JSONException;
 import org.json.JSONObject;
 
@@ -21,18 +20,14 @@ public final class Write {
     }
 
     public static Write of(String key, Op... ops) {
-        try {
-            return checked(key, toJson(key, ops).toString());
-        } catch (JSONException e) {
-            throw new IllegalArgumentException(e);
-        }
+        return checked(key, toJson(key, ops));
     }
 
     /** Returns this write with a follow-up: operations on another record, which apply exactly once if the write does. */
     public Write then(String otherKey, Op... ops) {
         try {
             JSONObject write = new JSONObject(json);
-            return checked(key, write.put("then", Json.list(write, "then").put(toJson(otherKey, ops))).toString());
+            return checked(key, write.put("then", Json.list(write, "then").put(new JSONObject(toJson(otherKey, ops)))).toString());
         } catch (JSONException e) {
             throw new IllegalArgumentException(e);
         }
@@ -64,11 +59,11 @@ public final class Write {
         return new Write(key, json);
     }
 
-    private static JSONObject toJson(String key, Op[] ops) throws JSONException {
-        JSONArray list = new JSONArray();
-        for (Op op : ops) {
-            list.put(new JSONObject(op.json));
+    private static String toJson(String key, Op[] ops) {
+        StringBuilder json = new StringBuilder("{\"key\":").append(JSONObject.quote(Checks.text(key))).append(",\"ops\":[");
+        for (int i = 0; i < ops.length; i++) {
+            json.append(i == 0 ? "" : ",").append(ops[i].json);
         }
-        return new JSONObject().put("key", Checks.text(key)).put("ops", list);
+        return json.append("]}").toString();
     }
 }
