@@ -94,14 +94,18 @@ func expiredWithItsOriginal(t *testing.T, r *rig) {
 	require.EqualValues(t, 1, r.network.asked.Load()-before)
 }
 
-// crowdedWriteSaysWhy has nodes refuse each connection, as at a token's limit. The write never had an id, so there is none to retry.
+// crowdedWriteSaysWhy has a node refuse a connection, as at a token's limit. The call's time ends during its next try, which must not hide that reason.
 func crowdedWriteSaysWhy(t *testing.T, r *rig) {
+	const reason = "scanner-17 has its 16 connections to this node open"
+	var tries atomic.Int64
 	r.network.meddleWith(math.MaxInt64, "", func(w http.ResponseWriter, request *http.Request) bool {
+		if tries.Add(1) > 1 {
+			<-request.Context().Done()
+		}
 		w.Header().Set("Connection", "close")
-		return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED","reason":"retry the same id"}`)(w, request)
+		return answerWith(http.StatusServiceUnavailable, `{"outcome":"UNKNOWN","cause":"OVERLOADED","reason":"`+reason+`"}`)(w, request)
 	})
-	got := r.start(object{"timeout_ms": 5000}).write(parcel, collect("")...)
+	got := r.start(object{"timeout_ms": 8000}).write(parcel, collect("")...)
 	requireOutcome(t, got, "NOT_APPLIED", "NOT_SENT")
-	require.Contains(t, got.Reason, "connections")
-	require.NotContains(t, got.Reason, "same id")
+	require.Contains(t, got.Reason, reason)
 }

@@ -17,7 +17,6 @@ import org.json.JSONObject;
 final class Transport {
     private static final int FIRST_BACKOFF = 250, MAX_BACKOFF = 1000;
     private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE");
-    private static final String CROWDED = "the token has all the connections that it may have: use fewer clients, or issue it with more --clients";
     /** A node holds a read of a quiet feed for so long, and a connection with it. One that takes HELD to fail was kept waiting for its shard. */
     private static final int FEED_WAIT = 10_000, HELD = 2000;
     /**
@@ -127,7 +126,7 @@ final class Transport {
                 break;
             }
         }
-        throw new Unavailable(last.cause, last.isCrowded() ? CROWDED : last.reason);
+        throw new Unavailable(last.cause, last.reason);
     }
 
     /** Sends a request once. If another node might do better, the next request goes to one. */

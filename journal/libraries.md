@@ -1,0 +1,53 @@
+# Batches from the smaller libraries
+
+**The problem.** Java, Python and TypeScript had one write in flight. From 30 ms away Java sent 28 a second, and its outbox 12, as that
+looked each write up before it sent it. A hub server needs 250.
+
+**The choice.** Each library has a port of [the outbox's machine](outbox-claims.md), and its asynchronous writes are that machine with no file.
+Java's then send about 11,000 a second from there, and its outbox 3,000.
+
+## Asynchronous writes
+
+They need what an outbox needs: ids in order within a shard, batches that grow while they are answered, slow shards apart, and new ids for those that never arrived.
+
+| Option | |
+|---|---|
+| Port Go's session | It is made for the stream, and would be a second set of rules in each of three languages. Not built. |
+| A smaller machine of its own | It would repeat the outbox's sending and settling, which are the hard parts. Not built. |
+| The outbox's machine, with real claims | A busy key pays a round trip for each claim, and leaves records that nobody will read. Not built. |
+| **The same, with claims answered by the driver** | It takes about 140 lines in Java, and no change to the machine. |
+
+A claim only makes copies of a file agree. Memory has no copy, so each claim wins at once. A read of the claims finds none, which the machine takes
+for a record that a restore has lost. That is safe for the original file, and here there is no other.
+
+**They have no time-out.** A write that was given up as unknown would still be in the machine, which may give it a new id. A caller who then heard
+`NEVER_ARRIVED` for the old one would issue it again, and it would apply twice. So only a close ends them early, as that ends the machine too.
+**A full queue makes the caller wait**, for a like reason: a later write to the key could pass one that was refused.
+
+## What the port found
+
+- **1.0.0 opens a file of any version**, and would have taken a new row for one without an id. So new rows name their write otherwise, and it fails to read them.
+- **The journal must be long enough for a batch of rows**, where one was enough. It is kept at the size of the file, up to 2 MiB.
+- **A direct write's id may have the lineage from just before a restore.** It gets `NEVER_ARRIVED`, which is true but needless, so the call makes one more id.
+- **The JVM has no clock that counts through sleep.** A step forward of the wall clock counts as a sleep of at least 100 s, so the machine greets again before it trusts the time.
+  To count a small step at its own size would put ids ahead by as much.
+- **A renewal that always gives another refused token would spin**, as each new token ends the machine's pause. The driver has a pause of its own.
+- **We guessed that a put always has its id when the device is online.** A cold JVM takes longer than the 0.25 s for its first handshake, so its first put needs a claim.
+  Three cases of the suite, whose proxy tells false times, had never met one.
+
+## Speed
+
+`taskset -c 7-9 bench/java/run`, without TLS. The client, the delay and three nodes shared three cores, on a machine that other work kept busy. Each write has a 100-byte
+event and goes to one of 1,000 keys, and every answer and the totals are checked. The ranges are of three runs.
+
+| Java | Writes | | Requests | Commits |
+|---|--:|---|--:|--:|
+| Asynchronous, 30 ms away | 150,000 | 11,300 to 11,700 a second | about 600 | |
+| The same, at 250 a second | 2,500 | p50 38 ms, p99 63 to 66 ms | about 1,200 | |
+| An outbox's backlog, 150 ms away | 2,000 | 4.1 to 4.2 s | about 45 | about 30 |
+| An outbox's backlog, 30 ms away | 20,000 | 3,000 to 3,200 a second | about 200 | about 120 |
+| 64 threads put, 30 ms away | 20,000 | 3,000 to 3,300 a second | about 130 | about 400 |
+| One thread puts, 30 ms away | 2,000 | 380 to 430 a second | about 550 | about 2,300 |
+
+One thread's puts share no commit, and each of SQLite's has several syncs. The backlog from 150 ms away is bound by round trips:
+its limit doubles from 16, and each round takes a claim and a batch. Building a write's JSON as text, without parsing each operation again, gained under a tenth.
