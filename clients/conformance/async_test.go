@@ -25,11 +25,6 @@ var asyncCases = []testCase{
 	{"async-token-lapses", time.Hour, asyncTokenLapses},
 }
 
-// withoutAsync has the libraries that have no such writes. Go's go on the stream, and have tests of their own.
-var withoutAsync = []string{
-	"go",
-}
-
 func (d *driver) writeAsync(key string, ops ...object) (number int) {
 	return d.do("write_async", object{"key": key, "ops": ops}).Number
 }

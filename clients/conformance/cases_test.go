@@ -51,22 +51,13 @@ var ruleCases = []testCase{
 	{"outbox-beside-writes", time.Hour, outboxBesideWrites},
 	{"time-steps-back", time.Hour, timeStepsBack},
 	{"outbox-time-steps-back", time.Hour, outboxTimeStepsBack},
-	{"outbox-order-after-an-outage", time.Hour, outboxKeepsOrderInAnOutage(4, 0)},
-	{"outbox-order-behind-a-dead-shard", time.Hour, outboxKeepsOrderInAnOutage(2, 1)},
 	{"small-leap-ends", time.Minute, leapEnds(4 * time.Second)},
 	{"large-leap-ends", 15 * time.Minute, leapEnds(33 * time.Second)},
 	{"gateway-answers", time.Hour, gatewayAnswers},
 	{"another-cluster", time.Hour, anotherCluster},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
-	{"refusal-unconfirmed", time.Hour, refusalUnconfirmed},
-	{"outbox-cancels-its-own", time.Hour, outboxCancelsItsOwn},
-	{"outbox-heeds-a-cancel", time.Hour, outboxHeedsACancel},
-	{"outbox-cancels-too-late", time.Hour, outboxCancelsTooLate},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
-	{"outbox-restored-past-a-cancel", time.Hour, outboxRestoredPastACancel},
 	{"too-large-for-a-gateway", time.Hour, tooLargeForAGateway},
-	{"outbox-behind-a-refusal", window, outboxBehindARefusal},
-	{"outbox-gets-no-answer", time.Hour, outboxGetsNoAnswer},
 	{"url-with-a-path", time.Hour, urlWithAPath},
 	{"bad-arguments", time.Hour, badArguments},
 	{"outbox-refused-token", time.Hour, outboxRefusedToken},
@@ -74,8 +65,6 @@ var ruleCases = []testCase{
 	{"outbox-sleeps", time.Hour, outboxSleeps},
 	{"outbox-restored", time.Hour, outboxRestored},
 	{"outbox-restored-elsewhere", time.Hour, outboxRestoredElsewhere},
-	{"outbox-restored-after-recovery", time.Hour, outboxRestoredAfterRecovery},
-	{"outbox-sleeps-looking-back", time.Hour, outboxSleepsLookingBack},
 	{"outbox-behind-a-link", time.Hour, outboxBehindALink},
 	{"outbox-second-program", time.Hour, outboxSecondProgram},
 	{"outbox-emptied", time.Hour, outboxEmptied},
@@ -102,10 +91,7 @@ var ruleCases = []testCase{
 	{"calls-to-a-dead-shard", time.Hour, callsToADeadShard},
 	{"outage-ends-no-call", time.Hour, outageEndsNoCall},
 	{"outbox-renamed", time.Hour, outboxRenamed},
-	{"outbox-renamed-admin", time.Hour, outboxRenamedAdmin},
 	{"calls-after-an-outage", time.Hour, callsAfterAnOutage},
-	{"outbox-after-an-outage", time.Hour, outboxAfterAnOutage},
-	{"outbox-many-stuck-keys", time.Hour, outboxManyStuckKeys},
 	{"refusal-unheard", time.Hour, refusalUnheard},
 	{"renewal-hangs", time.Hour, renewalHangs},
 	{"token-in-a-file", time.Hour, tokenInAFile},
@@ -116,15 +102,9 @@ var ruleCases = []testCase{
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5}
 
 func runCases(t *testing.T, language, driver string) {
-	all := slices.Concat(cases, ruleCases)
-	if !slices.Contains(withoutClaims, language) {
-		all = append(slices.DeleteFunc(all, func(c testCase) bool { return slices.Contains(beforeClaims, c.name) }), claimCases...)
-	}
-	if !slices.Contains(withoutAsync, language) {
-		all = append(all, asyncCases...)
-	}
-	if !slices.Contains(withoutRecords, language) {
-		all = append(all, recordCases...)
+	all := slices.Concat(cases, ruleCases, claimCases)
+	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records and ids.
+		all = slices.Concat(all, asyncCases, recordCases)
 	}
 	for i, c := range all {
 		t.Run(c.name, func(t *testing.T) {

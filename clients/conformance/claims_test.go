@@ -34,16 +34,6 @@ var claimCases = []testCase{
 	{"outbox-formerly", time.Hour, outboxFormerly},
 }
 
-// withoutClaims has the libraries whose outboxes do not claim their ids yet.
-var withoutClaims = []string{}
-
-// beforeClaims has the cases that play a node's part in those outboxes' steps. They go with the last of them.
-var beforeClaims = []string{
-	"outbox-order-after-an-outage", "outbox-order-behind-a-dead-shard", "refusal-unconfirmed", "outbox-cancels-its-own", "outbox-heeds-a-cancel",
-	"outbox-cancels-too-late", "outbox-restored-past-a-cancel", "outbox-behind-a-refusal", "outbox-gets-no-answer", "outbox-restored-after-recovery",
-	"outbox-sleeps-looking-back", "outbox-renamed-admin", "outbox-after-an-outage", "outbox-many-stuck-keys",
-}
-
 // copyOf returns the setting for a copy of a closed outbox.
 func copyOf(t *testing.T, path string) object {
 	backup, _ := saveFolder(t, path)

@@ -1,8 +1,6 @@
 package conformance
 
 import (
-	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -151,45 +149,4 @@ func outboxRestoredElsewhere(t *testing.T, r *rig) {
 	requireApplied(t, again, collected(1)...)
 	require.Equal(t, original.ID, again.ID)
 	r.requireStored(parcel, "1")
-}
-
-// outboxRestoredAfterRecovery answers look-ups as a shard does whose forced recovery has kept the write.
-func outboxRestoredAfterRecovery(t *testing.T, r *rig) {
-	settings, original := restoreAfterSending(t, r)
-	fence := fmt.Sprint(time.Now().UnixMicro())
-	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
-		seq, position := r.URL.Query().Get("seq"), "0" // All have as many digits.
-		if r.URL.Path != "/v1/outcome" || seq >= fence || seq == original.ID.Seq {
-			return false
-		}
-		if seq < original.ID.Seq {
-			position = original.ID.Seq
-		}
-		return answerWith(http.StatusGone, fmt.Sprintf(`{"outcome":"EXPIRED","cause":"LOST","position":%q,"now":"%d"}`, position, time.Now().UnixMicro()))(w, r)
-	})
-	requireApplied(t, r.start(settings).wait(1), collected(1)...)
-	r.requireStored(parcel, "1")
-}
-
-// outboxSleepsLookingBack has an hour pass in the first look-up that reaches back less far than outcomes are kept, which is an hour.
-// Until then nodes tell times that are so much behind. A restored write is found only if all look-ups still reach back half an hour.
-func outboxSleepsLookingBack(t *testing.T, r *rig) {
-	var woken, short atomic.Bool
-	r.network.meddleWith(math.MaxInt64, http.MethodGet, func(_ http.ResponseWriter, request *http.Request) bool {
-		seq, _ := strconv.ParseInt(request.URL.Query().Get("seq"), 10, 64)
-		switch age := time.Since(time.UnixMicro(seq)); {
-		case request.URL.Path == "/v1/time" && !woken.Load():
-			r.network.ahead.Store(-uint64(time.Hour.Microseconds()))
-		case age < 2*time.Hour && !woken.Swap(true):
-			r.network.ahead.Store(0)
-		case age < time.Hour/2:
-			short.Store(true)
-		}
-		return false
-	})
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
-	d.put(parcel, "first")
-	requireApplied(t, d.wait(d.put(parcel, "second")), collected(2)...)
-	require.False(t, short.Load(), "a look-up reached back less than half as far as outcomes are kept")
 }

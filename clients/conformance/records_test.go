@@ -20,13 +20,6 @@ var recordCases = []testCase{
 	{"crowded-write-says-why", time.Hour, crowdedWriteSaysWhy},
 }
 
-// withoutRecords has the libraries whose drivers do not take those. Go's has tests of its own.
-var withoutRecords = []string{
-	"go",
-
-	"go",
-}
-
 func manyRecords(t *testing.T, r *rig) {
 	d := r.start(nil)
 	for _, event := range []string{"first", "second", "third"} {

@@ -10,8 +10,7 @@ import (
 // replays has, for each port of the outbox's machine, the command that plays transcripts to it where the library
 // is installed. It fails at the first line that differs, and otherwise prints how many it has played.
 var replays = map[string]string{
-	"java": "java -cp $JARS:waybill.jar $CLIENTS/conformance/drivers/Replay.java",
-
+	"java":       "java -cp $JARS:waybill.jar $CLIENTS/conformance/drivers/Replay.java",
 	"python":     "PYTHONPATH=site /usr/bin/python3 $CLIENTS/conformance/drivers/replay.py",
 	"typescript": "node $CLIENTS/conformance/drivers/replay.mjs node_modules/@parcelwise/waybill/dist",
 }

@@ -1,9 +1,7 @@
 package conformance
 
 import (
-	"bytes"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log"
 	"math"
@@ -11,11 +9,9 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -135,88 +131,6 @@ func garbledOnTheWay(t *testing.T, r *rig) {
 	r.requireStored(parcel, "direct", "queued", "sound")
 }
 
-// refusalUnconfirmed garbles a sound write, and then keeps the copy that would confirm its refusal from any answer.
-func refusalUnconfirmed(t *testing.T, r *rig) {
-	var copies atomic.Int64
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path != "/v1/write" {
-			return false
-		}
-		switch copies.Add(1) {
-		case 1:
-			r.Body = http.NoBody
-		case 2, 3: // One node's refusal alone is not believed.
-			return answerWith(http.StatusForbidden, `{"outcome":"INVALID","cause":"FORBIDDEN"}`)(w, r)
-		}
-		return false
-	})
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
-	requireApplied(t, d.wait(d.put(parcel, "sound")), collected(1)...)
-	r.requireStored(parcel, "sound")
-}
-
-// outboxCancelsItsOwn garbles sound writes, and kills the outbox before it hears that it has cancelled them. Only someone else's cancel is a decision.
-func outboxCancelsItsOwn(t *testing.T, r *rig) {
-	settings, _ := withOutbox(t)
-	killInItsCancel := func(event string) {
-		r.network.setOnline(false)
-		d := r.start(settings)
-		number := d.put(parcel, event)
-		var garbled atomic.Bool
-		r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, r *http.Request) bool {
-			if r.URL.Path == "/v1/write" {
-				garbled.Store(true)
-				r.Body = http.NoBody
-			}
-			return false
-		})
-		r.network.change(func() {
-			r.network.onAnswer = func(path string, status int) {
-				if path == "/v1/cancel" && status == http.StatusConflict && garbled.Load() {
-					d.kill()
-				}
-			}
-		})
-		r.network.setOnline(true)
-		_, replied := d.try("wait", object{"number": number})
-		require.NotEqual(t, garbled.Load(), replied)
-		d.kill()
-		r.network.change(func() { r.network.meddle, r.network.onAnswer = nil, nil })
-	}
-
-	killInItsCancel("sound")
-	d := r.start(settings)
-	requireApplied(t, d.wait(1), collected(1)...)
-	d.kill()
-
-	// A person cancels the next write's second id.
-	killInItsCancel("unwanted")
-	var firstSeq atomic.Value
-	var cancelled atomic.Bool
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
-		body, _ := io.ReadAll(request.Body)
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		var id writeID
-		if request.URL.Path != "/v1/write" || json.Unmarshal(body, &id) != nil || firstSeq.CompareAndSwap(nil, id.Seq) || firstSeq.Load() == id.Seq {
-			return false
-		}
-		for cancel, _ := json.Marshal(id); !cancelled.Load() && t.Context().Err() == nil; {
-			if response, err := r.network.send(t.Context(), r.cluster.Nodes()[0].URL()+"/v1/cancel", "Bearer "+r.token, cancel); err == nil {
-				cancelled.Store(response.StatusCode == http.StatusConflict)
-				response.Body.Close()
-			}
-		}
-		return false
-	})
-	if result := r.start(settings).wait(2); cancelled.Load() {
-		requireOutcome(t, result, "NOT_APPLIED", "CANCELLED")
-		r.requireStored(parcel, "sound")
-	} else { // The faults don't reach a stream.
-		r.requireStored(parcel, "sound", "unwanted")
-	}
-}
-
 // postAside sends a body past the network's faults, until a node decides it.
 func (r *rig) postAside(t *testing.T, path string, body []byte) {
 	for t.Context().Err() == nil {
@@ -227,71 +141,6 @@ func (r *rig) postAside(t *testing.T, path string, body []byte) {
 			}
 		}
 	}
-}
-
-// garbleOneWrite empties the next copy of a write, after it has shown it to before.
-func (r *rig) garbleOneWrite(before func(body []byte)) (garbled *atomic.Bool) {
-	garbled = new(atomic.Bool)
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path == "/v1/write" && !garbled.Swap(true) {
-			body, _ := io.ReadAll(request.Body)
-			before(body)
-			request.Body = http.NoBody
-		}
-		return false
-	})
-	return garbled
-}
-
-// outboxHeedsACancel has a person cancel an id just before the outbox does. That holds, also if the outbox is killed in between.
-func outboxHeedsACancel(t *testing.T, r *rig) {
-	for _, killed := range []bool{false, true} {
-		settings, _ := withOutbox(t)
-		r.network.setOnline(false)
-		d := r.start(settings)
-		number := d.put(parcel, "unwanted")
-		garbled := r.garbleOneWrite(func(body []byte) {
-			var id writeID
-			json.Unmarshal(body, &id)
-			cancel, _ := json.Marshal(id)
-			r.postAside(t, "/v1/cancel", cancel)
-		})
-		r.network.change(func() {
-			r.network.onAnswer = func(path string, _ int) {
-				if killed && path == "/v1/cancel" && garbled.Load() {
-					d.kill()
-				}
-			}
-		})
-		r.network.setOnline(true)
-		d.try("wait", object{"number": number})
-		d.kill()
-		r.network.change(func() { r.network.onAnswer = nil })
-		if !garbled.Load() { // The faults don't reach a stream.
-			return
-		}
-		requireOutcome(t, r.start(settings).wait(number), "NOT_APPLIED", "CANCELLED")
-	}
-}
-
-// outboxCancelsTooLate garbles a copy of a write that has applied. What the outbox does about that must not hide the result from its backup.
-func outboxCancelsTooLate(t *testing.T, r *rig) {
-	settings, path := withOutbox(t)
-	r.network.setOnline(false)
-	d := r.start(settings)
-	number := d.put(parcel, "sound")
-	d.kill()
-	_, restore := saveFolder(t, path)
-
-	r.garbleOneWrite(func(body []byte) { r.postAside(t, "/v1/write", body) })
-	r.network.setOnline(true)
-	d = r.start(settings)
-	requireApplied(t, d.wait(number), collected(1)...)
-	d.kill()
-
-	restore()
-	requireApplied(t, r.start(settings).wait(number), collected(1)...)
-	r.requireStored(parcel, "sound")
 }
 
 // outboxRestoredInvalid restores a write that the cluster has refused. The outbox's own cancel must not become its result.
@@ -314,50 +163,6 @@ func outboxRestoredInvalid(t *testing.T, r *rig) {
 	}
 }
 
-// outboxRestoredPastACancel restores a write that applied under its second id, after a forced recovery. LOST names only the next record.
-func outboxRestoredPastACancel(t *testing.T, r *rig) {
-	settings, path := withOutbox(t)
-	queueOffline(r, settings, 1)
-	_, restore := saveFolder(t, path)
-	var first atomic.Int64
-	r.garbleOneWrite(func(body []byte) {
-		var id writeID
-		json.Unmarshal(body, &id)
-		seq, _ := strconv.ParseInt(id.Seq, 10, 64)
-		first.Store(seq)
-	})
-	r.network.setOnline(true)
-	d := r.start(settings)
-	last, err := strconv.ParseInt(d.wait(1).ID.Seq, 10, 64)
-	require.NoError(t, err)
-	d.kill()
-	if first.Load() == 0 || first.Load() == last { // The faults don't reach a stream, and a sound copy may have come first.
-		return
-	}
-
-	cancel := first.Load() + 1
-	for _, fence := range []int64{first.Load(), last + 1000} { // It came before the write, or after.
-		restore()
-		r.network.meddleWith(math.MaxInt64, http.MethodGet, func(w http.ResponseWriter, r *http.Request) bool {
-			seq, _ := strconv.ParseInt(r.URL.Query().Get("seq"), 10, 64)
-			if r.URL.Path != "/v1/outcome" || seq >= fence || seq == cancel || seq == last {
-				return false
-			}
-			var position int64
-			if seq < cancel {
-				position = cancel
-			} else if seq < last {
-				position = last
-			}
-			return answerWith(http.StatusGone, fmt.Sprintf(`{"outcome":"EXPIRED","cause":"LOST","position":"%d","now":"%d"}`, position, time.Now().UnixMicro()))(w, r)
-		})
-		d = r.start(settings)
-		requireApplied(t, d.wait(1), collected(1)...)
-		d.kill()
-	}
-	r.requireStored(parcel, "1")
-}
-
 // tooLargeForAGateway puts writes that no node would take, behind a gateway that keeps them from hearing so. The largest that a node does take must go.
 func tooLargeForAGateway(t *testing.T, r *rig) {
 	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
@@ -378,42 +183,6 @@ func tooLargeForAGateway(t *testing.T, r *rig) {
 	ops = append(ops, slices.Repeat([]object{move(field, state, state)}, api.MaxOps-len(ops))...)
 	largest := d.do("put", object{"key": strings.Repeat("k", api.MaxKeySize), "ops": ops, "note": ""})
 	require.Equal(t, "APPLIED", d.wait(largest.Number).Outcome)
-}
-
-// outboxBehindARefusal has a gateway refuse a write, and pass all else. Its id must not grow old meanwhile, or in the end nobody would know that it never arrived.
-func outboxBehindARefusal(t *testing.T, r *rig) {
-	var first atomic.Value
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, r *http.Request) bool {
-		body, _ := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		var id writeID
-		if r.URL.Path != "/v1/write" || json.Unmarshal(body, &id) != nil {
-			return false
-		}
-		first.CompareAndSwap(nil, id)
-		return first.Load() == id && answerWith(http.StatusRequestEntityTooLarge, `{}`)(w, r)
-	})
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
-	d.put(parcel, "refused")
-	requireApplied(t, d.wait(d.put(parcel, "behind it")), collected(2)...)
-	r.requireStored(parcel, "refused", "behind it")
-}
-
-// outboxGetsNoAnswer has a gateway pass a write on, and lose every answer to it. A look-up must end it.
-func outboxGetsNoAnswer(t *testing.T, r *rig) {
-	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path != "/v1/write" {
-			return false
-		}
-		body, _ := io.ReadAll(request.Body)
-		r.postAside(t, "/v1/write", body)
-		return answerWith(http.StatusBadGateway, `{}`)(w, request)
-	})
-	settings, _ := withOutbox(t)
-	d := r.start(settings)
-	requireApplied(t, d.wait(d.put(parcel, "unanswered")), collected(1)...)
-	r.requireStored(parcel, "unanswered")
 }
 
 // urlWithAPath names a gateway's path, where its root may lead to another cluster. A library may refuse that, or keep to the path.

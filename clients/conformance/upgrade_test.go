@@ -13,12 +13,7 @@ import (
 var releases = map[string]string{"1.0.0": "cf9abb2", "1.1.0": "50b458a6"}
 
 // upgraded has the libraries whose older releases are built here.
-var upgraded = []string{
-	"java",
-
-	"python",
-	"typescript",
-}
+var upgraded = []string{"java", "python", "typescript"}
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.
 func TestOutboxesOfOlderReleases(t *testing.T) {

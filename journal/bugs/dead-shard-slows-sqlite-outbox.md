@@ -13,4 +13,4 @@
 
 **Cost.** A round trip for each key, while a shard is stuck. A new, optional parameter, which nodes of 1.0.0 ignore.
 
-**Test.** The conformance case `outbox-many-stuck-keys`, and `TestAnswerNamesTheShard` in `internal/transport/server`.
+**Test.** The conformance case `outbox-full-queues`, and `TestAnswerNamesTheShard` in `internal/transport/server`.

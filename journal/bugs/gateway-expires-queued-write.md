@@ -17,4 +17,4 @@ Go's outbox sends writes and look-ups on one stream, where a gateway can't tell 
 
 **What is left.** Its own shard still [waits at such a write](oversize-put-wedges-outbox.md).
 
-**Test.** `outbox-behind-a-refusal` and `outbox-gets-no-answer` in `clients/conformance`.
+**Test.** `outbox-write-swallowed` and `outbox-answers-lost` in `clients/conformance`.

@@ -14,4 +14,4 @@ One shard that stayed dead, or had been before, also let writes pass those that 
 **Cost.** A dead shard holds up the queue for two look-ups of 4 s, where all but the first took one. That doubles the wait of [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md).
 A second outage that begins between that answer and the next write's is still taken for dead shards.
 
-**Test.** The conformance cases `outbox-order-after-an-outage` and `outbox-order-behind-a-dead-shard`.
+**Test.** None is left: since outboxes send batches, they promise no order between shards.

@@ -14,4 +14,4 @@ Go's outbox needs none: the stream's checksum keeps a garbled copy from being `I
 
 **Cost.** One more commit for a write that gets `INVALID`.
 
-**Test.** The conformance case `outbox-cancels-its-own`.
+**Test.** The conformance case `outbox-garbled`.

@@ -15,4 +15,4 @@ The note now says only that the next `seq` is used up. That record may be the id
 **Cost.** One more cancel for a write that gets `INVALID`, and a look-up or two for each write that a restored outbox recalls.
 A person whose cancel comes after the outbox's is told `SUPERSEDED`, which speaks of that id alone, as `NEVER_ARRIVED` does: the write gets a new one.
 
-**Test.** The conformance cases `outbox-heeds-a-cancel` and `outbox-cancels-too-late`.
+**Test.** The conformance cases `outbox-cancelled-by-a-person` and `outbox-garbled`.

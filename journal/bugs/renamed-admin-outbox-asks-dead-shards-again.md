@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** The conformance case `outbox-renamed-admin`.
+**Test.** The conformance case `outbox-full-queues`, and the transcript `refused-token`.

@@ -12,4 +12,4 @@
 
 **Cost.** A queued write needs a token for the name under which it was queued. With only another name's, the outbox waits and shows `FORBIDDEN`: it can't ask whether the write was sent.
 
-**Test.** The conformance cases `outbox-restored-elsewhere` and `outbox-restored-after-recovery`.
+**Test.** The conformance cases `outbox-restored-elsewhere` and `outbox-garbled-then-recovered`.

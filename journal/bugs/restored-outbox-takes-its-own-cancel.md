@@ -12,4 +12,4 @@
 
 **Cost.** One more look-up for a write that is recalled after a forced recovery, and two for each cancel.
 
-**Test.** The conformance case `outbox-restored-past-a-cancel`.
+**Test.** The conformance case `outbox-garbled`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** The conformance case `outbox-sleeps-looking-back`.
+**Test.** `TestASlowLookUpDoesNotShortenTheLookBack` in `client/outbox`. The transcripts hold the other outboxes to the same machine.

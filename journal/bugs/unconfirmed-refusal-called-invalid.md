@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** The conformance case `refusal-unconfirmed`.
+**Test.** The conformance cases `outbox-garbled` and `garbled-write-applies`.
