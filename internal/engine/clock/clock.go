@@ -39,6 +39,8 @@ type Now struct {
 	Counts
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
 	Covered time.Duration
+	// Leapt is the Mono after the last step that may have been a leap. A wait that began before it may have been shorter than it seems.
+	Leapt time.Duration
 }
 
 // Counts only rise, in µs since the process started. Only their differences mean anything.
@@ -94,7 +96,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 		own.guess, c.lostAt = own.wall, mono
 	}
 	if c.stopwatch.step = step; first || step > slack {
-		c.stopwatch.step, c.waryUntil = 0, own.mono+wariness
+		c.stopwatch.step, c.waryUntil, c.now.Leapt = 0, own.mono+wariness, mono
 	}
 	own.uptime, own.heldSince = own.uptime+c.stopwatch.step, own.mono
 	if step-walled > slack {

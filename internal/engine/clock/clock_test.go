@@ -92,6 +92,7 @@ func TestLeapsOfOneClockDoNotAddUp(t *testing.T) {
 		})
 		f.run(time.Second, f.tells(0, round))
 		require.Less(t, ran, 102*time.Second)
+		require.Equal(t, leap > time.Second, f.nodes[0].Now().Leapt > time.Minute, "waits are told of those that show")
 	}
 }
 

@@ -44,7 +44,7 @@ func (o *Owner) isEarly(t *task) bool {
 		return false
 	}
 	came := t.call.Deadline - timeout.Call
-	return !brief.Lineage.IsZero() || came > max(now.Covered, now.Mono-maxEarly)
+	return !brief.Lineage.IsZero() || came > now.Covered && now.Mono-max(came, now.Leapt) < maxEarly
 }
 
 // closeEntryBefore keeps a write from joining an entry that has been open since before its seq.

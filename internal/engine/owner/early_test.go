@@ -103,6 +103,17 @@ func TestASeqFarAheadWaitsOnlyForWhatMayBeInALog(t *testing.T) {
 	require.EqualValues(t, start+2_200_000, r.loggedAt()[start+31e6])
 }
 
+func TestALeapEndsNoWaitForWhatMayBeInALog(t *testing.T) {
+	r := newEarlyRig(t)
+	r.write(start+30e6, 0)
+	r.now.Mono += 2 * time.Second
+	r.now.Leapt = r.now.Mono
+	r.logsNothingFor(time.Second)
+	r.now.Covered = r.now.Mono
+	r.wait(100 * time.Millisecond)
+	require.Len(t, r.loggedAt(), 1)
+}
+
 func TestASeqWithALineageWaitsForTheTime(t *testing.T) {
 	r := newEarlyRig(t)
 	r.now.Covered = time.Hour
