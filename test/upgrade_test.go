@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 	"github.com/parcelwise/waybill/internal/verify/overlay"
@@ -146,6 +148,18 @@ func TestUpgradeGoesOnWithoutADeadNode(t *testing.T) {
 	n1.Kill()
 	c.requireOriginal(n3, w, original)
 	require.Equal(t, "8000", c.record(n3, parcel).Counters["cod_cents"])
+}
+
+// A `backup --follow` that is left running through the upgrade would save what it does not know, and so spoil its series.
+func TestABackupOfAnOlderProgramGetsNoData(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	n1 := c.Node("n1")
+	c.collect(n1, parcel)
+	var view admin.Whereabouts
+	require.True(t, getJSON(n1.URL()+admin.Prefix+"whereabouts", &view))
+	for path, body := range map[string]any{feed.ImagePath: nil, feed.LogPath: []feed.Cursor{{Next: 1}}} {
+		require.Equal(t, http.StatusBadRequest, try(n1, admin.Prefix+path+"?shard=0&cluster="+view.Cluster, body).Status, path)
+	}
 }
 
 func TestAnotherRevisionIsRefusedUntouched(t *testing.T) {

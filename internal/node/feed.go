@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // Feed serves package feed's requests: backup.go, restore.go, export.go and recover.go.
@@ -63,6 +64,10 @@ func (t *transfer) run(serve func(*transfer) error) error {
 	// The core takes such a node for a retired one, which may be copied. But its data may lack acknowledged writes.
 	if err := n.catalog.Disputed(); err != nil {
 		return &admin.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	// A backup of another program would not say what format it holds, and no program would then read its series.
+	if t.query(feed.Protocol) != peer.Protocol && t.request.URL.Path != admin.Prefix+feed.RecordsPath {
+		return &admin.Error{Status: http.StatusBadRequest, Message: "the cluster runs another version of Waybill: use the program that its nodes run"}
 	}
 	// The port's limit is on a whole request. Ours is on silence.
 	_ = t.control.SetReadDeadline(time.Time{})

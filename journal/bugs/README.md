@@ -200,6 +200,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
+- [leap-ends-an-early-writes-wait](leap-ends-an-early-writes-wait.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
 - [leaving-voter-ready-while-behind](leaving-voter-ready-while-behind.md)
@@ -250,6 +251,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
+- [old-follow-spoils-its-series](old-follow-spoils-its-series.md)
 - [old-ids-shut-out-new-writes](old-ids-shut-out-new-writes.md)
 - [old-lookup-starves-writes](old-lookup-starves-writes.md)
 - [old-machines-displace-successors](old-machines-displace-successors.md)

@@ -27,6 +27,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
@@ -157,6 +158,7 @@ func (r *remote) stream(ctx context.Context, req request, read func(io.Reader) e
 		req.body = watched{req.body, stop, start}
 	}
 	req.query.Set("cluster", view.Cluster)
+	req.query.Set(feed.Protocol, peer.Protocol)
 	response, err := r.client.Open(ctx, r.scheme+addr, req.method, req.path+"?"+req.query.Encode(), req.body)
 	if err != nil {
 		r.avoid(r.scheme + addr)

@@ -33,6 +33,9 @@ const (
 	WasAhead = "was-ahead"
 )
 
+// Protocol in a query is the verb's peer.Protocol. A node answers no other, except at RecordsPath, as an export is the same in all formats.
+const Protocol = "protocol"
+
 // AskWasAhead ends the refusal of a recovery or a restore that needs that word.
 const AskWasAhead = "Set all clocks right, and run this again with --was-ahead: the most that they were ever fast, or 0s if they were only slow"
 
