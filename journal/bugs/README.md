@@ -8,6 +8,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
+- [first-disks-of-format-2](first-disks-of-format-2.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
