@@ -52,6 +52,14 @@ func TestMentionedPagesExist(t *testing.T) {
 	})
 }
 
+func TestPagesAreShort(t *testing.T) {
+	eachFile(t, func(path, text string) {
+		if strings.HasPrefix(path, "../docs/") && filepath.Ext(path) == ".md" {
+			assert.LessOrEqual(t, len(strings.Fields(text)), 2000, "the words of %s", path)
+		}
+	})
+}
+
 // eachFile visits the repository's text files, and leaves out what running things may have left there.
 func eachFile(t *testing.T, visit func(path, text string)) {
 	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
