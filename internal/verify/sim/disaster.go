@@ -166,7 +166,7 @@ func (w *world) refound(m *machine, c copied, was *ledger, generation uint64, re
 	w.rewind(l, was, append(kept, c.entries...))
 	if recovers {
 		w.resettle(l, was)
-		l.closedUntil = w.now + max(w.shape.window/15, 10*time.Second)
+		l.closedFrom, l.closedUntil = w.now, w.now+max(w.shape.window/15, 10*time.Second)
 	}
 	l.last = &loggedEntry{index: c.summary.Applied.Index, times: c.summary.Times}
 	l.groups[0].from = l.last.index

@@ -25,8 +25,8 @@ type ledger struct {
 	inherited  []*loggedEntry
 	recovered  bool
 	foundedAt  uint64
-	// closedUntil is when the machines that its recovery gave up must have stopped.
-	closedUntil time.Duration
+	// closedFrom is when it was recovered, and closedUntil when the machines that were given up must have stopped.
+	closedFrom, closedUntil time.Duration
 	// Entries after beforeFork are not in a copy of the cluster.
 	beforeFork uint64
 	// groups has each membership that the shard has had, oldest first.

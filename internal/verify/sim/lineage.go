@@ -50,6 +50,7 @@ func (m *machine) learn(layout *cluster.Map) {
 // decide plays the operator, who knows whether a rival map is the catalog's.
 func (m *machine) decide(isReal bool) {
 	if !isReal {
+		m.world.logf("the operator lets %v go on", m)
 		m.process.halted, m.process.input.Map = false, m.layout
 		m.refreshLayout()
 		return

@@ -100,7 +100,8 @@ func (w *world) isShort(l *ledger) bool {
 
 // checkOpen demands that a restore serves nobody before it has ended, nor a recovered shard while old machines still could.
 func (w *world) checkOpen(a *attempt, response *api.Response) {
-	if l := w.ledgerOf(a.request.Key()); w.now < l.closedUntil && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
+	// An earlier call may have its answer from the lost replicas, late.
+	if l := w.ledgerOf(a.request.Key()); a.arrived > l.closedFrom && w.now < l.closedUntil && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 		w.violate(OneOwner, "the %v gets %v within a cluster lease of its shard's recovery", a, response.Response)
 	}
 	if w.layout().Restoring() && response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
