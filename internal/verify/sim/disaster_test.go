@@ -15,7 +15,7 @@ var plantedDisasterBugs = []plantedBug{
 		old:  "case a.Seq < t.Fence, ", new: "case ",
 	},
 	{
-		name: "fence-without-the-grace", breaks: TrueRefusals, seeds: DisasterSeeds,
+		name: "fence-without-the-grace", breaks: TrueRefusals, script: "TestFenceByTimeCoversTheGrace",
 		file: "engine/once/table.go",
 		old:  "now + p.grace() + uint64(clockError.Microseconds())", new: "now",
 	},

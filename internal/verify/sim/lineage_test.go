@@ -68,6 +68,26 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 	})
 }
 
+// The id has no lineage, and is as far ahead as an owner allows.
+func TestFenceByTimeCoversTheGrace(t *testing.T) {
+	shape := calmShape(3)
+	shape.window = 10 * time.Minute
+	tellOn(t, shape, func(s script) {
+		owner, survivor, _ := s.cast()
+		survivor.stop(killed)
+		ahead := shape.window / 16
+		request, due := s.stamped(owner).request.CloneVT(), s.now+ahead
+		request.Seq += uint64(ahead.Microseconds())
+		wr := s.newWrite(request)
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
+		s.recoverFrom(survivor)
+		s.runFor(due - s.now)
+		s.rest()
+		s.runFor(5 * time.Second)
+		s.Equal(api.Cause_LOST, s.ask(survivor, wr.copy(), wr).Cause)
+	})
+}
+
 // hideStop lets machines start as if they had only just stopped, so that a story about clocks can go on without a third.
 func (s script) hideStop(machines ...*machine) {
 	for _, m := range machines {

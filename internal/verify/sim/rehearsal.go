@@ -88,7 +88,10 @@ func (w *world) meetRehearsal(rehearsal *world, comeBack []int) {
 		return
 	}
 	for _, i := range comeBack {
-		w.machines[i].decide(true)
+		// A node that has halted has a sound disk by now.
+		if m := w.machines[i]; m.disk.id == rehearsal.machines[i].disk.id && m.disk.harmed {
+			m.decide(true)
+		}
 	}
 	w.settle()
 }
