@@ -26,5 +26,11 @@ async def main():
         for n, task in enumerate(tasks[1:], 1):
             assert (await task).results == [n // 3 + 1], n
 
+        # The call gives a write its place, however it is awaited. as_completed starts its coroutines in any order.
+        calls = [client.awrite("in order", [add("scans", 1)]) for _ in range(3)]
+        asyncio.create_task(calls[0]).cancel()  # Before its first step.
+        assert (await calls[2]).results == [3]
+        assert (await calls[1]).results == [2]
+
 
 asyncio.run(main())

@@ -4,7 +4,7 @@ import os
 import ssl
 import threading
 from concurrent.futures import Future
-from typing import Callable, Iterable, Iterator
+from typing import Callable, Coroutine, Iterable, Iterator
 
 from . import settle
 from .batches import Batcher
@@ -74,11 +74,12 @@ class Client:
         """
         return self._parts().need_batcher().write(*content(key, ops, then), wait=True)
 
-    async def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Outcome:
-        """This is write_async for asyncio, and never blocks the loop. If its task is cancelled, the write goes on."""
-        import asyncio  # It takes longer to import than all of this library.
+    def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Coroutine[None, None, Outcome]:
+        """This is write_async for asyncio, and never blocks the loop. If its task is cancelled, the write goes on.
 
-        return await asyncio.wrap_future(self._parts().need_batcher().write(*content(key, ops, then), wait=False))
+        The call starts the write, as asyncio may start coroutines in any order, or never.
+        """
+        return _awaited(self._parts().need_batcher().write(*content(key, ops, then), wait=False))
 
     @property
     def trouble(self) -> Exception | None:
@@ -183,3 +184,9 @@ class Client:
 
 def _within(timeout: float | None) -> Patience:
     return Patience(deadline_in(timeout), in_line=True)
+
+
+async def _awaited(future: Future[Outcome]) -> Outcome:
+    import asyncio  # It takes longer to import than all of this library.
+
+    return await asyncio.wrap_future(future)
