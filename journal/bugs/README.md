@@ -12,6 +12,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
+- [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)

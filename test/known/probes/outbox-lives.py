@@ -26,7 +26,9 @@ def ask(method, path, body=None):
 
 class Gateway(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.pass_on(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+
+    def pass_on(self, body):
         if self.server.dies and self.path.startswith("/v1/write"):
             return self.server.device.kill()
         answer = ask(self.command, self.path, body or None)
