@@ -161,7 +161,8 @@ func (s *Server) unlessShut(response *api.Response) *api.Response {
 func (s *Server) conclude(k kind, response *api.Response) *api.Response {
 	response = s.unlessShut(response)
 	response.Lineage = s.lineage()
-	if response.Now == 0 {
+	// A node that has lost touch may stay so, and its clients should try another at once.
+	if response.Now == 0 && (response.GetAnswer().GetCause() != api.Cause_NOT_SERVING || !s.hasStarted()) {
 		response.Now = s.awaitTime()
 	}
 	if answer := response.GetAnswer(); response.Now == 0 && answer.GetCause() == api.Cause_TIMED_OUT {

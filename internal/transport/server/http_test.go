@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -202,6 +203,18 @@ func TestStartingNodeGivesNoTimeOfItsOwn(t *testing.T) {
 	r.backend.starting.Store(true)
 	answer := r.fetch("/v1/write", goodWrite).answer(t)
 	require.Equal(t, api.Outcome_UNKNOWN, answer.Outcome)
+	require.Zero(t, answer.Now)
+}
+
+func TestANodeThatIsCutOffRefusesAtOnce(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(api.Cause_NOT_SERVING, "out of touch") })
+	<-r.started
+	r.backend.starting.Store(true)
+	// An answer that waited for the time would have it.
+	time.AfterFunc(1900*time.Millisecond, func() { r.backend.starting.Store(false) })
+	answer := r.fetch("/v1/write", goodWrite).answer(t)
+	require.Equal(t, api.Cause_NOT_SERVING, answer.Cause)
 	require.Zero(t, answer.Now)
 }
 

@@ -15,12 +15,17 @@ import (
 
 // noteStart closes started once the node can check a token, and tell the map and the time.
 func (s *Server) noteStart() {
+	if !s.hasStarted() && s.window.Load() != 0 && s.backend.Now() != 0 && (s.tokens == nil || s.tokens.Revocations.Known()) {
+		close(s.started)
+	}
+}
+
+func (s *Server) hasStarted() bool {
 	select {
 	case <-s.started:
+		return true
 	default:
-		if s.window.Load() != 0 && s.backend.Now() != 0 && (s.tokens == nil || s.tokens.Revocations.Known()) {
-			close(s.started)
-		}
+		return false
 	}
 }
 
