@@ -27,8 +27,8 @@ const (
 )
 
 // prober sends over HTTP what the library never would: copies to all nodes at
-// once, cancels that race, writes out of order, reused and ancient ids. It
-// judges nothing. It only records, and the auditor does the rest.
+// once, cancels that race, writes out of order, shuffled batches, reused and ancient
+// ids. It judges only what a trace does not show. The auditor does the rest.
 type prober struct {
 	*drill
 	web        *http.Client
@@ -53,6 +53,9 @@ func (p *prober) run(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxProbes)
 	probes := probes
+	if p.OldBinary == "" { // An older program may take no batches.
+		probes = append(slices.Clip(probes), (*probe).sendBatches)
+	}
 	if p.FollowUps {
 		probes = slices.Concat(probes, feedProbes)
 	}
@@ -88,8 +91,10 @@ func (p *prober) keyIn(shard uint32, prefix string) string {
 func (p *prober) once(ctx context.Context, kind trace.Kind, nodes []*node, request *api.Request) *api.Response {
 	ctx, cancel := context.WithTimeout(ctx, attemptPatience)
 	defer cancel()
-	return p.ask(ctx, kind, nodes[rand.IntN(len(nodes))], request)
+	return p.ask(ctx, kind, pick(nodes), request)
 }
+
+func pick(nodes []*node) *node { return nodes[rand.IntN(len(nodes))] }
 
 // insist retries until the answer is not UNKNOWN, and returns nil if it gives up.
 func (p *prober) insist(ctx context.Context, kind trace.Kind, nodes []*node, request *api.Request) *api.Response {

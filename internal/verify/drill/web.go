@@ -40,6 +40,11 @@ func (p *prober) ask(ctx context.Context, kind trace.Kind, n *node, request *api
 
 func (p *prober) fetch(ctx context.Context, n *node, request *api.Request) (*http.Response, []byte, error) {
 	path, query, message := encodeRequest(request)
+	return p.exchange(ctx, n, path, query, message)
+}
+
+// exchange makes a POST if there is a message, and else a GET.
+func (p *prober) exchange(ctx context.Context, n *node, path string, query url.Values, message proto.Message) (*http.Response, []byte, error) {
 	method, body := http.MethodGet, []byte(nil)
 	if message != nil {
 		method, body = http.MethodPost, []byte(protojson.Format(message))
