@@ -1,0 +1,3 @@
+# Batches under faults
+
+An independent test. Its runs are under way.
