@@ -20,7 +20,7 @@ def put(outbox, nth):
 
     def profile(_, event, function):
         if event in ("call", "c_return") and next(moments) == nth:
-            raise KeyboardInterrupt
+            raise KeyboardInterrupt(getattr(function, "__name__", ""))
 
     try:
         sys.setprofile(profile)
@@ -40,6 +40,7 @@ with Outbox("outbox.db", connect()) as outbox, ThreadPoolExecutor(1) as other_th
     for nth in itertools.count(1):
         if not (raised := put(outbox, nth)):
             break
+        assert isinstance(raised, KeyboardInterrupt) or raised.__cause__.args == ("__exit__",), "Ctrl-C must end the program until the put has ended"
         assert isinstance(raised, InDoubt) or outbox.last() == last, f"at moment {nth}, a put that raised has queued its write"
         last = other_thread.submit(outbox.put, "queued", ops).result()  # No lock or turn is left held.
     assert nth > 20

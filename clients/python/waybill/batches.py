@@ -4,10 +4,10 @@ import threading
 from concurrent.futures import Future
 from queue import SimpleQueue
 
-from .courier import Json
 from .dispatcher import Dispatcher, Put, id_of, result_of
 from .machine import Answer, Reply, Save
 from .monitor import Monitor
+from .ops import Content
 from .outcomes import NotApplied, Outcome, Unknown
 from .transport import Transport
 
@@ -17,9 +17,9 @@ _CLOSED = "the client is closed"
 
 
 class _Promise(Put):
-    def __init__(self, write: Json, size: int) -> None:
-        super().__init__(write, size)
-        self.places = 1 + size // _PLACE_BYTES
+    def __init__(self, write: Content) -> None:
+        super().__init__(write)
+        self.places = 1 + write.size // _PLACE_BYTES
         self.state: Save | None = None
         self.future: Future[Outcome] = Future()
         self.future.set_running_or_notify_cancel()  # A write can't be cancelled by its future.
@@ -43,9 +43,9 @@ class Batcher(Dispatcher[_Promise]):
         self._ended: SimpleQueue[list[_Promise] | None] = SimpleQueue()
         self.thread.start()
 
-    def write(self, write: Json, size: int, *, wait: bool) -> Future[Outcome]:
+    def write(self, write: Content, *, wait: bool) -> Future[Outcome]:
         """The wait for room has no time-out: if this write were refused, a later one to its key could pass it."""
-        put = _Promise(write, size)
+        put = _Promise(write)
         with self._room:
             if wait and self._taken >= _PLACES:
                 self._room.wait_until(lambda: self._taken < _PLACES, float("inf"))
@@ -67,7 +67,7 @@ class Batcher(Dispatcher[_Promise]):
             self._last += 1
             put = self._unsettled[self._last] = self._waiting.popleft()
             self._held += put.places
-            machine.put(self._now, self._last, put.write["key"], put.size)
+            machine.put(self._now, self._last, put.write.key, put.write.size)
         out = machine.step(self._now)
         for save in out.saves:
             self._unsettled[save.number].state = save

@@ -65,21 +65,21 @@ class Client:
 
     def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Applies ops to one record, all or none, and retries until it has a final answer or the time is up."""
-        return self._parts().writer.write(content(key, ops, then)[0], deadline_in(timeout))
+        return self._parts().writer.write(content(key, ops, then), deadline_in(timeout))
 
     def write_async(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Future[Outcome]:
         """Starts a write, which goes in a batch with others. Each key's apply in the order of the calls.
 
         It is retried until it has a final answer, or the client is closed. The call waits while 10,000 are unsettled.
         """
-        return self._parts().need_batcher().write(*content(key, ops, then), wait=True)
+        return self._parts().need_batcher().write(content(key, ops, then), wait=True)
 
     def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Coroutine[None, None, Outcome]:
         """This is write_async for asyncio, and never blocks the loop. If its task is cancelled, the write goes on.
 
         The call starts the write, as asyncio may start coroutines in any order, or never.
         """
-        return _awaited(self._parts().need_batcher().write(*content(key, ops, then), wait=False))
+        return _awaited(self._parts().need_batcher().write(content(key, ops, then), wait=False))
 
     @property
     def trouble(self) -> Exception | None:
@@ -94,7 +94,7 @@ class Client:
 
     def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
         """Sends a write under the given id, from any process, and returns its one true outcome."""
-        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then)[0], deadline_in(timeout))
+        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then), deadline_in(timeout))
 
     def cancel(self, id: WriteID, *, timeout: float | None = 30) -> Outcome:
         """Returns a write's result if it has applied, and otherwise makes sure that it never will."""

@@ -6,16 +6,14 @@ from urllib.parse import urlencode
 
 from .clock import uptime
 from .errors import Unavailable
-from .machine import Answer, Call, Item, Reply
-from .ops import append, move
+from .machine import Answer, Call, Reply
+from .ops import Content, append, content, key_alone, move, with_id
 from .response import Response
 from .transport import Transport
 
 _CLAIMS_PREFIX, _CLAIMS_PER_PAGE = "\ufdd0outbox/", 100
 # Many calls may be refused at once, and so may each new token. So the pause between renewals grows, until a node takes one.
 _FIRST_PAUSE, _MAX_PAUSE = 0.25, 30.0
-
-Json = dict[str, Any]
 
 
 class Courier:
@@ -26,7 +24,7 @@ class Courier:
         # Why the last renewal failed, or "".
         self.renewal_failure = ""
 
-    def send(self, call: Call, writes: list[Json]) -> Response:
+    def send(self, call: Call, writes: list[Content]) -> Response:
         """The writes are those of the call's items."""
         response = self._transport.once(*_request_of(call, writes))
         if call.kind != "greet" and response.now and response.cause != "UNAUTHENTICATED":
@@ -70,31 +68,23 @@ def reply_of(call: Call, response: Response) -> Reply | None:
     return reply
 
 
-def _answer_of(body: Json) -> Answer:
+def _answer_of(body: dict[str, Any]) -> Answer:
     get = body.get
     return Answer(body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False), get("checksum", ""), get("results"))
 
 
-def _request_of(call: Call, writes: list[Json]) -> tuple[str, Json | None]:
+def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:
     record = _CLAIMS_PREFIX + call.stream
     match call.kind:
         case "greet":
-            return "/v1/time?" + urlencode({"client": call.client}), None
+            return "/v1/time?" + urlencode({"client": call.client}), ""
         case "read":
-            return "/v1/history?" + urlencode({"key": record, "field": "claims", "cursor": "new", "from": call.position, "limit": _CLAIMS_PER_PAGE}), None
+            return "/v1/history?" + urlencode({"key": record, "field": "claims", "cursor": "new", "from": call.position, "limit": _CLAIMS_PER_PAGE}), ""
         case "claim":
-            ops = [move("last", call.source, call.target), append("claims", call.event)]
-            return "/v1/write", {"client": call.client, "seq": str(call.seq), "lineage": call.lineage, "key": record, "ops": ops}
-        case "send":
-            return "/v1/writes", {"writes": [_id_of(item) | write for item, write in zip(call.items, writes)]}
-    ids = [_id_of(item) | {"key": write["key"]} for item, write in zip(call.items, writes)]
-    return ("/v1/cancel", ids[0]) if call.kind == "cancel" else ("/v1/outcomes", {"ids": ids})
-
-
-def _id_of(item: Item) -> Json:
-    fields = {"client": item.client, "seq": str(item.seq)}
-    if item.lineage:
-        fields["lineage"] = item.lineage
-    if item.after:
-        fields["after"] = str(item.after)
-    return fields
+            claim = content(record, [move("last", call.source, call.target), append("claims", call.event)], [])
+            return "/v1/write", with_id(call.client, call.seq, call.lineage, claim.json)
+    texts = (write.json if call.kind == "send" else key_alone(write.key) for write in writes)
+    items = ",".join(with_id(item.client, item.seq, item.lineage, text, item.after) for item, text in zip(call.items, texts))
+    if call.kind == "cancel":
+        return "/v1/cancel", items
+    return ("/v1/writes", f'{{"writes":[{items}]}}') if call.kind == "send" else ("/v1/outcomes", f'{{"ids":[{items}]}}')

@@ -3,16 +3,19 @@
 import collections
 import contextlib
 import random
+import sys
 import threading
+import time
 from abc import ABC, abstractmethod
 from queue import Empty, SimpleQueue
 from typing import Generic, Iterable, NamedTuple, TypeVar
 
 from .clock import uptime
-from .courier import Courier, Json, reply_of
+from .courier import Courier, reply_of
 from .errors import Unavailable
 from .keys import seal_of
 from .machine import PUT_WAIT, Answer, Call, Machine, Output, Reply, Write
+from .ops import Content
 from .outcomes import Outcome, WriteID, outcome_of
 from .tokens import times_of
 from .transport import Transport
@@ -36,8 +39,8 @@ def result_of(write: Write, result: Answer) -> Outcome:
 
 
 class Put:
-    def __init__(self, write: Json, size: int) -> None:
-        self.write, self.size, self.since = write, size, micros()
+    def __init__(self, write: Content) -> None:
+        self.write, self.since = write, micros()
 
 
 class _Answered(NamedTuple):
@@ -101,9 +104,9 @@ class Dispatcher(ABC, Generic[P]):
         return self._machine
 
     def _must_wait(self, machine: Machine, put: P) -> bool:
-        return self._now - put.since < PUT_WAIT and machine.should_wait(self._now, put.write["key"])
+        return self._now - put.since < PUT_WAIT and machine.should_wait(self._now, put.write.key)
 
-    def _call(self, machine: Machine, call: Call, writes: list[Json]) -> None:
+    def _call(self, machine: Machine, call: Call, writes: list[Content]) -> None:
         def run() -> None:
             token, reply, reason = self._token.value, None, "the call failed"
             try:
@@ -153,6 +156,8 @@ class Dispatcher(ABC, Generic[P]):
 
     def _take_news(self, wake_at: int) -> None:
         news = []
+        while sys.version_info < (3, 11) and self._news.empty() and micros() < wake_at:  # Its timed waits go by the wall clock.
+            time.sleep(0.002)
         with contextlib.suppress(Empty):
             news.append(self._news.get(timeout=max(wake_at - micros(), 0) / 1e6 if wake_at else None))
         news += [self._news.get() for _ in range(self._news.qsize())]

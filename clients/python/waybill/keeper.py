@@ -3,11 +3,11 @@
 import threading
 
 from . import rows
-from .courier import Json
 from .dispatcher import Dispatcher, Put
 from .errors import InDoubt, OutboxFull
 from .machine import Machine, Output
 from .monitor import Monitor
+from .ops import Content
 from .queue import Queue, Row
 from .transport import Transport
 
@@ -16,8 +16,8 @@ _FIRST_PAUSE, _MAX_PAUSE = 100_000, 30_000_000
 
 
 class FilePut(Put):
-    def __init__(self, write: Json, size: int, note: str) -> None:
-        super().__init__(write, size)
+    def __init__(self, write: Content, note: str) -> None:
+        super().__init__(write)
         self.note = note
         # It is set for as long as the write may be in the file.
         self.number = 0
@@ -26,12 +26,25 @@ class FilePut(Put):
         self.withdrawn = False
         # It shares no commit, as one that it shared had no room.
         self.alone = False
-        self.pending = threading.Lock()
+        # Only there do signals' handlers run.
+        self._on_main_thread = threading.current_thread() is threading.main_thread()
+        # The caller holds `calling` while it waits for `pending`, and sets `heard` if it gets that undisturbed.
+        self.calling, self.pending = threading.Lock(), threading.Lock()
+        self._ended = self.heard = False
         self.pending.acquire()
 
     def end(self, error: Exception | None) -> None:
-        self.error = error
-        self.pending.release()
+        if not self._ended:
+            self._ended, self.error = True, error
+            self.pending.release()
+
+    def hand_over(self) -> bool:
+        """Returns whether its caller keeps it. One that may yet be interrupted is woken first, as that can take milliseconds."""
+        if self._on_main_thread:
+            self.end(None)
+            with self.calling:
+                self.withdrawn = not self.heard
+        return not self._on_main_thread or self.heard
 
 
 class Keeper(Dispatcher[FilePut]):
@@ -40,6 +53,8 @@ class Keeper(Dispatcher[FilePut]):
         super().__init__(name, transport)
         self._queue, self._changed, self._max_writes = queue, changed, max_writes
         self._pause = 0
+        # The writes that have ids, with their notes. The others are read from the file when they are needed.
+        self._at_hand: dict[int, tuple[Content, str]] = {}
         self.thread.start()
 
     def is_sending(self, number: int) -> bool:
@@ -55,6 +70,8 @@ class Keeper(Dispatcher[FilePut]):
             if self._changed.closed:
                 return 0
             self._changed.notify_all()
+            if not self._machine:
+                self._at_hand.clear()
             try:
                 machine = self._machine or self._start_machine(rows.state_in(*row) for row in self._queue.unsettled())
                 puts = self._take_puts(machine)
@@ -73,12 +90,12 @@ class Keeper(Dispatcher[FilePut]):
             for put in puts:
                 put.end(None)
             try:
-                writes = self._queue.get([item.number for call in out.calls for item in call.items])
+                writes = self._fetch([item.number for call in out.calls for item in call.items])
             except Exception as error:
                 self._machine = None
                 return self._fail(error)
         for call in out.calls:
-            self._call(machine, call, [rows.write_in(writes[item.number]) for item in call.items])
+            self._call(machine, call, [writes[item.number][0] for item in call.items])
         self.trouble, self._pause = self._trouble_of(machine, out), 0
         return self._now if puts and self._waiting else out.wake_at
 
@@ -94,25 +111,36 @@ class Keeper(Dispatcher[FilePut]):
                     break
                 puts.append(put)
                 put.number = last + len(puts)
-                machine.put(self._now, put.number, put.write["key"], put.size)
+                machine.put(self._now, put.number, put.write.key, put.write.size)
             self._waiting.popleft()
         return puts
 
     def _commit(self, out: Output, puts: list[FilePut]) -> bool:
         """Returns False if the puts were taken back. A signal mostly comes in the commit's syncs, and its put must queue nothing."""
         older = out.saves[: len(out.saves) - len(puts)]
-        found = self._queue.get([save.number for save in older])
-        changes = [Row(s.number, bool(s.result), rows.text_of(rows.write_in(row), row["note"], s)) for s in older if (row := found.get(s.number))]
+        found = self._fetch([save.number for save in older])
+        changes = [Row(save.number, bool(save.result), rows.text_of(*found[save.number], save)) for save in older if save.number in found]
         additions = [Row(put.number, False, rows.new_text(put.write, put.note, save)) for put, save in zip(puts, out.saves[len(older) :])]
         if changes or additions:
             self._queue.save(changes, additions)
-        if not any(put.withdrawn for put in puts):
+        if not any(put.withdrawn for put in puts) and all(put.hand_over() for put in puts):
+            found |= {put.number: (put.write, put.note) for put in puts}
+            for save in out.saves:
+                if save.has_id() and not save.result:
+                    self._at_hand[save.number] = found[save.number]
+                else:
+                    self._at_hand.pop(save.number, None)
             return True
         try:
             self._queue.take_back(len(puts))
         except Exception as error:
             raise InDoubt(f"a put was interrupted, and could not be taken back: {error}") from error
         return False
+
+    def _fetch(self, numbers: list[int]) -> dict[int, tuple[Content, str]]:
+        read = self._queue.get([number for number in numbers if number not in self._at_hand])
+        found = {number: (rows.content_in(row), row["note"]) for number, row in read.items()}
+        return found | {number: self._at_hand[number] for number in numbers if number in self._at_hand}
 
     def _undo(self, machine: Machine, puts: list[FilePut], error: Exception) -> int:
         if isinstance(error, OutboxFull) and len(puts) > 1:  # The smaller ones may fit.

@@ -2,7 +2,7 @@
 
 import json
 import re
-from typing import Any, Iterable
+from typing import Any, Iterable, NamedTuple
 
 from .checks import MAX_KEY_BYTES, fits, integer, text
 
@@ -12,7 +12,17 @@ FollowUp = dict[str, Any]
 # That fits the largest write, if each of JSON's escapes counts as one byte.
 _MAX_WRITE_BYTES = 300_000
 _ESCAPE = re.compile(rb"\\u....|\\.")
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False)
+json_of = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
+
+
+class Content(NamedTuple):
+    """A write without its id. It is kept as JSON, which is made once, and which the caller can no longer change."""
+
+    key: str
+    json: str
+    # In bytes.
+    size: int
+    op_count: int
 
 
 def add(field: str, amount: int, *, min: int | None = None, max: int | None = None) -> Op:
@@ -56,16 +66,31 @@ def follow_up(key: str, ops: Iterable[Op]) -> FollowUp:
     return {"key": text(key), "ops": list(ops)}
 
 
-def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> tuple[dict[str, Any], int]:
-    """Returns a write without its id, as a copy that the caller can no longer change, and its size."""
-    write = {"key": key, "ops": list(ops), "then": list(then)}
-    data = (written := _ENCODER.encode(write)).encode()
+def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> Content:
+    ops = list(ops)
+    data = (written := json_of({"key": key, "ops": ops, "then": list(then)})).encode()
     # A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
     if not fits(key, MAX_KEY_BYTES) or len(data) > _MAX_WRITE_BYTES and len(_ESCAPE.sub(b"?", data)) > _MAX_WRITE_BYTES:
         raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
     if "null" in written:
         json.loads(written, object_hook=_without_none)
-    return json.loads(written), len(data)
+    return Content(text(key), written, len(data), len(ops))
+
+
+def stored_content(write: dict[str, Any]) -> Content:
+    """An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused."""
+    data = json.dumps(write, ensure_ascii=False, separators=(",", ":")).encode(errors="backslashreplace")
+    return Content(write["key"], data.decode(), len(data), len(write["ops"]))
+
+
+def key_alone(key: str) -> str:
+    return json.dumps({"key": key})
+
+
+def with_id(client: str, seq: int, lineage: str, write: str, after: int = 0) -> str:
+    """Adds an id to the JSON of a write, or of a key alone."""
+    more = (f'"lineage":{json_of(lineage)},' if lineage else "") + (f'"after":"{after}",' if after else "")
+    return f'{{"client":{json_of(client)},"seq":"{seq}",{more}{write[1:]}'
 
 
 def _without_none(fields: dict) -> dict:

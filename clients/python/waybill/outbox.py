@@ -1,6 +1,7 @@
 """A queue of writes on the device's own disk."""
 
 import os
+import sys
 import threading
 from dataclasses import dataclass
 from typing import Iterable
@@ -9,13 +10,12 @@ from . import rows
 from .checks import integer, text
 from .client import Client
 from .clock import deadline_in
-from .courier import Json
 from .errors import InDoubt, Locked
 from .keeper import FilePut, Keeper
 from .monitor import Monitor
 from .ops import FollowUp, Op, content
 from .outcomes import Outcome
-from .queue import Queue, this_thread_is_in_a_queue
+from .queue import Entry, Queue, this_thread_is_in_a_queue
 
 
 @dataclass(frozen=True)
@@ -58,12 +58,15 @@ class Outbox:
         If it raises anything but InDoubt, it has queued nothing. That holds for what a signal's handler raises in it, too.
         But a handler may as well run just after it has returned, so if one raises, ask last before you put the write again.
         """
-        put = FilePut(*content(key, ops, then), text(note))
+        put = FilePut(content(key, ops, then), text(note))
         self._check_caller()
+        if sys.is_finalizing():
+            raise RuntimeError("Python is ending, and has stopped the outbox's thread")
         try:
-            with self._putting.lock:
+            with self._putting.lock, put.calling:
                 self._keeper.offer(put)
                 put.pending.acquire()
+                put.heard = True
         except BaseException as error:
             put.withdrawn = True
             try:
@@ -85,10 +88,16 @@ class Outbox:
 
     def wait(self, number: int, *, timeout: float | None = None) -> Settled:
         """Returns one write's result, when it has one."""
+        number, row = integer(number), {}
+
+        def has_result() -> bool:
+            nonlocal row
+            return not self._keeper.is_sending(number) and "outcome" in (row := self._row(number))
+
         self._check_caller()
         with self._changed:
-            if self._changed.wait_until(lambda: self._is_settled(integer(number)), deadline_in(timeout)):
-                return _settled(number, self._row(number))
+            if self._changed.wait_until(has_result, deadline_in(timeout)):
+                return _settled(number, row)
         if self._changed.closed:
             raise ValueError("the outbox is closed")
         raise TimeoutError(f"write {number} has no result yet" + (f": {self.trouble}" if self.trouble else ""))
@@ -137,14 +146,11 @@ class Outbox:
         held = self._putting.lock.locked() or self._changed._is_owned() or this_thread_is_in_a_queue()
         return held or threading.current_thread() is self._keeper.thread
 
-    def _is_settled(self, number: int) -> bool:
-        return not self._keeper.is_sending(number) and "outcome" in self._row(number)
-
-    def _row(self, number: int) -> Json:
+    def _row(self, number: int) -> Entry:
         for row in self._queue.get([number]).values():
             return row
         raise KeyError(f"the outbox has no write {number}")
 
 
-def _settled(number: int, row: Json) -> Settled:
+def _settled(number: int, row: Entry) -> Settled:
     return Settled(number, row["note"], rows.outcome_in(row))

@@ -147,13 +147,14 @@ class Queue:
             after = rows[-1][0]
 
     def save(self, changes: list[Row], additions: list[Row]) -> None:
-        """The additions have the next numbers."""
+        """The additions have the next numbers. A change of a row that has been forgotten is left out."""
         with _no_fork, self._checked():
             query = "SELECT number, length(entry) FROM writes WHERE number IN ({})"
             sizes = dict(row for part in _parts([row.number for row in changes]) for row in self._db.execute(query.format(part)).fetchall())
+            values = [row.values(sizes[row.number]) for row in changes if row.number in sizes]
             statements: list[Statement] = [
                 ("UPDATE writes SET entry = '' WHERE number = ?", [(number,) for number, size in sizes.items() if size > _LARGE_ROW]),
-                ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", [row.values(sizes[row.number]) for row in changes]),
+                ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", values),
                 ("INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)", [row.values() for row in additions]),
             ]
             if not additions:

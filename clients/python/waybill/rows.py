@@ -3,44 +3,47 @@
 import json
 
 from . import outcomes
-from .courier import Json
 from .dispatcher import result_of
 from .machine import Save, Write
+from .ops import Content, stored_content
 from .outcomes import Outcome, WriteID
+from .queue import Entry
 
 _STATE = ("stream", "client", "seq", "void", "lineage", "floor")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
 
 
-def new_text(write: Json, note: str, save: Save) -> str:
+def new_text(write: Content, note: str, save: Save) -> str:
     """Blanks keep the room for its id and result inside the file, where no other program can take it."""
-    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps(save.key)) + _OP_ROOM * len(write["ops"]))
+    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps(save.key)) + _OP_ROOM * write.op_count)
 
 
-def text_of(write: Json, note: str, save: Save) -> str:
+def text_of(write: Content, note: str, save: Save) -> str:
     """Older rows have a "write". These must not, as 1.0.0 opens a file of any version, and would give that another id."""
-    if not save.result:
-        return json.dumps({"content": write, "note": note, "state": {name: value for name in _STATE if (value := getattr(save, name))}})
-    outcome = result_of(save, save.result)
-    fields = vars(outcome) | {"kind": type(outcome).__name__}
-    return json.dumps({"content": write, "note": note, "id": vars(fields.pop("id")), "outcome": fields})
+    rest: Entry = {"note": note}
+    if save.result:
+        outcome = result_of(save, save.result)
+        fields = vars(outcome) | {"kind": type(outcome).__name__}
+        rest |= {"id": vars(fields.pop("id")), "outcome": fields}
+    else:
+        rest["state"] = {name: value for name in _STATE if (value := getattr(save, name))}
+    return f'{{"content":{write.json},{json.dumps(rest)[1:]}'
 
 
-def write_in(row: Json) -> Json:
-    write: Json = row.get("content") or row["write"]
-    return write
+def content_in(row: Entry) -> Content:
+    return stored_content(row.get("content") or row["write"])
 
 
-def outcome_in(row: Json) -> Outcome:
+def outcome_in(row: Entry) -> Outcome:
     fields = row["outcome"] | {"id": WriteID(**row["id"])}
     outcome: Outcome = getattr(outcomes, fields.pop("kind"))(**fields)
     return outcome
 
 
-def state_in(number: int, row: Json) -> Write:
-    write = write_in(row)
-    state = Write(number, write["key"], len(json.dumps(write, ensure_ascii=False).encode(errors="backslashreplace")), **row.get("state", {}))
+def state_in(number: int, row: Entry) -> Write:
+    write = content_in(row)
+    state = Write(number, write.key, write.size, **row.get("state", {}))
     if "state" in row:
         return state
     # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.

@@ -1,12 +1,12 @@
 """What each answer about an id means. These raise Unavailable while its outcome is unknown."""
 
 from dataclasses import replace
-from typing import Any
 from urllib.parse import urlencode
 
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
 from .errors import Unavailable
 from .keys import seal_of
+from .ops import key_alone, with_id
 from .outcomes import Expired, Invalid, NotApplied, Outcome, WriteID, outcome_of
 from .response import Response
 from .transport import Patience, Transport
@@ -21,7 +21,7 @@ def impossible(id: WriteID) -> Invalid | None:
     return None
 
 
-def send(transport: Transport, id: WriteID, write: dict[str, Any], patience: Patience) -> Outcome:
+def send(transport: Transport, id: WriteID, write: str, patience: Patience) -> Outcome:
     outcome = _post(transport, "/v1/write", id, write, patience)
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
@@ -31,24 +31,21 @@ def send(transport: Transport, id: WriteID, write: dict[str, Any], patience: Pat
 
 
 def cancel(transport: Transport, id: WriteID, patience: Patience) -> Outcome:
-    outcome = _post(transport, "/v1/cancel", id, {}, patience)
+    outcome = _post(transport, "/v1/cancel", id, key_alone(id.key), patience)
     if isinstance(outcome, Invalid):  # That says nothing of the write.
         raise Unavailable(outcome.cause, outcome.reason)
     return outcome
 
 
 def look_up(transport: Transport, id: WriteID, patience: Patience) -> Response:
-    response = transport.call("/v1/outcome?" + urlencode(_fields_of(id)), None, patience)
+    query = {"client": id.client, "seq": id.seq, "key": id.key} | ({"lineage": id.lineage} if id.lineage else {})
+    response = transport.call("/v1/outcome?" + urlencode(query), "", patience)
     if response.outcome == "INVALID":
         raise Unavailable(response.cause, response.reason)
     return response
 
 
-def _fields_of(id: WriteID) -> dict[str, str]:
-    return {"client": id.client, "seq": str(id.seq), "key": id.key} | ({"lineage": id.lineage} if id.lineage else {})
-
-
-def _post(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Outcome:
+def _post(transport: Transport, path: str, id: WriteID, write: str, patience: Patience) -> Outcome:
     answer = _ask(transport, path, id, write, patience).body
     if not isinstance(outcome := outcome_of(id, answer), Expired) or "original" in answer:
         return outcome
@@ -58,7 +55,7 @@ def _post(transport: Transport, path: str, id: WriteID, write: dict, patience: P
     return outcome_of(id, found.body)
 
 
-def _ask(transport: Transport, path: str, id: WriteID, write: dict, patience: Patience) -> Response:
+def _ask(transport: Transport, path: str, id: WriteID, write: str, patience: Patience) -> Response:
     """After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome.
 
     One more copy follows the look-up: if it was the shard that did not serve, only a copy can be told ID_REUSED.
@@ -76,7 +73,7 @@ def _ask(transport: Transport, path: str, id: WriteID, write: dict, patience: Pa
         return found is None and patience.gives_up(last)
 
     try:
-        return transport.call(path, write | _fields_of(id), replace(patience, gives_up=gives_up))
+        return transport.call(path, with_id(id.client, id.seq, id.lineage, write), replace(patience, gives_up=gives_up))
     except Unavailable:
         if not too_old:
             raise

@@ -15,6 +15,7 @@ from .errors import Refused, Unavailable
 from .line import Line
 from .link import Link
 from .monitor import Monitor
+from .ops import json_of
 from .response import Response
 from .tokens import Token
 
@@ -59,9 +60,9 @@ class Transport:
         self._stuck: dict[int | None, Line] = {}
         self._crowded = self._cut_off = False
 
-    def call(self, path: str, body: dict | None, patience: Patience) -> Response:
-        """Returns a node's response that no retry would change."""
-        data = _encode(body)
+    def call(self, path: str, body: str, patience: Patience) -> Response:
+        """Returns a node's response that no retry would change. A request without a body is a GET."""
+        data = body.encode()
         backoff, moved, renewed, refused_before, stuck = _FIRST_BACKOFF, False, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
@@ -110,12 +111,12 @@ class Transport:
         error.shard = last.shard
         raise error
 
-    def once(self, path: str, body: dict[str, Any] | None) -> Response:
+    def once(self, path: str, body: str) -> Response:
         """Sends a request once. If another node might do better, the next request goes to one."""
         if self.monitor.closed:
             return _unknown("UNREACHABLE", "the client is closed")
         visit = self._link.visit
-        response = self._ask(visit, path, self.token.value, _encode(body), float("inf"), 0)
+        response = self._ask(visit, path, self.token.value, body.encode(), float("inf"), 0)
         answers = response.body["answers"] if response.status == 200 and path in ("/v1/writes", "/v1/outcomes") else [response.body]
         refused = response.cause == "UNAUTHENTICATED" or response.cause == "FORBIDDEN" and response.shard is None
         if refused or response.crowded or all(answer.get("cause") in _TRY_ELSEWHERE for answer in answers):
@@ -125,7 +126,7 @@ class Transport:
         return response
 
     def read(self, path: str, query: dict[str, Any], patience: Patience, *, post: bool = False) -> dict[str, Any] | None:
-        response = self.call(path, query, patience) if post else self.call(f"{path}?{urlencode(query)}", None, patience)
+        response = self.call(path, json_of(query), patience) if post else self.call(f"{path}?{urlencode(query)}", "", patience)
         if response.outcome:
             raise Refused(response.cause, response.reason, int(response.body.get("position", 0)))
         return response.body if response.status == 200 else None
@@ -220,11 +221,6 @@ class Transport:
         except (ValueError, RecursionError):
             pass
         return _unknown("UNREACHABLE", f"an answer with the status {head.status} did not come from a node, or not whole")
-
-
-def _encode(body: dict[str, Any] | None) -> bytes:
-    """An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused."""
-    return b"" if body is None else json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode(errors="backslashreplace")
 
 
 def _number(head: http.client.HTTPResponse, name: str) -> int | None:

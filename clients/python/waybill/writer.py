@@ -5,6 +5,7 @@ import secrets
 from . import settle
 from .errors import Refused, Unavailable
 from .keys import seal_of
+from .ops import Content
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
 from .transport import Patience, Transport
 from .turns import Place, Turns
@@ -25,11 +26,11 @@ class Writer:
         # The writes that ended as Unknown, and whether a later one has gone ahead although they could not be cancelled.
         self._doubts: dict[WriteID, bool] = {}
 
-    def write(self, write: dict, deadline: float) -> Outcome:
+    def write(self, write: Content, deadline: float) -> Outcome:
         def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
-                outcome = self._send(id := self._stamp(write["key"], deadline), write, deadline)
+                outcome = self._send(id := self._stamp(write.key, deadline), write, deadline)
                 # An id that was made before a restore can't apply after it.
                 if isinstance(outcome, NotApplied) and outcome.cause == "NEVER_ARRIVED" and id.lineage != self._transport.clock.lineage:
                     return self._send(self._stamp(id.key, deadline), write, deadline)
@@ -38,7 +39,7 @@ class Writer:
                 self._turns.drop_later(place)
                 return NotApplied(None, "NOT_SENT", error.reason)
 
-        return self._turns.join(write["key"], call)
+        return self._turns.join(write.key, call)
 
     def new_id(self, key: str, deadline: float) -> WriteID:
         def call(place: Place) -> WriteID:
@@ -47,7 +48,7 @@ class Writer:
 
         return self._turns.join(None, call)
 
-    def retry(self, id: WriteID, write: dict, deadline: float) -> Outcome:
+    def retry(self, id: WriteID, write: Content, deadline: float) -> Outcome:
         def call(place: Place) -> Outcome:
             try:
                 self._turns.wait(place, deadline)
@@ -96,13 +97,13 @@ class Writer:
                 raise
             self._doubts[id] = True
 
-    def _send(self, id: WriteID, write: dict, deadline: float) -> Outcome:
+    def _send(self, id: WriteID, write: Content, deadline: float) -> Outcome:
         patience = self._patience(id, deadline)
         try:
             if self._doubts.setdefault(id, False):
                 outcome = settle.cancel(self._transport, id, patience)
             else:
-                outcome = settle.send(self._transport, id, write, patience)
+                outcome = settle.send(self._transport, id, write.json, patience)
         except Unavailable as error:
             return Unknown(id, error.cause, error.reason)
         for earlier in list(self._doubts):

@@ -1,5 +1,9 @@
 """Ids by a conditional write to the stream's record. Of two copies of a file only one can win, and the other takes its ids."""
 
+import heapq
+from itertools import islice
+from typing import Iterator
+
 from .event import Claim, parse_claim
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
@@ -34,20 +38,21 @@ def _unclaimed(m: State, lanes: list[Lane]) -> list[Entry]:
     if room <= 0 or m.in_last_moments():
         return []
     writes = []
-    for lane in lanes:
-        ids, record = lane.ids(), lane.writes[0].record
-        if len(ids) == len(lane.writes) or not ids and lane.busy or not m.takes_ids(lane, ids):
-            continue
-        for e in lane.writes[len(ids) : len(ids) + room]:
-            if e.record is not record or e.has_id() or e.is_listed() or not cleared(m, lane, e):
-                break
-            writes.append(e)
-    writes.sort(key=by_number)
-    count = 0
-    while count < len(writes) and room > 0:
-        room -= writes[count].weight
-        count += 1
-    return writes[:count]
+    for e in heapq.merge(*(_claimable(m, lane) for lane in lanes), key=by_number):
+        writes.append(e)
+        if (room := room - e.weight) <= 0:
+            break
+    return writes
+
+
+def _claimable(m: State, lane: Lane) -> Iterator[Entry]:
+    ids, record = lane.ids(), lane.writes[0].record
+    if len(ids) == len(lane.writes) or not ids and lane.busy or not m.takes_ids(lane, ids):
+        return
+    for e in islice(lane.writes, len(ids), None):
+        if e.record is not record or e.has_id() or e.is_listed() or not cleared(m, lane, e):
+            return
+        yield e
 
 
 def _claim_ids(m: State, record: Record, writes: list[Entry]) -> None:
