@@ -27,7 +27,6 @@ _FEED_WAIT, _HELD = 10, 2
 # to be held in, and as many to poll from. With a write and a batch, that makes a token's 16.
 _PLACES, _CROWDED_PLACES, _FEED_PLACES = 64, 6, 4
 _LARGE = 8 << 10
-_CROWDED = "the token has as many connections to the node as it may: share one client, or issue the token with more --clients"
 
 
 @dataclass
@@ -70,9 +69,10 @@ class Transport:
                 if not placed or self.monitor.closed:
                     break
                 visit, token, sent = self._link.visit, self.token.value, uptime()
-                last = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
-                if last.garbled:
-                    last = _unknown("UNREACHABLE", f"the request was damaged on its way: {last.reason}")
+                got = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
+                if not got.status and last.crowded and uptime() >= patience.deadline:
+                    break  # An attempt that the deadline has cut short says less than that.
+                last = _unknown("UNREACHABLE", f"the request was damaged on its way: {got.reason}") if got.garbled else got
                 if patience.feed:  # Before the next feed gets this place.
                     stuck |= self._learn(patience.feed, last, sent)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
@@ -107,7 +107,7 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF)
             if patience.gives_up(last):
                 break
-        error = Unavailable(last.cause, _CROWDED if last.crowded else last.reason)
+        error = Unavailable(last.cause, last.reason)
         error.shard = last.shard
         raise error
 
