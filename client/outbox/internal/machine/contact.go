@@ -103,12 +103,14 @@ func (m *Machine) greetingAnswered(f *flight, r *Reply) {
 		}
 		return
 	}
-	if took := m.now - f.sentAt; took > m.patience/2 {
+	// A late answer may have outlasted a sleep. Only the next one is allowed longer.
+	took := m.now - f.sentAt
+	m.greeted, m.missed, m.refusal = f.id > m.tokenCall && took <= m.patience, 0, nil
+	if took > m.patience/2 {
 		m.patience = min(2*m.patience, maxPatience)
 	} else if took <= firstPatience/2 {
 		m.patience = firstPatience
 	}
-	m.greeted, m.missed, m.refusal = f.id > m.tokenCall, 0, nil
 	m.window, m.lineage, m.writable = r.Window, r.Lineage, r.Writable
 	m.dead = map[int64]bool{}
 	for _, shard := range r.StuckShards {

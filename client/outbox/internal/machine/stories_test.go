@@ -64,6 +64,12 @@ var stories = []story{
 		w.expect(Claim, 0)
 		w.expect(Send, 1)
 	}, "APPLIED APPLIED APPLIED"},
+	{"sleep-in-a-greeting", "A greeting's answer has outlasted a sleep. Its time is old, so a put takes no id from it.", func(w *world, d *device) {
+		d.scan(here)
+		w.sleep(6 * second)
+		w.drain(5 * second)
+		w.expect(Greet, 2)
+	}, "APPLIED"},
 	{"backlog", "Writes that were queued offline get their ids by claims, 16 at first.", func(w *world, d *device) {
 		d.scanOffline(strings.Fields(strings.Repeat(here+" "+there+" ", 20))...)
 		w.drain(5 * second)

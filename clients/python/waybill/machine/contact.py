@@ -26,11 +26,13 @@ def greeting_answered(m: State, flight: Flight, reply: Reply | None) -> None:
         if has_present_token:
             m.greet_at = flight.sent_at + m.pause(m.missed, m.refusal)
         return
-    if (took := m.now - flight.sent_at) > m.patience // 2:
+    # A late answer may have outlasted a sleep. Only the next one is allowed longer.
+    took = m.now - flight.sent_at
+    m.greeted, m.missed, m.refusal = has_present_token and took <= m.patience, 0, None
+    if took > m.patience // 2:
         m.patience = min(2 * m.patience, _MAX_PATIENCE)
     elif took <= FIRST_PATIENCE // 2:
         m.patience = FIRST_PATIENCE
-    m.greeted, m.missed, m.refusal = has_present_token, 0, None
     m.window, m.lineage, m.writable, m.dead = reply.window, reply.lineage, reply.writable, set(reply.stuck_shards)
     if reply.shards != m.shards:
         m.regroup(reply.shards)

@@ -86,12 +86,15 @@ export class Contact {
     this.tokenEnds = expires && expires + second;
   }
 
-  protected adaptPatience(took: number): void {
+  /** Returns whether the greeting was in time. A late answer may have outlasted a sleep. Only the next one is allowed longer. */
+  protected adaptPatience(took: number): boolean {
+    const inTime = took <= this.#patience;
     if (took > this.#patience / 2) {
       this.#patience = Math.min(2 * this.#patience, maxPatience);
     } else if (took <= firstPatience / 2) {
       this.#patience = firstPatience;
     }
+    return inTime;
   }
 
   /** Takes the time from a reply that was no refusal. */

@@ -297,8 +297,8 @@ export class Machine extends Contact {
       }
       return;
     }
-    this.adaptPatience(this.now - f.sentAt);
-    [this.greeted, this.missed, this.refusal] = [f.call.id > this.tokenCall, 0, undefined];
+    const inTime = this.adaptPatience(this.now - f.sentAt);
+    [this.greeted, this.missed, this.refusal] = [f.call.id > this.tokenCall && inTime, 0, undefined];
     [this.window, this.lineage, this.writable, this.dead] = [r.window, r.lineage, Boolean(r.writable), new Set(r.stuckShards)];
     if (r.shards !== this.shards) {
       this.#regroup(r.shards);

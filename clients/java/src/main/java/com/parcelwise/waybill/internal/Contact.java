@@ -132,12 +132,13 @@ final class Contact {
             return;
         }
         long took = machine.now - flight.sentAt;
+        // A late answer may have outlasted a sleep. Only the next one is allowed longer.
+        greeted = flight.call.id > tokenCall && took <= patience;
         if (took > patience / 2) {
             patience = Math.min(2 * patience, MAX_PATIENCE);
         } else if (took <= FIRST_PATIENCE / 2) {
             patience = FIRST_PATIENCE;
         }
-        greeted = flight.call.id > tokenCall;
         missed = 0;
         refusal = null;
         window = reply.window;
