@@ -51,3 +51,23 @@ event and goes to one of 1,000 keys, and every answer and the totals are checked
 
 One thread's puts share no commit, and each of SQLite's has several syncs. The backlog from 150 ms away is bound by round trips:
 its limit doubles from 16, and each round takes a claim and a batch. Building a write's JSON as text, without parsing each operation again, gained under a tenth.
+
+## TypeScript
+
+`taskset -c 22-24 bench/typescript/run`, in the same way. The ranges are of four runs, with Node 20. Commits were not counted.
+
+| TypeScript | Writes | | Requests |
+|---|--:|---|--:|
+| Asynchronous, 30 ms away | 100,000 | 9,900 to 12,200 a second | about 380 |
+| The same, at 250 a second | 2,500 | p50 40 ms, p99 64 to 69 ms | about 1,150 |
+| An outbox's backlog, 150 ms away | 2,000 | 3.8 to 4.0 s | about 45 |
+| An outbox's backlog, 30 ms away | 20,000 | 2,800 to 3,500 a second | about 190 |
+| 64 callers put, 30 ms away | 20,000 | 2,200 to 3,100 a second | 150 to 430 |
+| One caller puts, 30 ms away | 2,000 | 260 to 350 a second | about 650 |
+
+- **`put` is synchronous, and programs rely on that.** So it can share no sync, and can't wait for a greeting: after 5 s of quiet its write needs a claim.
+  `putAsync` does both. A `put` commits those that wait before it, so the order is that of the calls. Commits still run on the event loop. A worker would free it, but `put` and `last` would have to block on that. Not built.
+- **Nothing can block a caller at a full queue.** A promise that waits for room would keep its write in memory, so there would be no bound. A rejection would come after the caller's next write had been taken.
+  So `writeAsync` throws, and `room()` is what waits. The throw comes at twice the bound, as all who wait for room find it at once.
+- **Uptime counts through sleep, but only in hundredths or whole seconds.** The machine's clock is `performance.now`, plus the most that uptime has ever been ahead of it.
+- **New rows have another checksum,** which 1.0.0 takes for damage.
