@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +24,7 @@ var (
 	// ErrDown means that no majority of the catalog's members answered. An edit
 	// that ends with it may or may not have been made.
 	ErrDown = errors.New("the catalog is not available")
-	// ErrDeposed means that another balancer may have been elected.
+	// ErrDeposed means that another balancer may have been elected. The edit may have been made before that.
 	ErrDeposed = errors.New("no longer the elected balancer")
 
 	errBadValue = errors.New("the member holds a wrong value")
@@ -49,20 +51,18 @@ func (c *Catalog) Check(ctx context.Context) error {
 func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, change func(*State) error) (*State, error) {
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
+	e := editor{change: change, fence: fence}
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		conn, err := c.connect(ctx, known, 0)
 		if err == nil {
-			draft := conn.state.draft()
-			if err := change(draft); err != nil {
-				conn.Close()
-				return nil, err
-			}
-			draft.Revision++
-			err = conn.put(ctx, draft.seal(), fence)
+			err = e.try(ctx, conn)
 			conn.Close()
-			if err == nil {
-				return draft, c.adopt(draft)
-			}
+		}
+		if err == nil {
+			return e.sent, c.adopt(e.sent)
+		}
+		if refused, is := errors.AsType[changeError](err); is {
+			return nil, refused.error
 		}
 		if errors.Is(err, ErrDeposed) {
 			return nil, err
@@ -74,6 +74,43 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 			return nil, err
 		}
 	}
+}
+
+// editor makes one edit at most once. A transaction that got no answer may have committed, or may yet. So
+// the same draft is sent until the state that it was made from is replaced, and etcd's history says by what.
+type editor struct {
+	change func(*State) error
+	fence  []clientv3.Cmp
+	// sent is the draft whose fate is open, if any, and over the version that it would replace.
+	sent *State
+	over int64
+}
+
+// changeError is the failure of an edit's own function.
+type changeError struct{ error }
+
+// try returns nil if sent has committed.
+func (e *editor) try(ctx context.Context, conn *conn) error {
+	if e.sent != nil && conn.version != e.over {
+		next, err := conn.valueAfter(ctx, e.over)
+		if err != nil || bytes.Equal(next, e.sent.encoded) {
+			return err
+		}
+		e.sent = nil
+	}
+	if e.sent != nil {
+		return conn.put(ctx, e.sent, e.fence)
+	}
+	draft := conn.state.draft()
+	if err := e.change(draft); err != nil {
+		return changeError{err}
+	}
+	draft.Revision++
+	err := conn.put(ctx, draft.seal(), e.fence)
+	if !errors.Is(err, errConflict) {
+		e.sent, e.over = draft, conn.version
+	}
+	return err
 }
 
 // conn is a connection to one etcd member, and what was last read through it.
@@ -163,6 +200,17 @@ func (c *conn) read(ctx context.Context, known *State) error {
 	}
 	c.state, c.version = s, resp.Kvs[0].ModRevision
 	return nil
+}
+
+// valueAfter returns the state that replaced a version.
+func (c *conn) valueAfter(ctx context.Context, version int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	changes := <-c.Watch(ctx, stateKey, clientv3.WithRev(version+1))
+	if len(changes.Events) == 0 {
+		return nil, fmt.Errorf("can't tell whether the edit was made: %w", cmp.Or(changes.Err(), ctx.Err(), ErrDown))
+	}
+	return changes.Events[0].Kv.Value, nil
 }
 
 // put stores s, if fence holds and the state is still the one last read.

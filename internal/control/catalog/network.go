@@ -64,6 +64,9 @@ func withPort(addr string, offset int) string {
 
 // network reaches other nodes, which it knows by their client addresses.
 type network struct {
+	// intercept is set by tests, and sees the calls to etcd.
+	intercept []grpc.UnaryClientInterceptor
+
 	client *http.Client
 	// These are nil in a cluster without TLS.
 	credentials *pki.Credentials
@@ -138,6 +141,7 @@ func (n *network) dialEtcd(addr string) (*clientv3.Client, error) {
 		MaxCallSendMsgSize: 8 << 20,
 		Logger:             zap.NewNop(),
 		DialOptions: []grpc.DialOption{
+			grpc.WithChainUnaryInterceptor(n.intercept...),
 			grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 				return dialer.DialContext(ctx, "tcp", address)
 			}),

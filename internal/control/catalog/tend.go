@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -171,17 +170,55 @@ func (s *seat) keepHouse(ctx context.Context, own *conn) {
 		}
 		s.removeUnseated(ctx, own, list.Members)
 	}
-	// etcd refuses writes from the moment that it is over its quota until it
-	// is told otherwise, even if there is room again.
+	// Status costs no entry in the log, as AlarmList does.
+	if status, err := own.Status(ctx, own.Endpoints()[0]); err != nil || len(status.Errors) == 0 {
+		return
+	}
+	alarms, err := own.AlarmList(ctx)
+	if err != nil {
+		return
+	}
+	full := slices.DeleteFunc(alarms.Alarms, func(a *etcdserverpb.AlarmMember) bool { return a.Alarm != etcdserverpb.AlarmType_NOSPACE })
+	if len(full) > 0 {
+		s.makeRoom(ctx, own, full)
+	}
+}
+
+// makeRoom shrinks this member. etcd refuses writes from the moment that one is over its quota until that one's alarm is
+// disarmed. A member that answers sees to its own, and needs it to know that it must. Any other would stop all edits for good.
+func (s *seat) makeRoom(ctx context.Context, own *conn, alarms []*etcdserverpb.AlarmMember) {
 	status, err := own.Status(ctx, own.Endpoints()[0])
-	if err != nil || !strings.Contains(strings.Join(status.Errors, " "), etcdserverpb.AlarmType_NOSPACE.String()) {
+	if err != nil {
 		return
 	}
 	s.c.log.Warn("the catalog is over its quota; compacting it")
 	_, _ = own.Compact(ctx, status.Header.Revision, clientv3.WithCompactPhysical())
-	if _, err := own.Defragment(ctx, own.Endpoints()[0]); err == nil {
-		_, _ = own.AlarmDisarm(ctx, &clientv3.AlarmMember{})
+	if _, err := own.Defragment(ctx, own.Endpoints()[0]); err != nil {
+		return
 	}
+	list, err := own.MemberList(ctx)
+	if err != nil {
+		return
+	}
+	for _, alarm := range alarms {
+		itsOwnTask := func(m *etcdserverpb.Member) bool {
+			return m.ID == alarm.MemberID && !s.isMine(m) && s.c.memberWorksOn(ctx, s.c.nodeOf(own.state, m))
+		}
+		if !slices.ContainsFunc(list.Members, itsOwnTask) {
+			_, _ = own.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm))
+		}
+	}
+}
+
+func (c *Catalog) memberWorksOn(ctx context.Context, node cluster.Node) bool {
+	if node.ID == 0 {
+		return false
+	}
+	conn, err := c.connectTo(ctx, node.ClientAddr, c.State())
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // removeUnseated removes a member whose node has lost its seat. etcd can't fence
