@@ -219,7 +219,7 @@ paths:
       parameters:
         - name: traffic
           in: query
-          description: For a load balancer. If most nodes are searching their stores for damage, do not wait for that.
+          description: For a load balancer. Do not wait for votes in the catalog, nor for the search for damage if most nodes are at it.
           schema: {type: string}
       responses:
         "200":

@@ -38,8 +38,8 @@ func TestAllClearWaitsForEverySeat(t *testing.T) {
 	awaitShard(settled)
 
 	// A node that has yet to hear of its seat says the same, and that is too short a time to catch.
-	require.True(t, c.report(n4).Voteless)
-	require.False(t, c.report(n3).Voteless)
+	require.Equal(t, base.NoMember, c.report(n4).Member)
+	require.NotEqual(t, base.NoMember, c.report(n3).Member)
 
 	n3.Kill()
 	c.spoilIdentity(n4)

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 // dialTimeout is short because the library keeps trying, and the usual cause is a wrong address.
@@ -46,22 +47,31 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	if !f.patient {
 		wait = min(wait, dialTimeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	dialling, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	c, err := client.Dial(ctx, client.Config{
+	c, err := client.Dial(dialling, client.Config{
 		ReportExpired: true,
 		Name:          cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
 	})
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
 		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)
 	}
-	if err != nil && strings.Contains(err.Error(), cluster.ErrRetired.Error()) {
+	if err != nil && f.isRetired(ctx) {
 		return nil, fmt.Errorf("no node serves at %s: %s\nName a node of the cluster that took its place with --addr or WAYBILL_ADDR", f.addr, plain(err))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no node answers at %s: %s\n%s", f.addr, plain(err), cmp.Or(adviceOn(err), noNodeAdvice))
 	}
 	return c, nil
+}
+
+// isRetired only improves a message, and so waits little.
+func (f *clientFlags) isRetired(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return slices.ContainsFunc(strings.Split(f.addr, ","), func(addr string) bool {
+		return admin.SaysRetired(ctx, strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://"), "/"))
+	})
 }
 
 // once connects, and runs one request within the timeout.

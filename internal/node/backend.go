@@ -58,15 +58,17 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
 var (
-	errMending = errors.New("this node's catalog member is rejoining")
-	errGrowing = errors.New("this node has moved the catalog, and the other members are rejoining")
-	errHalted  = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
-	errStuck   = errors.New("this node is stuck, and takes no part")
+	errMostSearch = cluster.TakesTraffic.Because("checking the store for damage, as most nodes are")
+	errHalted     = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
+	errStuck      = errors.New("this node is stuck, and takes no part")
 )
 
-// Ready returns nil once the node serves, its replicas have caught up and vote, and its store is checked.
+// Ready returns nil if the node is cluster.Ready, and otherwise the gravest reason why not.
 func (n *Node) Ready() error {
-	err := cmp.Or(n.catalog.Disputed(), n.status.Load().ready)
+	if dispute := n.catalog.Disputed(); dispute != nil {
+		return cluster.Disputing.Because(dispute.Error())
+	}
+	err := n.status.Load().ready
 	switch {
 	case err == errNoCluster:
 		return cmp.Or(n.catalog.Waiting(), err)
@@ -76,12 +78,10 @@ func (n *Node) Ready() error {
 		return errStuck
 	case n.missed.Load():
 		return errMissed
-	case n.catalog.Mending():
-		return errMending
-	case n.catalog.Growing():
-		return errGrowing
-	case err != nil && n.searchExcused.Load():
-		return cluster.ErrMostSearch
+	case err == nil:
+		return n.catalog.Ready()
+	case n.searchExcused.Load():
+		return errMostSearch
 	}
 	return err
 }

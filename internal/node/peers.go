@@ -76,12 +76,11 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	why := n.Ready()
-	if report.Ready = why == nil; !report.Ready {
+	if report.Readiness = cluster.ReadinessOf(why); why != nil {
 		report.Reason = why.Error()
 	}
-	report.Disputes = n.catalog.Disputed() != nil
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
-	report.Suspended, report.Seating, report.Voteless = n.catalog.Suspended(), n.catalog.Seating(), n.catalog.Voteless()
+	report.Member = n.catalog.Member()
 	report.Searching = !n.store.Checked()
 	report.NoRoomFor = n.misfits.list(n.mono())
 	report.Space = n.space.read(n.directory.Store())

@@ -30,5 +30,5 @@ func TestNodeThatSearchesIsNeverReady(t *testing.T) {
 	n.status.Store(&status{ready: errChecking})
 	require.Equal(t, errChecking, n.Ready())
 	n.searchExcused.Store(true)
-	require.Equal(t, cluster.ErrMostSearch, n.Ready())
+	require.Equal(t, errMostSearch, n.Ready())
 }

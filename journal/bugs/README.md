@@ -11,12 +11,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
-- [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
-- [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [records-mix-two-histories](records-mix-two-histories.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
@@ -177,6 +175,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
+- [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
 - [issued-until-from-an-old-command](issued-until-from-an-old-command.md)
 - [issued-until-misses-a-replacement](issued-until-misses-a-replacement.md)
@@ -312,6 +311,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [ready-before-a-moved-catalog-has-grown](ready-before-a-moved-catalog-has-grown.md)
+- [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
 - [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)

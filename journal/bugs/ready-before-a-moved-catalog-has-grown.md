@@ -1,6 +1,6 @@
 # ready-before-a-moved-catalog-has-grown
 
-**State.** Fixed. 1.0.0 has it. [After `catalog rebuild`](ready-before-a-rebuilt-catalog-has-grown.md) the same gap is open.
+**State.** Fixed. 1.0.0 has it. [After `catalog rebuild`](ready-before-a-rebuilt-catalog-has-grown.md) there was the same gap.
 
 **Found by** an independent test of the core.
 
@@ -8,10 +8,8 @@
 
 **Cause.** A moved catalog starts again with one member, and gains the others over a few seconds. Readiness waited only for a node's own member to be replaced.
 
-**Fix.** The node that moves the catalog is not ready until that has its votes (`catalog/move.go`). The other nodes don't wait, so a load balancer keeps them.
+**Fix.** The node that moves the catalog is not ready until that has its votes (`catalog/ready.go`). The other nodes don't wait, so a load balancer keeps them.
 
 **Cost.** That node is ready a few seconds later. It serves meanwhile.
-
-**Left.** It waits for 40 s at most, as the others may be gone again, and not after a restart. `status` and `settled` have no such limit.
 
 **Test.** `TestNodeThatMovesTheCatalogWaitsForItsVotes` in `internal/control/catalog`.

@@ -1,6 +1,6 @@
 # ready-before-a-rebuilt-catalog-has-grown
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** a search for the mistake of [ready-before-a-moved-catalog-has-grown](ready-before-a-moved-catalog-has-grown.md) elsewhere.
 
@@ -8,6 +8,11 @@
 
 **Cause.** A rebuilt catalog starts with one member, and gains the others over a few seconds. Readiness waits only for a node's own member to be replaced.
 
-**Fix.** None. The wait that follows a move was not used here: a rebuild often runs on the only node that is left, which a load balancer would then drop. Wait for `settled`, or for `status` to be healthy.
+**Fix.** The node on which a catalog began is not ready until that has its votes, also after a restart (`catalog/ready.go`). A rebuild often runs on the only node that is left, so it waits only for nodes that run,
+and `/readyz?traffic` does not wait at all. Readiness is now one of five levels (`cluster.Readiness`), and each reason says which it leaves.
 
-**Test.** `test/known/ready-before-a-rebuilt-catalog-has-grown`, which is expected to fail.
+Making every node wait for every vote was rejected: one member's repair would then turn all nodes unready at once.
+
+**Cost.** The chart's probe asks `?traffic`, so a pod is Ready before its member votes. A node that runs and can never take its seat keeps the first one unready.
+
+**Test.** `TestNodeThatRebuildsTheCatalogWaitsForTheVotesOfNodesThatRun` in `internal/control/catalog`.

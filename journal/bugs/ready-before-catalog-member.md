@@ -13,9 +13,8 @@ its majority for good. The data is sound, but no node can join, move or be repla
 
 **Fix.** It runs only from the last answer of a majority of the other members, and not while the node waits to trust its disk.
 A node also waits for its member if it starts on a copy, or if that member is no founder, and so may be a learner still.
+A founder on its own files waits for its vote too, unless the others have no majority when it starts (`catalog/ready.go`).
 
 **Cost.** A node whose member can never start, beside a catalog that works, is never ready. It serves all the same, and its log says why.
 
-**Left.** A founder that starts with its member's own files takes them for sound until that member fails. Meanwhile only `status` shows that the member is down.
-
-**Test.** `TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp` in `internal/control/catalog`.
+**Test.** `TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp` and `TestRestartedFounderWaitsForItsVoteOnlyWhileTheCatalogWorks` in `internal/control/catalog`.

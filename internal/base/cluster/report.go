@@ -1,16 +1,5 @@
 package cluster
 
-import "errors"
-
-// ErrMostSearch is the one reason not to be ready that a load balancer should pass over, as it would be left with no node.
-var ErrMostSearch = errors.New("checking the store for damage, as most nodes are")
-
-// ErrRetired is why a node of a retired cluster is not ready.
-var ErrRetired = errors.New("the cluster is retired")
-
-// RetiredHeader comes with ErrRetired from /readyz, so that a restore which lacks the node's keys knows it for retired.
-const RetiredHeader = "Waybill-Retired"
-
 // DiskError is what a node that can't open its directory says in place of a report.
 type DiskError string
 
@@ -27,21 +16,16 @@ type Report struct {
 	Version string  `json:"version"`
 	Reads   Format  `json:"reads"`
 	Formats Formats `json:"formats"`
-	// Ready is true once the node serves and its replicas have caught up and vote.
-	Ready bool `json:"ready"`
-	// Reason says why it is not ready.
-	Reason string `json:"reason,omitempty"`
-	// Disputes is true if that is a rival map, which waits for an operator.
-	Disputes bool `json:"disputes,omitempty"`
+	// Reason says why Readiness is less than Ready.
+	Readiness Readiness `json:"readiness"`
+	Reason    string    `json:"reason,omitempty"`
 	// Waits are those of its replicas that are in doubt, and its own for an accuser.
 	Waits []Wait `json:"waits,omitempty"`
 	// Accuser last showed a mark from which its disk has forked.
 	Accuser NodeID `json:"accuser,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
-	Searching bool `json:"searching,omitempty"`
-	// Seating is true while its member of the catalog is in repair, and Voteless while it has none that has ever voted.
-	Seating  bool `json:"seating,omitempty"`
-	Voteless bool `json:"voteless,omitempty"`
+	Searching bool   `json:"searching,omitempty"`
+	Member    Member `json:"member,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.
@@ -50,8 +34,6 @@ type Report struct {
 	// Slow is true while it leaves its shards to its peers, and SlowBecause says why.
 	SlowBecause string `json:"slow_because,omitempty"`
 	Slow        bool   `json:"slow,omitempty"`
-	// Suspended is true while a drill keeps its catalog member down.
-	Suspended bool `json:"suspended,omitempty"`
 	// Now is its cluster time, and Revision that of the map that it acts on.
 	Now uint64 `json:"now"`
 	// Ahead is how far that is ahead of most wall clocks, in µs.

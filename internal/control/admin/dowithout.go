@@ -170,7 +170,7 @@ func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
 	for _, node := range state.Nodes {
 		report := seen.Reports[node.ID]
 		by := report.Accuser
-		if seen.Answered(by) && !seen.Reports[by].Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by }) {
+		if seen.Answered(by) && seen.Reports[by].Readiness != cluster.Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by }) {
 			accused[by] = append(accused[by], node.ID)
 		}
 	}

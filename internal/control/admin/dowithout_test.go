@@ -70,7 +70,7 @@ func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 	require.Contains(t, describeWaits(state, seen), "do-without n1 --accept-loss")
 	require.NoError(t, checkNoneRunsUnheard(state, seen, []string{"n1"}))
 
-	seen.Reports[2] = cluster.Report{Node: 2, Ready: true, Accuser: 3}
+	seen.Reports[2] = cluster.Report{Node: 2, Readiness: cluster.Ready, Accuser: 3}
 	require.Empty(t, describeWaits(state, seen))
 
 	// A third node hears both sides of a fork. To do without one would choose the other, and keep both running.

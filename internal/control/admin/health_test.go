@@ -23,7 +23,10 @@ func TestStatusAndTheListAgreeOnWhatIsSafe(t *testing.T) {
 		"a node is down":       {func(r reports) reports { return r[:2] }, Degraded, false},
 		"a disk is new":        {func(r reports) reports { r[2].Disk = 9; return r }, Degraded, false},
 		"a store is unchecked": {func(r reports) reports { r[2].Searching = true; return r }, Degraded, false},
-		"a seat is empty":      {func(r reports) reports { r[2].Seating, r[2].Ready = true, false; return r }, Degraded, false},
+		"a seat is empty": {func(r reports) reports {
+			r[2].Member, r[2].Readiness = cluster.MemberInRepair, cluster.TakesTraffic
+			return r
+		}, Degraded, false},
 		"a voter is behind":    {func(r reports) reports { r[0].Owned[0].Behind = []cluster.DiskID{3}; return r }, Degraded, false},
 		"one down, one behind": {func(r reports) reports { r[0].Owned[0].Behind = []cluster.DiskID{2}; return r[:2] }, Unavailable, false},
 		"the shard is fenced":  {func(r reports) reports { r[0].Owned[0].Closed = true; return r }, Unavailable, true},
@@ -34,7 +37,7 @@ func TestStatusAndTheListAgreeOnWhatIsSafe(t *testing.T) {
 		var all reports
 		for _, id := range ids {
 			state.Nodes = append(state.Nodes, cluster.Node{ID: id})
-			all = append(all, cluster.Report{Node: id, Disk: cluster.DiskID(id), Ready: true})
+			all = append(all, cluster.Report{Node: id, Disk: cluster.DiskID(id), Readiness: cluster.Ready})
 		}
 		all[0].Owned = []cluster.OwnedShard{{Voters: ids, Disks: []cluster.DiskID{1, 2, 3}, Settled: true}}
 		seen := survey.New(&state.Map)
@@ -68,7 +71,10 @@ func TestNoAllClearWhileTheCatalogIsShortOfAVote(t *testing.T) {
 		seen := survey.New(&state.Map)
 		for id := cluster.NodeID(1); id <= 4; id++ {
 			state.Nodes = append(state.Nodes, cluster.Node{ID: id})
-			report := cluster.Report{Node: id, Disk: cluster.DiskID(id), Ready: true, Voteless: slices.Contains(c.voteless, id)}
+			report := cluster.Report{Node: id, Disk: cluster.DiskID(id), Readiness: cluster.Ready}
+			if slices.Contains(c.voteless, id) {
+				report.Member = cluster.NoMember
+			}
 			if id == 1 {
 				report.Owned = []cluster.OwnedShard{{Voters: ids{1, 2, 3}, Disks: []cluster.DiskID{1, 2, 3}, Settled: true}}
 			}

@@ -85,7 +85,7 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 		report := seen.Reports[n.ID]
 		row := Node{
 			ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Version: report.Version,
-			Up: seen.Answered(n.ID), Ready: report.Ready, Reason: cmp.Or(report.Reason, string(seen.Failed[n.ID])),
+			Up: seen.Answered(n.ID), Ready: report.Readiness == cluster.Ready, Reason: cmp.Or(report.Reason, string(seen.Failed[n.ID])),
 			Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
 		}

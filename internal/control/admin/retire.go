@@ -2,12 +2,14 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 )
 
@@ -73,5 +75,25 @@ func (c *Client) Retire(ctx context.Context, req RetireRequest) error {
 				"See that those are stopped, or run this again when they are back", strings.Join(u.Silent, ", "))}
 		}
 		return "", true, nil
+	})
+}
+
+// SaysRetired asks the node at HOST:PORT whether it is ready, which it tells anyone. Its certificate
+// goes unchecked: no token is sent, and whoever could forge the answer could as well keep silent.
+func SaysRetired(ctx context.Context, addr string) bool {
+	transport := http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	return slices.ContainsFunc([]string{"https://", "http://"}, func(scheme string) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, "GET", scheme+addr+"/readyz", nil)
+		if err != nil {
+			return false
+		}
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.Header.Get(cluster.RetiredHeader) != ""
 	})
 }

@@ -111,7 +111,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	status.Readable, _ = readable(seen)
 	status.Slow = slowNodes(state, seen)
 	for _, report := range seen.Reports {
-		if report.Ready {
+		if report.Readiness == cluster.Ready {
 			status.NodesReady++
 		}
 		if report.Searching {
@@ -167,7 +167,7 @@ func disputes(state *catalog.State, seen *survey.Survey) []string {
 	var stopped []string
 	var reason string
 	for _, n := range state.Nodes {
-		if report := seen.Reports[n.ID]; report.Disputes {
+		if report := seen.Reports[n.ID]; report.Readiness == cluster.Disputing {
 			stopped, reason = append(stopped, n.Name), report.Reason
 		}
 	}
@@ -211,7 +211,7 @@ func sumUpCatalog(state *catalog.State, seen *survey.Survey, health catalog.Heal
 			continue
 		}
 		down = append(down, id)
-		if report, ok := seen.Reports[id]; ok && !report.Suspended && !report.Voteless && report.Traffic.Uptime < electionSeconds {
+		if report, ok := seen.Reports[id]; ok && report.Member.MayBeStarting() && report.Traffic.Uptime < electionSeconds {
 			young++
 		}
 	}

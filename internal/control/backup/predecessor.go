@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
@@ -50,7 +49,7 @@ func (r *restorer) checkOldNode(ctx context.Context, addr string) error {
 	switch {
 	case err == nil && view.Cluster == old && !view.Retired:
 		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, old)
-	case mayBeANode(err) && !saysRetired(ctx, "https://"+addr) && !saysRetired(ctx, "http://"+addr):
+	case mayBeANode(err) && !admin.SaysRetired(ctx, addr):
 		return fmt.Errorf("the old cluster may still run at %s, which answers but won't say, as if it had other keys or were starting (%v). "+
 			"Stop it, or give --beside-old if you know that it is no such node, or if no client will write to the restored one", addr, err)
 	}
@@ -62,22 +61,4 @@ func mayBeANode(err error) bool {
 	refusal, refused := errors.AsType[*admin.Error](err)
 	return refused && refusal.Status != http.StatusNotFound ||
 		errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError))
-}
-
-// saysRetired asks a node whose keys we lack whether it is ready, which it tells anyone. Its certificate
-// goes unchecked: no token is sent, and whoever could forge the answer could as well keep silent.
-func saysRetired(ctx context.Context, base string) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, "GET", base+"/readyz", nil)
-	if err != nil {
-		return false
-	}
-	transport := http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.Header.Get(cluster.RetiredHeader) != ""
 }

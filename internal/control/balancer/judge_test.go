@@ -136,7 +136,7 @@ func TestNodeWhoseDiskStaysStuckIsReplaced(t *testing.T) {
 	require.Zero(t, w.holds(1))
 	require.Zero(t, w.run(time.Hour), "it was given a share again")
 
-	w.unready[1] = cluster.Report{Ready: true}
+	w.unready[1] = cluster.Report{Readiness: cluster.Ready}
 	w.run(time.Minute)
 	require.InDelta(t, 24, w.holds(1), 2)
 
@@ -161,7 +161,7 @@ func (w *world) relapse(id cluster.NodeID, d time.Duration) (tries int) {
 		if holds && !held {
 			tries++
 		}
-		held, w.unready = holds, map[cluster.NodeID]cluster.Report{id: {Ready: !holds, DiskStuck: holds}}
+		held, w.unready = holds, map[cluster.NodeID]cluster.Report{id: {DiskStuck: holds}}
 	}
 	return tries
 }

@@ -11,8 +11,8 @@
 //	move.go    nodes at new addresses              rebuild.go a new etcd from the map
 //	rival.go   maps that others pass on            choice.go  which of two maps to follow
 //	poll.go    which of them the others follow     vet.go     whose word counts
-//	dispute.go when only an operator can tell
-//	upgrade.go the upgrade that stops all nodes
+//	dispute.go when only an operator can tell      ready.go   the votes that a node waits for
+//	upgrade.go the upgrade that stops all nodes    stranded.go a rebuild that was cut short
 package catalog
 
 import (
@@ -65,8 +65,8 @@ type Catalog struct {
 	// vacated is true once a displaced node has found nobody at its old address.
 	vacated atomic.Bool
 	movers  movers
-	// growing is true from when this node moves the catalog until that has its votes.
-	growing atomic.Bool
+	// grown is the id of a charter whose votes this node does not wait for.
+	grown atomic.Pointer[string]
 	// started is true once the node has its place in the map.
 	started atomic.Bool
 	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has, or that knows of a recovery.
@@ -195,8 +195,10 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
+	c.workers.Go(c.resumeMove)
 	c.workers.Go(c.finalizeUpgrade)
 	c.seat.start()
+	c.watchVotes()
 	return nil
 }
 

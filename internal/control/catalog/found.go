@@ -54,6 +54,8 @@ type hello struct {
 	Revision uint64
 	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
 	Displaced, Vacated bool
+	// Stranded is as in stranded.go.
+	Stranded bool
 }
 
 // serveHello answers a question (GET) or a roll call (POST). To say "no map" at
@@ -69,6 +71,11 @@ func (c *Catalog) serveHello(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(h)
 }
 
+func (c *Catalog) greet(ctx context.Context, addr string) (h hello, _ error) {
+	err := c.callJSON(ctx, http.MethodGet, addr, "/catalog/hello", &h)
+	return h, err
+}
+
 func (c *Catalog) hello() hello {
 	h := hello{
 		Name: c.cfg.Name, Zone: c.cfg.Zone, Addr: c.cfg.Advertise, Disk: c.cfg.Disk, Process: c.process, Ticket: c.seat.ticket,
@@ -77,6 +84,7 @@ func (c *Catalog) hello() hello {
 	}
 	if s := c.State(); s != nil {
 		h.Cluster, h.Charter, h.Revision = s.ID, s.Charter.ID, s.Revision
+		h.Stranded = c.isStranded(s)
 	}
 	return h
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -182,8 +181,8 @@ func (c *Catalog) askFlags(ctx context.Context) (*State, error) {
 	if s, err := c.fetch(ctx, other.Addr, nil, 0); err == nil {
 		return s, nil
 	}
-	var h hello
-	if err := c.callJSON(ctx, http.MethodGet, first.Addr, "/catalog/hello", &h); err != nil {
+	h, err := c.greet(ctx, first.Addr)
+	if err != nil {
 		return nil, err
 	}
 	if !h.Used {
@@ -243,6 +242,6 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 }
 
 func (c *Catalog) answersAt(ctx context.Context, addr string) bool {
-	var h hello
-	return c.callJSON(ctx, http.MethodGet, addr, "/catalog/hello", &h) == nil && h.Process == c.process
+	h, err := c.greet(ctx, addr)
+	return err == nil && h.Process == c.process
 }

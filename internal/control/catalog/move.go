@@ -21,8 +21,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/sleep"
-	"github.com/parcelwise/waybill/internal/control/placement"
 )
 
 // Displaced reports whether the map lists this node at another address than its own.
@@ -122,35 +120,7 @@ func (c *Catalog) moveCatalog(ctx context.Context) error {
 	case moved[0].Name != c.cfg.Name:
 		return fmt.Errorf("%s is about to move it", moved[0].Name)
 	}
-	if err := c.recharter(moved); err != nil {
-		return err
-	}
-	c.growing.Store(true)
-	c.workers.Go(c.awaitVoters)
-	return nil
-}
-
-// Growing reports whether this node has just moved the catalog, which still lacks votes. The node should not
-// call itself ready meanwhile, or an operator might take away a disk that the catalog can't do without.
-func (c *Catalog) Growing() bool { return c.growing.Load() }
-
-// awaitVoters ends Growing, at the latest after mendingLimit: the other nodes may be gone again.
-func (c *Catalog) awaitVoters() {
-	defer c.growing.Store(false)
-	ctx, cancel := context.WithTimeout(c.ctx, mendingLimit)
-	defer cancel()
-	for sleep.For(ctx, recheckEvery) == nil && !c.hasAllVotes(ctx) {
-	}
-}
-
-func (c *Catalog) hasAllVotes(ctx context.Context) bool {
-	own, err := c.connectTo(ctx, c.cfg.Advertise, c.State())
-	if err != nil {
-		return false
-	}
-	defer own.Close()
-	voters, err := c.voters(ctx, own.Client)
-	return err == nil && len(voters) >= placement.SeatsNeeded(c.Map())
+	return c.recharter(s, moved)
 }
 
 // sighting is what a knock at a node's address found.

@@ -156,7 +156,7 @@ func TestNodeThatMovesTheCatalogWaitsForItsVotes(t *testing.T) {
 	nodes := found(t, 3)
 	mover := nodes[0]
 	awaitRevision(mover.touch(), nodes...)
-	require.False(t, mover.Growing())
+	require.NotEqual(t, errGrowing, mover.Ready())
 	stop(nodes...)
 	for _, n := range nodes {
 		n.cfg.Listen = freeAddr(t)
@@ -166,27 +166,10 @@ func TestNodeThatMovesTheCatalogWaitsForItsVotes(t *testing.T) {
 		n.launch()
 	}
 	awaitStarted(mover)
-	require.True(t, mover.Growing())
+	require.Error(t, mover.Ready())
 	awaitStarted(nodes[1:]...)
 
-	// No balancer runs here to give out the seats.
-	mover.voterID()
-	for _, n := range nodes[1:] {
-		require.False(t, mover.hasAllVotes(t.Context()))
-		require.False(t, n.Growing())
-		me, _ := n.self(n.State())
-		eventually(t, func(c *assert.CollectT) {
-			_, err := mover.Edit(t.Context(), func(s *State) error {
-				if !s.Seated(me.ID) {
-					s.Seats = append(s.Seats, me.ID)
-				}
-				return nil
-			})
-			require.NoError(c, err)
-		})
-		n.voterID()
-	}
-	eventually(t, func(c *assert.CollectT) { require.True(c, mover.hasAllVotes(t.Context()) && !mover.Growing()) })
+	requireWaitForVotes(t, mover, nodes[1:])
 }
 
 func TestClusterMovesWithoutAFounderOnlyOnAnOperatorsWord(t *testing.T) {

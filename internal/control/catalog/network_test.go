@@ -58,5 +58,5 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	s.Nodes = stranger.Map().Nodes
 	mistaken.state.Store(s)
 	require.Error(t, mistaken.Suspend(t.Context(), time.Hour))
-	require.False(t, stranger.Suspended())
+	require.False(t, stranger.seat.suspended())
 }

@@ -47,7 +47,8 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 	if o := c.callersOffer(ctx); o.State != nil {
 		offers = append(offers, o)
 	}
-	if err := checkBasis(c.State(), offers); err != nil {
+	basis := c.basisAmong(ctx, offers)
+	if err := checkBasis(basis, offers); err != nil {
 		return err
 	}
 	if c.Displaced() {
@@ -56,7 +57,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.recharter([]Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
+	return c.recharter(basis, []Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
 }
 
 // refresh considers the map of every node that the map or the flags name, or that has called. It returns the newest of each charter.
@@ -93,10 +94,16 @@ func (c *Catalog) refresh(ctx context.Context) ([]offer, error) {
 }
 
 // recharter makes this node the one member of a new etcd cluster, whose map has some nodes at new addresses.
-func (c *Catalog) recharter(moved []Founder) error {
+// That map is made from basis, or from the node's own if that has since caught up with it.
+func (c *Catalog) recharter(basis *State, moved []Founder) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.State().draft()
+	if ours := c.State(); ours.includes(basis) {
+		basis = ours
+	} else if !basis.includes(ours) || !basis.isKinOf(ours) {
+		return errors.New("this node's map changed meanwhile")
+	}
+	s := basis.draft()
 	me, ok := c.self(s)
 	if !ok {
 		return ErrRemoved

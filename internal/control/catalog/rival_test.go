@@ -315,7 +315,7 @@ func TestEmptyDiskTakesARebuiltMapOnlyWhereItsFlagsLead(t *testing.T) {
 	// If n1 were still weighing n2's last map, it would rightly go back to that catalog, which works.
 	n1.stop()
 	start(n1)
-	require.NoError(t, n1.recharter(nil))
+	require.NoError(t, n1.recharter(n1.State(), nil))
 	n2.cfg.Join = freeAddr(t)
 	n2.launch()
 	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, n2.Waiting(), "--join "+n1.cfg.Listen) })
@@ -400,7 +400,7 @@ func TestRebuildIsAnnounced(t *testing.T) {
 	}))}
 	go server.Serve(l)
 	defer server.Close()
-	require.NoError(t, n2.recharter([]Founder{{"n1", withPort(l.Addr().String(), -peerPort)}}))
+	require.NoError(t, n2.recharter(n2.State(), []Founder{{"n1", withPort(l.Addr().String(), -peerPort)}}))
 	eventually(t, func(t *assert.CollectT) { require.Len(t, told, 1) })
 	require.Equal(t, n2.cfg.Listen, <-told)
 }

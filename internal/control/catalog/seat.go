@@ -42,6 +42,8 @@ type seat struct {
 	brokenSince atomic.Pointer[time.Time]
 	// empty is set from when the node has no member, with or without a seat, until one votes.
 	empty atomic.Bool
+	// unseen is set from the start until the member has voted, or the catalog was found down.
+	unseen atomic.Bool
 	// readAt is when the member last gave a state that a majority vouched for.
 	readAt atomic.Pointer[time.Time]
 	// reachedAt is when this node last reached the other members, which it does only while its own does not work.
@@ -69,28 +71,6 @@ func newSeat(c *Catalog) (*seat, error) {
 	return s, err
 }
 
-// Mending reports whether this node's member is being replaced. The node should
-// not call itself ready meanwhile, or an operator might take the next one down.
-// It gives up only on a catalog that is down, which must not stop the node.
-func (c *Catalog) Mending() bool {
-	since := c.seat.brokenSince.Load()
-	if since == nil || time.Since(*since) > mendingLimit {
-		return false
-	}
-	return c.seated(c.State())
-}
-
-// Seating reports whether this node's member is being replaced, or fails while the others work.
-// Unlike Mending it never gives up, as the seat is just as empty when the catalog returns.
-func (c *Catalog) Seating() bool {
-	at := c.seat.reachedAt.Load()
-	leftOut := at != nil && time.Since(*at) < mendingLimit && !c.MemberWorks()
-	return c.seated(c.State()) && (c.seat.brokenSince.Load() != nil || leftOut)
-}
-
-// Voteless reports whether this node knows of no seat of its own, or has a new member that does not vote yet.
-func (c *Catalog) Voteless() bool { return !c.seated(c.State()) || c.seat.empty.Load() }
-
 // MemberWorks reports whether this node runs a member that has lately reached a majority. It asks nobody.
 func (c *Catalog) MemberWorks() bool {
 	at := c.seat.readAt.Load()
@@ -98,12 +78,13 @@ func (c *Catalog) MemberWorks() bool {
 	return at != nil && time.Since(*at) < 3*checkEvery && c.State().Seated(self.ID)
 }
 
-// start notes a member that may not vote before it returns, so that Mending is never late.
+// start notes a member that may not vote before it returns, so that Ready is never early.
 func (s *seat) start() {
 	// One that has joined may be a learner still, and a copy's may have been replaced since.
 	if cl, isMember := s.claimFor(s.c.State().Charter); !isMember || !cl.Founding || s.c.cfg.Copied {
 		s.brokenSince.Store(new(time.Now()))
 	}
+	s.unseen.Store(true)
 	s.c.workers.Go(s.run)
 }
 

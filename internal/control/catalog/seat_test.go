@@ -247,7 +247,7 @@ func TestMemberThatCannotStartComesBackWhenItCan(t *testing.T) {
 	require.NoError(t, err)
 	defer squatter.Close()
 	start(nodes[0])
-	eventually(t, func(t *assert.CollectT) { require.True(t, nodes[0].Mending()) })
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, errMending, nodes[0].Ready()) })
 	awaitRevision(nodes[1].touch(), nodes[0])
 
 	squatter.Close()
@@ -277,11 +277,11 @@ func TestRepairHoldsUpReadinessForAsLongAsTheCatalogIsUp(t *testing.T) {
 	start(victim)
 	longAgo := time.Now().Add(-2 * mendingLimit)
 	victim.seat.brokenSince.Store(&longAgo)
-	eventually(t, func(t *assert.CollectT) { require.True(t, victim.Mending()) })
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, errMending, victim.Ready()) })
 
 	squatter.Close()
 	victim.voterID()
-	eventually(t, func(t *assert.CollectT) { require.False(t, victim.Mending()) })
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, victim.Ready()) })
 }
 
 func TestAnEmptySeatIsWaitedForThroughTheOthersTurns(t *testing.T) {
@@ -291,12 +291,12 @@ func TestAnEmptySeatIsWaitedForThroughTheOthersTurns(t *testing.T) {
 	n.cfg.Trusted = make(chan struct{})
 	start(n)
 	n.seat.brokenSince.Store(new(time.Now().Add(-5 * turnTime)))
-	require.True(t, n.Mending())
+	require.Equal(t, errMending, n.Ready())
 
 	// The node may then be ready, but the seat is no less empty.
 	n.seat.brokenSince.Store(new(time.Now().Add(-2 * mendingLimit)))
-	require.False(t, n.Mending())
-	require.True(t, n.Seating())
+	require.NotEqual(t, errMending, n.Ready())
+	require.False(t, n.Member().FillsSeat())
 }
 
 func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
@@ -305,8 +305,8 @@ func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
 	nodes := found(t, 4)
 	i := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })
 	newcomer := nodes[i]
-	require.False(t, newcomer.Seating())
-	require.True(t, newcomer.Voteless())
+	require.NoError(t, newcomer.Ready())
+	require.Equal(t, cluster.NoMember, newcomer.Member())
 	squatter, err := net.Listen("tcp", withPort(newcomer.cfg.Listen, etcdClientPort))
 	require.NoError(t, err)
 	defer squatter.Close()
@@ -322,10 +322,9 @@ func TestNewSeatIsWaitedForUntilItsMemberVotes(t *testing.T) {
 	})
 	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, newcomer.seat.readClaim().Charter) })
 	newcomer.seat.brokenSince.Store(nil) // It need not have failed yet.
-	require.True(t, newcomer.Seating())
-	require.True(t, newcomer.Voteless())
+	require.Equal(t, cluster.NoMember, newcomer.Member())
 
 	squatter.Close()
 	newcomer.voterID()
-	eventually(t, func(t *assert.CollectT) { require.False(t, newcomer.Seating() || newcomer.Voteless()) })
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, cluster.MemberVotes, newcomer.Member()) })
 }

@@ -16,9 +16,6 @@ func (s *seat) suspended() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// Suspended reports whether a drill keeps this node's member down.
-func (c *Catalog) Suspended() bool { return c.seat.suspended() }
-
 func (s *seat) serveSuspend(w http.ResponseWriter, r *http.Request) {
 	d, err := time.ParseDuration(r.FormValue("for"))
 	if err != nil || d < 0 || d > MaxSuspension {

@@ -21,6 +21,8 @@ const (
 	// strikeLimit is how many checks in a row a member may fail, while the
 	// others pass them, before it counts as broken.
 	strikeLimit = 20
+	// After strikesToWait of them, the node is not ready.
+	strikesToWait = 3
 )
 
 // errLeftOut means that the other members work, and this one is not among them.
@@ -102,6 +104,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		strikes = 0
 		s.brokenSince.Store(nil)
 		s.empty.Store(false)
+		s.unseen.Store(false)
 		s.readAt.Store(new(time.Now()))
 		_ = s.c.adopt(own.state) // The node then halts, or goes without a catalog.
 		if !slices.Equal(seats, own.state.Seats) {
@@ -154,7 +157,10 @@ func (s *seat) secondOpinion(ctx context.Context, failure error, strikes *int) e
 		}
 	}
 	s.correctURL(ctx, others, list.Members[i])
-	if *strikes++; *strikes >= strikeLimit {
+	if *strikes++; *strikes >= strikesToWait {
+		s.brokenSince.CompareAndSwap(nil, new(time.Now()))
+	}
+	if *strikes >= strikeLimit {
 		return fmt.Errorf("%w: %v", errLeftOut, failure)
 	}
 	return nil

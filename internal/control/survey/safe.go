@@ -68,7 +68,7 @@ func (s *Survey) Searching(shard int) []cluster.NodeID {
 func (s *Survey) CountSeats(seats []cluster.NodeID) *Survey {
 	s.Seating = slices.DeleteFunc(slices.Clone(seats), func(id cluster.NodeID) bool {
 		report, answered := s.Reports[id]
-		return answered && !report.Seating && !report.Voteless
+		return answered && report.Member.FillsSeat()
 	})
 	s.SeatsLacking = max(0, placement.SeatsNeeded(s.Map)-len(seats))
 	return s

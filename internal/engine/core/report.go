@@ -33,7 +33,7 @@ func (c *Core) route(shard uint32) *api.Route {
 
 // Report says what the node holds and owns.
 func (c *Core) Report() cluster.Report {
-	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Run: c.Run(), Ready: c.Ready() == nil, Formats: c.layout.Formats}
+	report := cluster.Report{Node: c.config.Self, Disk: c.config.Identity.Disk, Run: c.Run(), Readiness: cluster.ReadinessOf(c.Ready()), Formats: c.layout.Formats}
 	report.Revision, report.Idle = c.layout.Revision, true
 	if c.now.Sure() {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()

@@ -80,7 +80,7 @@ func (b *fakeBackend) Ready() error {
 		return cluster.ErrRetired
 	}
 	if b.searching.Load() {
-		return cluster.ErrMostSearch
+		return cluster.TakesTraffic.Because("searching")
 	}
 	return nil
 }

@@ -213,8 +213,9 @@ func serveLive(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
-	if err := s.ready(); err != nil && (err != cluster.ErrMostSearch || !r.URL.Query().Has("traffic")) {
-		if err == cluster.ErrRetired {
+	err := s.ready()
+	if is := cluster.ReadinessOf(err); is != cluster.Ready && !(is.Serves() && r.URL.Query().Has("traffic")) {
+		if is == cluster.Retired {
 			w.Header().Set(cluster.RetiredHeader, "true")
 		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
@@ -95,12 +96,12 @@ func (service *rpcService) serve(w http.ResponseWriter, r *http.Request, refusal
 	}
 }
 
-// Check answers gRPC's health check as /readyz would.
+// Check answers gRPC's health check as /readyz?traffic would, since it is load balancers that ask.
 func (service *rpcService) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && request.Service != serviceName {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the only service is %s", serviceName))
 	}
-	if service.server.ready() != nil {
+	if !cluster.ReadinessOf(service.server.ready()).Serves() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

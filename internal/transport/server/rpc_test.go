@@ -209,6 +209,7 @@ func TestRPCBoundsAnswersThatAreNotRead(t *testing.T) {
 func TestRPCHealthFollowsReadiness(t *testing.T) {
 	r := startRig(t, transports[0], apply)
 	checker := health.NewHealthClient(r.dialRPC())
+	r.backend.searching.Store(true) // That holds up only whoever would take a node away.
 	for starting, want := range map[bool]string{true: "NOT_SERVING", false: "SERVING"} {
 		r.backend.starting.Store(starting)
 		got, err := checker.Check(t.Context(), &health.HealthCheckRequest{Service: serviceName})
