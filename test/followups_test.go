@@ -103,6 +103,10 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 	recovery := do("shard", "recover", "--accept-loss")
 	recovery.fails("1 shards have no replica left, such as shard 2")
 	recovery.says("0 have lost their effects, 1 have lost their writes")
+
+	list := do("refused", "list")
+	list.fails("leaves out shards [2]")
+	list.says("1 from shard 0 to shard 1")
 }
 
 func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {

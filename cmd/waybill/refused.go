@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
@@ -23,8 +26,18 @@ func newRefusedCommand() *cobra.Command {
 		Long: "List shows each follow-up that its record could not take, with the id of its write.\n" +
 			"With --json it shows their operations too. It also shows the follow-ups that a forced recovery has lost, or left in doubt.",
 	}
-	return noun("refused", "List and clear follow-ups that could not apply",
-		showAs(list, listRefused, printRefused), newRefusedClearCommand())
+	var lost []int
+	show := showAs(list, func(client *admin.Client, ctx context.Context) (rows []refusedRow, err error) {
+		rows, lost, err = listRefused(ctx, client)
+		return rows, err
+	}, printRefused).RunE
+	list.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := show(cmd, args); err != nil || len(lost) == 0 {
+			return err
+		}
+		return fmt.Errorf("the list leaves out shards %v, which have lost most or all of their replicas: see `waybill shard recover`", lost)
+	}
+	return noun("refused", "List and clear follow-ups that could not apply", list, newRefusedClearCommand())
 }
 
 // refusedRow is one refused follow-up, and where it is kept.
@@ -41,22 +54,31 @@ func (r refusedRow) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
 }
 
-func listRefused(client *admin.Client, ctx context.Context) ([]refusedRow, error) {
+// listRefused leaves out the shards that are lost, which would never answer.
+func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, lost []int, _ error) {
 	shards, err := client.Shards(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	lists, _, err := client.AllRefused(ctx, len(shards))
+	if slices.ContainsFunc(shards, func(s admin.Shard) bool { return s.Owner == "" }) {
+		looking, cancel := context.WithTimeout(ctx, timeout.Longest)
+		defer cancel()
+		losses, _ := backup.Losses(looking, client, backup.Keep) // Without every node's word, any shard may yet come back.
+		for _, loss := range losses {
+			lost = append(lost, int(loss.Shard))
+		}
+	}
+	lists, _, err := client.AllRefused(ctx, len(shards), lost...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	rows := []refusedRow{}
+	rows = []refusedRow{}
 	for shard, list := range lists {
 		for _, refused := range list {
 			rows = append(rows, refusedRow{shard, refused})
 		}
 	}
-	return rows, nil
+	return rows, lost, nil
 }
 
 func printRefused(w io.Writer, rows []refusedRow) {

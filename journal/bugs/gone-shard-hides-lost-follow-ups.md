@@ -8,9 +8,9 @@
 
 **Cause.** It ended at that error, before the shards had compared their follow-ups. That step also asked every shard.
 
-**Fix.** The shards that serve compare theirs, and the verb prints the count before it fails (`backup.Gone`).
+**Fix.** The shards that serve compare theirs, and the verb prints the count before it fails (`backup.Gone`). `waybill refused list` shows the lists of those shards, and then fails with the numbers of the others.
 
-**Left.** What a shard had with one that is gone can't be compared. `waybill refused list` needs every shard, so each list must be read from `GET /v1/admin/refused/SHARD`.
+**Left.** What a shard had with one that is gone can't be compared.
 
 **Cost.** None.
 
