@@ -137,7 +137,7 @@ func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 			layout := n.layout()
 			named, listed := layout.NodeNamed(self.Name)
 			switch {
-			case n.catalog.Disputed() == catalog.ErrGivenUp:
+			case n.catalog.Disputed() == catalog.ErrGivenUp || n.catalog.MustEnrol():
 				stop()
 				return
 			case !listed || named.ID != self.ID && named.ClientAddr != self.ClientAddr:

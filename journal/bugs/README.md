@@ -43,7 +43,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md). Fixed, but for writes that are put before their node has found the shard dead.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
-- [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md). Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
@@ -345,6 +344,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-owner-deletes-a-replica](rehearsed-owner-deletes-a-replica.md)
 - [rehearsed-owner-overwrites-sound-nodes](rehearsed-owner-overwrites-sound-nodes.md)
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
+- [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)

@@ -1,6 +1,6 @@
 # rejoined-node-is-removed-again
 
-**State.** Fixed, unless all nodes that know of the removal are out of reach. 1.0.0 has it.
+**State.** Fixed. 1.0.0 has it.
 
 **Found by** an independent test, after 1.0.0. Its script was lost, and the bug was found again from its name.
 
@@ -9,11 +9,10 @@
 **Cause.** An empty directory takes the first map that it is given. If that has its name, it takes itself for a refill and does not enrol. The next map lacks it.
 
 **Fix.** It first asks the nodes with seats, and up to 15 others, for a later map. If that no longer has its number, it goes by that one, and enrols (`catalog/join.go`).
+If none of them knows of the removal, it takes the old number, since to wait for the catalog would stop refills while that is down. But the number is provisional until the catalog has shown it too.
+A node that loses a provisional number starts again, and enrols (`catalog/provisional.go`).
 
 **Cost.** A start on an empty directory takes up to 2 s more while one of those nodes is silent.
+A refilled node that is removed before it has ever reached the catalog joins again if it is left running.
 
-**Left.** If no node that knows of the removal answers, or the catalog was also rebuilt since the old map, nothing tells it from a refill. The cure is one more new directory.
-To wait for the catalog would stop refills while that is down. To enrol when the removal is heard of would bring back a refilled node that was really removed.
-
-**Test.** `TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval` in `internal/control/catalog`.
-`test/known/rejoined-node-is-removed-again` shows what is left, and is expected to fail.
+**Test.** `TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval` and `TestRefilledNodeThatTheCatalogHasConfirmedStaysRemoved` in `internal/control/catalog`, and `TestRemovedNameJoinsAnewThoughItFirstTookItsOldNumber` in `test`.

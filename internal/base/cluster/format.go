@@ -31,6 +31,7 @@ var revisions = [...]string{
 	"marks have trails, runs note that they take part, and words say whose marks were weighed",
 	"a distant link may be braided",
 	"a report has a readiness and a member, and a greeting says if a rebuild was cut short",
+	"a new disk notes that its number is provisional",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -13,6 +13,7 @@
 //	poll.go    which of them the others follow     vet.go     whose word counts
 //	dispute.go when only an operator can tell      ready.go   the votes that a node waits for
 //	upgrade.go the upgrade that stops all nodes    stranded.go a rebuild that was cut short
+//	provisional.go a number that an empty disk has found in a map
 package catalog
 
 import (
@@ -145,6 +146,9 @@ func (c *Catalog) loadState() {
 		c.log.Warn("this node's copy of the map is damaged; fetching another", "error", err)
 		c.lostMap = true
 	}
+	if c.state.Store(s); c.MustEnrol() {
+		s, c.lostMap = nil, true
+	}
 	c.loaded = s
 	c.state.Store(s)
 }
@@ -195,6 +199,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
+	c.workers.Go(c.confirmNumber)
 	c.workers.Go(c.resumeMove)
 	c.workers.Go(c.finalizeUpgrade)
 	c.seat.start()

@@ -215,6 +215,21 @@ func TestRemovedNodeJoinsAnewThroughOneThatMissedTheRemoval(t *testing.T) {
 	require.EqualValues(t, 5, me.ID)
 }
 
+func TestRefilledNodeThatTheCatalogHasConfirmedStaysRemoved(t *testing.T) {
+	t.Parallel()
+	first := found(t, 1)[0]
+	first.touch()
+	n := join(first, "n2")
+	n.wipe()
+	start(n)
+	eventually(t, func(c *assert.CollectT) { require.False(c, n.isProvisional()) })
+	first.change(func(s *State) { s.Nodes = s.Nodes[:1] })
+	awaitRevision(first.State().Revision, n)
+	n.stop()
+	n.launch()
+	require.ErrorIs(t, <-n.started, ErrRemoved)
+}
+
 func TestParseFounders(t *testing.T) {
 	founders, err := ParseFounders("n1=a:1, n2=[::1]:7400")
 	require.NoError(t, err)

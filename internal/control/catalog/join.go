@@ -84,9 +84,12 @@ func (c *Catalog) tryFindCluster(ctx context.Context) error {
 	}
 	s = c.allowForRemoval(ctx, s)
 	if _, listed := c.self(s); !listed {
-		if s, err = c.enrol(ctx, s); err != nil {
-			return err
-		}
+		s, err = c.enrol(ctx, s)
+	} else {
+		err = c.noteProvisional(s)
+	}
+	if err != nil {
+		return err
 	}
 
 	c.mu.Lock()
@@ -101,7 +104,7 @@ func (c *Catalog) tryFindCluster(ctx context.Context) error {
 }
 
 // allowForRemoval returns a later map, if some node has one from which this node was removed since s. Whoever gave s may have
-// missed that, and a new directory that took the old number would be told to stop. It needs no catalog, as a refill must not.
+// missed that, and a new directory that took the old number would have to start again. It needs no catalog, as a refill must not.
 func (c *Catalog) allowForRemoval(ctx context.Context, s *State) *State {
 	was, listed := c.self(s)
 	if !listed {
