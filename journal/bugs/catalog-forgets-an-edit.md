@@ -15,6 +15,8 @@ It starts once the catalog works without it, or at its turn, which is 5 s for ea
 **Cost.** If such a member is needed for a majority, the catalog returns up to 15 s later, or 25 s with five seats.
 
 **Left.** The turns go by time, as nothing tells a member that has forgotten from one that was only away. The edit can still be lost if its member wins no election within a turn, or its node is away and was done without.
+To write the later map back was weighed, and not built. The member that has the edit counts an entry as committed that the others have overwritten, so it can run on with other contents, and pass a compare that they fail.
+It must be gone before any edit, and every editor would first have to ask every seat for its map, also a silent one. A new charter would replace all members at once, but the nodes would need a rule for leaving a working catalog that more of them follow.
 
 **Test.** `TestMembersThatAreBehindDoNotElectEachOther` in `internal/control/catalog`.
 `test/known/catalog-forgets-an-edit` shows what is left, and is expected to fail.

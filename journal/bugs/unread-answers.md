@@ -16,6 +16,7 @@ Without tokens, each stream or request counts as a name.
 
 **Cost.** Large requests and answers are refused a little sooner, and a node whose buffers are three quarters full closes streams. Requests over HTTP and gRPC are held to the same shares, but only their time-outs end them:
 six hostile names can hold three quarters that way ([slow-stream-closed-for-others](slow-stream-closed-for-others.md)) and keep out the largest pages, and about a hundred all but the smallest.
+To end those requests as streams are ended would not be enough. The largest write needs over three eighths free, so requests would have to be ended while half is still free, and slow links' among them.
 
 **Test.** `TestUnreadAnswersLeaveRoomForANewcomer` in `internal/transport/server`, with up to 1,000 names.
 `test/known/unread-answers` shows what is left, and is expected to fail.
