@@ -39,6 +39,10 @@ func (r *Request) CheckFromNode() *Answer {
 	switch body := r.Request.(type) {
 	case *Request_Refused:
 		return nil
+	case *Request_History:
+		if h := body.History; h.GetField() == "" { // It wants all the histories of its record.
+			return (&RecordsRequest{Keys: []string{h.GetKey()}, Last: h.GetLast()}).Check()
+		}
 	case *Request_Delivery:
 		if n := len(body.Delivery.GetNumbers()); n != len(body.Delivery.GetFollowUps()) || n != len(body.Delivery.GetTerms()) {
 			return Refusal(Cause_MALFORMED, "a delivery needs a number and a term for each follow-up")

@@ -3360,6 +3360,7 @@ type Response struct {
 	//	*Response_Pong
 	//	*Response_Delivered
 	//	*Response_Refused
+	//	*Response_WithEvents
 	Response isResponse_Response `protobuf_oneof:"response"`
 	// Set while the node is short of CPU. It asks a busy connection to gather its
 	// requests for up to this long, and to send them together.
@@ -3512,6 +3513,15 @@ func (x *Response) GetRefused() *RefusedPage {
 	return nil
 }
 
+func (x *Response) GetWithEvents() *KeyedRecord {
+	if x != nil {
+		if x, ok := x.Response.(*Response_WithEvents); ok {
+			return x.WithEvents
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetGatherMicros() uint32 {
 	if x != nil {
 		return x.GatherMicros
@@ -3574,6 +3584,11 @@ type Response_Refused struct {
 	Refused *RefusedPage `protobuf:"bytes,14,opt,name=refused,proto3,oneof"`
 }
 
+type Response_WithEvents struct {
+	// Only nodes get this.
+	WithEvents *KeyedRecord `protobuf:"bytes,16,opt,name=with_events,json=withEvents,proto3,oneof"`
+}
+
 func (*Response_Answer) isResponse_Response() {}
 
 func (*Response_Record) isResponse_Response() {}
@@ -3591,6 +3606,8 @@ func (*Response_Pong) isResponse_Response() {}
 func (*Response_Delivered) isResponse_Response() {}
 
 func (*Response_Refused) isResponse_Response() {}
+
+func (*Response_WithEvents) isResponse_Response() {}
 
 var File_waybill_proto protoreflect.FileDescriptor
 
@@ -3840,7 +3857,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\arefused\x18\v \x01(\v2\x1a.waybill.v1.RefusedRequestH\x00R\arefusedB\t\n" +
 	"\arequest\"\x1a\n" +
 	"\x04Pong\x12\x12\n" +
-	"\x04open\x18\x01 \x03(\x04R\x04open\"\xf9\x04\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xb5\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -3853,7 +3870,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\tnot_found\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\bnotFound\x12&\n" +
 	"\x04pong\x18\f \x01(\v2\x10.waybill.v1.PongH\x00R\x04pong\x125\n" +
 	"\tdelivered\x18\r \x01(\v2\x15.waybill.v1.DeliveredH\x00R\tdelivered\x123\n" +
-	"\arefused\x18\x0e \x01(\v2\x17.waybill.v1.RefusedPageH\x00R\arefused\x12#\n" +
+	"\arefused\x18\x0e \x01(\v2\x17.waybill.v1.RefusedPageH\x00R\arefused\x12:\n" +
+	"\vwith_events\x18\x10 \x01(\v2\x17.waybill.v1.KeyedRecordH\x00R\n" +
+	"withEvents\x12#\n" +
 	"\rgather_micros\x18\n" +
 	" \x01(\rR\fgatherMicros\x12,\n" +
 	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicros\x12\x18\n" +
@@ -4034,32 +4053,33 @@ var file_waybill_proto_depIdxs = []int32{
 	42, // 51: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
 	32, // 52: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
 	36, // 53: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	25, // 54: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	2,  // 55: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	17, // 56: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	17, // 57: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	3,  // 58: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	4,  // 59: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	18, // 60: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	20, // 61: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	23, // 62: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	18, // 63: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	27, // 64: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	16, // 65: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	16, // 66: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	16, // 67: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	5,  // 68: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	5,  // 69: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	19, // 70: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	22, // 71: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	25, // 72: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	26, // 73: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	28, // 74: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	65, // [65:75] is the sub-list for method output_type
-	55, // [55:65] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	21, // 54: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	25, // 55: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	2,  // 56: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	17, // 57: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	17, // 58: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	3,  // 59: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	4,  // 60: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	18, // 61: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	20, // 62: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	23, // 63: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	18, // 64: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	27, // 65: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	16, // 66: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	16, // 67: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	16, // 68: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	5,  // 69: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	5,  // 70: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	19, // 71: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	22, // 72: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	25, // 73: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	26, // 74: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	28, // 75: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	66, // [66:76] is the sub-list for method output_type
+	56, // [56:66] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -4107,6 +4127,7 @@ func file_waybill_proto_init() {
 		(*Response_Pong)(nil),
 		(*Response_Delivered)(nil),
 		(*Response_Refused)(nil),
+		(*Response_WithEvents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

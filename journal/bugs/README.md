@@ -15,7 +15,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
-- [records-mix-two-histories](records-mix-two-histories.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
@@ -319,6 +318,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
 - [rebuild-on-an-unasked-node](rebuild-on-an-unasked-node.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
+- [records-mix-two-histories](records-mix-two-histories.md)
 - [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)

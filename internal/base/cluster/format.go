@@ -32,6 +32,7 @@ var revisions = [...]string{
 	"a distant link may be braided",
 	"a report has a readiness and a member, and a greeting says if a rebuild was cut short",
 	"a new disk notes that its number is provisional",
+	"a read can ask for a record with the events of all its histories",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

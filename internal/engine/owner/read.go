@@ -124,6 +124,8 @@ func (o *Owner) readRecord(t *task) {
 		open.reads = append(open.reads, t)
 	case len(applied) == 0 && !t.call.Waits() && history.GetCursor() == "":
 		o.reply(t, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
+	case history != nil && history.Field == "":
+		o.readWithEvents(t, applied)
 	case history != nil:
 		o.readHistory(t, history, head)
 	default:

@@ -66,7 +66,9 @@ func chargeOf(request *api.Request) Charge {
 	switch body := request.Request.(type) {
 	case *api.Request_History:
 		charge := Charge{Work: pageWork, Bytes: maxPageSize}
-		if limit := int(max(body.History.GetLimit(), body.History.GetLast())); limit > 0 && limit < maxPageSize/maxEventSize {
+		if body.History.GetField() == "" {
+			charge.Bytes += maxRecordSize
+		} else if limit := int(max(body.History.GetLimit(), body.History.GetLast())); limit > 0 && limit < maxPageSize/maxEventSize {
 			charge.Bytes = limit * maxEventSize
 		}
 		if body.History.GetWaitMillis() != 0 {

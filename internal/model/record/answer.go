@@ -84,9 +84,12 @@ func beginEntry(buf []byte, in protowire.Number, key []byte, valueSize int) []by
 }
 
 // Read returns the record that head describes. Its deadline is a reading of the odometer.
-func Read(head []byte) *api.Record {
+func Read(head []byte) *api.Record { return Show(head, 0) }
+
+// Show returns the record as a client sees it, in a shard that has skipped so much time.
+func Show(head []byte, skipped uint64) *api.Record {
 	record := new(api.Record)
-	if err := record.UnmarshalVT(AppendMessage(nil, head, 0)); err != nil {
+	if err := record.UnmarshalVT(AppendMessage(nil, head, skipped)); err != nil {
 		panic(err)
 	}
 	return record

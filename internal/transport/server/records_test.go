@@ -12,28 +12,25 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-// serveRecords plays a store in which the key "H/S" has H histories of 10 events, of S bytes each. The
-// first 3 are trimmed, and an eleventh comes after the record has been read. Other keys were never written.
+// serveRecords plays a store in which the key "H/S" has H histories of 10 events, of S bytes each. Other keys were never written.
 func serveRecords(c *call.Call) {
 	var histories, size int
 	fmt.Sscanf(c.Request().Key(), "%d/%d", &histories, &size)
-	switch history := c.History(); {
+	whole := &api.KeyedRecord{Found: true, Histories: map[string]uint64{}, Events: map[string]*api.HistoryPage{}}
+	for i := range histories {
+		field, page := fmt.Sprint("h", i), new(api.HistoryPage)
+		for position := 11 - min(uint64(c.History().GetLast()), 10); position <= 10; position++ {
+			page.Events = append(page.Events, &api.Event{Position: position, Event: strings.Repeat("x", size)})
+		}
+		whole.Histories[field], whole.Events[field] = 10, page
+	}
+	switch {
 	case histories == 0:
 		reply(c, &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
-	case history == nil:
-		record := &api.Record{Counters: map[string]int64{"n": 1}, Histories: map[string]uint64{}}
-		for i := range histories {
-			record.Histories[fmt.Sprint("h", i)] = 10
-		}
-		c.ReplyEncoded(api.Encoded{Body: api.AppendMessage(nil, record), IsRecord: true})
-	case history.From <= 3:
-		reply(c, (&api.Answer{Outcome: api.Outcome_INVALID, Cause: api.Cause_TRIMMED, Position: 4}).Response())
+	case c.History() == nil:
+		c.ReplyEncoded(api.Encoded{Body: api.AppendMessage(nil, &api.Record{Histories: whole.Histories}), IsRecord: true})
 	default:
-		page := &api.HistoryPage{Next: history.From}
-		for ; len(page.Events) < int(history.Limit) && page.SizeVT() < api.MaxPageSize; page.Next++ {
-			page.Events = append(page.Events, &api.Event{Position: page.Next, Event: strings.Repeat("x", size)})
-		}
-		reply(c, &api.Response{Response: &api.Response_History{History: page}})
+		reply(c, &api.Response{Response: &api.Response_WithEvents{WithEvents: whole}})
 	}
 }
 
@@ -50,7 +47,7 @@ func (by way) records(r *rig, request *api.RecordsRequest) ([]*api.KeyedRecord, 
 func TestManyRecordsComeWithTheEventsThatTheyShow(t *testing.T) {
 	eachWay(t, func(t *testing.T, send way) {
 		r := startRig(t, transport{}, serveRecords)
-		for last, want := range map[uint32][]uint64{0: nil, 2: {9, 10}, 1000: {4, 5, 6, 7, 8, 9, 10}} {
+		for last, want := range map[uint32][]uint64{0: nil, 2: {9, 10}, 1000: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10}} {
 			records, refusal := send.records(r, &api.RecordsRequest{Keys: slices.Repeat([]string{"3/1", "none"}, api.MaxBatch/2), Last: last})
 			require.Nil(t, refusal)
 			for i, record := range records {
@@ -62,8 +59,6 @@ func TestManyRecordsComeWithTheEventsThatTheyShow(t *testing.T) {
 				}
 			}
 		}
-		records, _ := send.records(r, &api.RecordsRequest{Keys: []string{"1/300000"}, Last: 5})
-		require.EqualValues(t, 8, records[0].Events["h0"].Next, "the page was full")
 
 		for cause, requests := range map[api.Cause][]*api.RecordsRequest{
 			api.Cause_MALFORMED: {{Keys: []string{"k", ""}}},
@@ -83,13 +78,13 @@ func TestManyRecordsComeWithTheEventsThatTheyShow(t *testing.T) {
 func TestTheAnswerWithManyRecordsIsBounded(t *testing.T) {
 	eachWay(t, func(t *testing.T, send way) {
 		r := startRig(t, transport{}, serveRecords)
-		request := &api.RecordsRequest{Keys: append(slices.Repeat([]string{"4/60000"}, 7), "20/60000"), Last: 5}
+		request := &api.RecordsRequest{Keys: slices.Repeat([]string{"4/25000"}, 20), Last: 5}
 		_, refusal := send.records(r, request)
 		require.Equal(t, api.Cause_TOO_LARGE, refusal.GetCause())
 
 		// Asking again for what did not fit comes to an end.
 		found := 0
-		for request.Partial = true; len(request.Keys) > 1; {
+		for request.Partial = true; len(request.Keys) > 0; {
 			records, _ := send.records(r, request)
 			require.LessOrEqual(t, (&api.RecordBatch{Records: records}).SizeVT(), api.MaxRecordsSize)
 			before := found
@@ -105,9 +100,7 @@ func TestTheAnswerWithManyRecordsIsBounded(t *testing.T) {
 			}
 			require.Greater(t, found, before)
 		}
-		require.Equal(t, 7, found)
-		records, _ := send.records(r, request)
-		require.Equal(t, api.Cause_TOO_LARGE, records[0].Refusal.GetCause())
+		require.Equal(t, 20, found)
 	})
 }
 
