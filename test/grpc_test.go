@@ -70,6 +70,7 @@ func (r rpcClient) settle(method string, in proto.Message) *api.Answer {
 }
 
 func TestGRPCThroughAFailover(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"plain": false, "secure": true} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, devcluster.Config{Secure: secure})

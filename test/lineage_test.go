@@ -57,6 +57,7 @@ func recoverFromN1(c cluster) {
 
 // They are a majority of the rehearsal's shard and of its catalog. The real cluster may have a recovery of its own.
 func TestTwoRehearsedDisksServeNothing(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(cluster){"as copied": func(cluster) {}, "recovered too": recoverFromN1} {
 		t.Run(name, func(t *testing.T) {
 			c, putIn := rehearseAndStop(t, recoverFromN1)

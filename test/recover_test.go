@@ -112,6 +112,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 }
 
 func TestRecoveryTakesNodesAtNewAddresses(t *testing.T) {
+	t.Parallel()
 	effort.SkipUnlessThorough(t)
 	t.Run("through the survivor", func(t *testing.T) { recoverAtNewAddresses(t, false) })
 	t.Run("through a new machine", func(t *testing.T) { recoverAtNewAddresses(t, true) })
@@ -159,6 +160,7 @@ func TestRecoveryListsTheWritesInDoubtAndCanDropThem(t *testing.T) {
 
 // Each refusal is only in the old owner's log. The lost disks have applied its id since, and said so.
 func TestRecoveryKeepsNoRefusalInDoubt(t *testing.T) {
+	t.Parallel()
 	for name, path := range map[string]string{"a failed condition": "/v1/write", "a cancel": "/v1/cancel"} {
 		t.Run(name, func(t *testing.T) {
 			deliver := []op{move("out", "delivered")}

@@ -69,6 +69,7 @@ func TestAllNodesComeBackFromWhatTheySetAside(t *testing.T) {
 }
 
 func TestLastCopyComesBackFromADamagedLog(t *testing.T) {
+	t.Parallel()
 	effort.SkipUnlessThorough(t)
 	for _, stale := range []string{"is left", "is lost too"} {
 		t.Run("the stale node "+stale, func(t *testing.T) {
