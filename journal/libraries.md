@@ -71,3 +71,31 @@ its limit doubles from 16, and each round takes a claim and a batch. Building a 
   So `writeAsync` throws, and `room()` is what waits. The throw comes at twice the bound, as all who wait for room find it at once.
 - **Uptime counts through sleep, but only in hundredths or whole seconds.** The machine's clock is `performance.now`, plus the most that uptime has ever been ahead of it.
 - **New rows have another checksum,** which 1.0.0 takes for damage.
+
+## Python
+
+`taskset -c 19-21 bench/python/run`, in the same way. The ranges are of three runs, with Python 3.11. Commits were not counted.
+
+| Python | Writes | | Requests | Its own µs a write |
+|---|--:|---|--:|--:|
+| Futures, 30 ms away | 50,000 | 5,600 to 6,000 a second | 110 to 310 | 95 to 118 |
+| 1,000 tasks of `asyncio`, 30 ms away | 30,000 | 4,500 to 5,100 a second | 90 to 210 | 168 to 197 |
+| Futures at 250 a second | 2,500 | p50 43 ms, p99 70 to 92 ms | about 1,100 | about 1,050 |
+| An outbox's backlog, 150 ms away | 2,000 | 3.8 to 4.3 s | about 45 | 236 to 292 |
+| An outbox's backlog, 30 ms away | 20,000 | 3,000 to 3,400 a second | about 220 | 254 to 284 |
+| 64 threads put, 30 ms away | 10,000 | 1,300 to 1,700 a second | about 320 | 396 to 460 |
+| One thread puts, 30 ms away | 1,000 | 230 to 270 a second | about 360 | 1,800 to 2,600 |
+
+All of its threads share one lock, so its own time is much of the bound. The first port took 163 µs with futures, and 425 for the backlog (one run). Three changes were measured only together:
+a write's JSON is made once and kept as text, writes with ids are not read from the file again, and the search for writes to claim stops when it has enough.
+
+- **A signal's handler may raise anywhere on the main thread**, so the machine has a thread of its own, and that commits. Yet a put that raises must queue nothing.
+  So the commit's puts are taken back, and the others among them put again, by the machine's step for a commit that failed.
+  At first a put counted as made once its caller had been told. Under six other threads, 55 of 514 interrupts came before the caller woke, and became `InDoubt`.
+  Now the committer waits for the main thread to wake, and 1 of 516 did.
+- **SQLite forbids a forked child even to close its parent's connection**, which 1.1.0 did. The connection is now closed before a fork, and opened again at its next use.
+  The lock was a connection too, and closing that would let another process in. So it is `flock`, which reading the file does not lose either.
+- **The journal was lengthened outside SQLite's locks**, where another program could have been writing it. That now happens inside an empty write transaction.
+- **The machine took an id from a greeting that had outlasted a sleep**, if that was of 5 to 10 s: the late answer doubled its patience, and then counted under the doubled one.
+  `outbox-sleeps` showed it only when the answer was read before the put's wait had ended. All four machines now greet again, which costs a round trip on a link that slow.
+- **We made `awrite` a coroutine**, which starts only when it is awaited. An independent test showed that `as_completed` then shuffles one key's writes. The call now starts the write.
