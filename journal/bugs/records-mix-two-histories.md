@@ -2,7 +2,7 @@
 
 **State.** Fixed before any release had it.
 
-**Found by** [an independent test](../runs/batches-under-faults.md), by reading the code and then in every run of its recorder.
+**Found by** [an independent test](../runs/batches-under-faults.md), by reading the code and then in every run of its recorder that sent batches.
 
 **How it showed.** Each write set a state, deleted a history and appended one event with the state's text. Of 400 calls of `POST /v1/records` with `"last":1`, 168 gave the state of one write
 with the event of a later one. No record was ever so. If the history is deleted or expires and is not yet as long again, the record comes with its length and too few events, or none. No fault is needed.
