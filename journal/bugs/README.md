@@ -6,6 +6,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
+- [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)

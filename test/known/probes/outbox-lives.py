@@ -9,12 +9,12 @@ import threading
 T, CONTROL = os.environ["T"], os.environ["CONTROL"]
 DEVICE = """
 import sys
-from waybill import Client, Expired, NotApplied, Outbox, add
+from waybill import Client, Outbox, add
 with Outbox(sys.argv[1], Client("van", [sys.argv[2]])) as outbox:
     if outbox.last() == 0:
         outbox.put("parcel", [add("cod", 40)])
     outcome = outbox.wait(1).outcome
-    print(outcome.cause if isinstance(outcome, (Expired, NotApplied)) else type(outcome).__name__)
+    print(getattr(outcome, "cause", "") or type(outcome).__name__)
 """
 
 
