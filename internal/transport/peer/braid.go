@@ -23,6 +23,9 @@ const (
 	maxStrands = 32
 	// Where one segment in congested is lost, more strands would only lose more.
 	congested = 20
+	// A route that has grown looks like a queue for as long as the kernel remembers the old one, which is 5 minutes.
+	// So a queue keeps a full link from widening only for trustQueueFor. A new strand then measures the route afresh.
+	trustQueueFor = time.Second
 	// spareFor is how long a strand is kept without use.
 	spareFor = 30 * time.Second
 	// While all strands are full, the kernel is asked again after each pollGap. After maxPolling it is the receiver that
@@ -40,6 +43,8 @@ type braid struct {
 	next    uint32
 	// lostAt is when a strand was last seen to have sent something again.
 	lostAt time.Time
+	// From heldSince to heldAt, a queue has kept the link from widening.
+	heldSince, heldAt time.Time
 	// dialed brings the result of each dial, which is nil if it failed. dialing counts those that are to come.
 	dialed  chan *idleConn
 	dialing int
@@ -162,12 +167,13 @@ func (b *braid) widen() {
 		return
 	}
 	var sent, resent uint64
-	queued := true
+	queued, receiverFull := true, true
 	for _, s := range b.strands {
 		sent, resent = sent+s.state.sent, resent+s.state.resent
 		queued = queued && (s.state.roundTrip > s.state.distance*3/2+2*distant || s.state.receiverFull)
+		receiverFull = receiverFull && s.state.receiverFull
 	}
-	if queued || resent*congested > sent {
+	if receiverFull || resent*congested > sent || queued && b.trustsQueue() {
 		return
 	}
 	l, k := b.links, b.link
@@ -189,6 +195,16 @@ func (b *braid) widen() {
 			b.dialing++
 		}
 	}
+}
+
+// trustsQueue notes that the link is full and seems to queue, and reports whether that is recent.
+func (b *braid) trustsQueue() bool {
+	now := time.Now()
+	if now.Sub(b.heldAt) > trustQueueFor {
+		b.heldSince = now
+	}
+	b.heldAt = now
+	return now.Sub(b.heldSince) < trustQueueFor
 }
 
 func (b *braid) takeDialed() {

@@ -72,6 +72,22 @@ func TestALossyLinkTakesTheConnectionsThatItNeeds(t *testing.T) {
 	require.EqualValues(t, 1, a.Stats().Connects, "closing strands breaks no link")
 }
 
+func TestALossyLinkIsBraidedAfterItsRouteHasGrown(t *testing.T) {
+	a, b, regions := overLossyRoute(t)
+	longer := []time.Duration{80 * time.Millisecond, 0, 0}
+	require.NoError(t, regions.Reroute(longer, 0))
+	for range 20 { // The kernel learns the new round trip, and keeps the old as the least.
+		a.Send(2, []byte("small"))
+		await(t, b.packets)
+	}
+	require.NoError(t, regions.Reroute(longer, 0.01))
+	// One connection would need over 15 s for all this.
+	for i := 0; i < 4 && a.Stats().Strands == 0; i++ {
+		carry(t, a, b, 50)
+	}
+	require.NotZero(t, a.Stats().Strands)
+}
+
 func openFiles(t *testing.T) int {
 	files, err := os.ReadDir("/proc/self/fd")
 	require.NoError(t, err)
