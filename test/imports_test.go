@@ -103,7 +103,7 @@ func TestImportsPointDownTheTable(t *testing.T) {
 
 func TestOutsidersImportNoServerCode(t *testing.T) {
 	_, all := tree(t)
-	for _, outsider := range []string{"client", "audit", "trace"} {
+	for _, outsider := range []string{"client", "audit", "trace", "byname"} {
 		for _, other := range all[outsider] {
 			allowed := strings.HasPrefix(other, "/") || slices.Contains([]string{"api", "trace", "byname", outsider}, other)
 			require.True(t, allowed, "%s imports %s", outsider, other)

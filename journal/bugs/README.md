@@ -22,6 +22,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
+- [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 
@@ -161,6 +162,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
+- [grown-route-is-not-braided](grown-route-is-not-braided.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
