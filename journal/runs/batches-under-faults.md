@@ -11,7 +11,7 @@ and replays that on a model written from the documents. [A patch](recorder-batch
 | An id applies at most once, and has one answer, alone or in any batch. | Kept |
 | A client's writes to a shard apply in order. In a batch the node sees to that, past doubles and invalid writes. | Kept |
 | A strong read has every acknowledged write. | Kept |
-| A write waits at most 10 s, outages aside. | Kept: 5.5 s at most, and under 2 s in all runs but one |
+| A write waits at most 10 s, outages aside. | Kept: 5.5 s at most, and under 2 s in all runs but two |
 | A retry past the window is `EXPIRED`, and none inside it. | Kept |
 | A follow-up applies once, in order. | Kept |
 | An outage causes no `RESTORING`, and changes no lineage. | Kept |
@@ -33,18 +33,20 @@ Each had 60 to 90 s of load, and 40,000 to 141,000 applied writes. Two ran at a 
 | | 4 | 114845 | cuts, flaps, loss, MTU, stop, pause; moves and drains | A, B |
 | | 3 | 44196 | outages of up to 14 s | A, C |
 | | 3 | 806125 | a write's last holder rolled back; old and wiped disks at an outage | A, C |
-| 2080d436 | 5 | 941093 | a minority's kills, pauses, cuts, power and stalls; moves | A |
+| 2080d436 | 5 | 941093 | a minority's pauses, cuts, power and stalls; moves | A |
 | | 3 | 291967 | kills, pauses, cuts and outages, with outcomes kept for 25 s | A, C |
-| | 3 | 234894 | overload, kills, thin, far and lossy links, slow syncs (waits not judged) | A |
+| | 3 | 234894 | overload, a kill, lossy links (waits not judged) | A |
 | | 5 | 164600 | lost disks, beside kills, pauses and power, beside moves (waits not judged) | A |
-| | 5 | 926226 | five replicas: pauses, cuts, rollbacks, most killed, a blackout | A, B, C |
+| | 5 | 926226 | five replicas: a kill, pauses, cuts, rollbacks, most killed, a blackout | A, B, C |
 | 4bcf97b7 | 5 | 819057 | as above | C |
 | | 5 | 941093 | as above | |
 | | 3 | 234894 | as above | |
 | | 3 | 861117 | wiped, old and rolled-back disks, lost last writes, a kill | B |
+| cbc1fbea | 3 | 947888 | thin and far links, slow syncs (waits not judged) | B |
+| | 5 | 356693 | a kill, a pause, a cut, power, lost disks, a blackout; moves | C |
 
-- **A.** [records-mix-two-histories](../bugs/records-mix-two-histories.md), in about 1% of pages. After the fix, none of 52,097 pages was wrong.
-- **B.** With no outage, deadlines were put off by 0.03 to 1.8 s, and reads showed that. `once.Advance` skips what cluster time has gained on the stopwatch, once that passes a second.
+- **A.** [records-mix-two-histories](../bugs/records-mix-two-histories.md), in about 1% of pages. After the fix, no page was wrong in six runs.
+- **B.** With no outage, deadlines were put off by 0.03 to 1.8 s, and reads showed that. A checker that allows 2 s finds only A and C in those records. `once.Advance` skips what cluster time has gained on the stopwatch, once that passes a second.
   We did not find whether the faults or the starved cores cause the gain. Not mended: [retention](../../docs/clients/retention.md#how-late-a-record-can-expire) now says so.
 - **C.** Up to 1.2 s after an outage, a read gave a live record with a deadline that had passed, by as much as the outage. Reads go by the time that the log has skipped, and the owner's entry
   with the skip had not committed. Not mended, and that page says so too. A read could wait for that entry, as a look-up does.
@@ -57,7 +59,7 @@ The checker still fails a run for B or C. Not tried under faults: TLS, wrong clo
 
 All as [documented](../../docs/clients/batches.md): invalid, expired and failed predecessors; doubles of an id, also with other content; one batch at three nodes at once; 1,000 and 1,001 entries; 2 MiB and a byte more;
 twenty kinds of bad JSON; 13 of 32 shards dead, and healed. No token changed another name's claims, alone or in a batch, by HTTP, gRPC, the stream or a follow-up, and `export` left them out.
-Sixteen full batches at once applied in order, but drew no `OVERLOADED`, so that predecessor was not tried by hand.
+Sixteen full batches at once applied in order, but drew no `OVERLOADED`, nor did ten under one token. So that predecessor was not tried by hand.
 
 A write whose predecessor in the batch has another cluster's lineage gets `STILL_OPEN` after a second, as it waits for one that is refused and leaves no record.
 
