@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,10 @@ type bench struct {
 	search   bool
 	limit    time.Duration
 	json     bool
+	// machineMemory, if set, bounds each node of its own cluster, with the kernel's cache.
+	machineMemory uint64
+	// nodeDirs, if set, are the disks that the nodes take in turn.
+	nodeDirs []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -95,14 +101,27 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 	}
 	own := b.cluster
 	own.DealCPUs()
-	if own.Dir, err = newBenchDir(own.Dir); err != nil {
+	if b.machineMemory > 0 {
+		release, refused := limitMemory(&own, b.machineMemory)
+		defer func() { err = errors.Join(err, release()) }()
+		if refused != nil {
+			return nil, refused
+		}
+	}
+	dirs, err := newBenchDirs(append([]string{own.Dir}, b.nodeDirs...))
+	if err != nil {
 		return nil, err
+	}
+	if own.Dir = dirs[0]; len(dirs) > 1 {
+		alsoCustomize(&own, func(index int, spec *devcluster.Spec) {
+			spec.Dir = filepath.Join(dirs[1+index%len(b.nodeDirs)], spec.Name)
+		})
 	}
 	defer func() {
 		if ctx.Err() == nil && (err != nil || result.Err() != nil) {
-			fmt.Fprintln(config.Progress, "the cluster's data and logs are kept in", own.Dir)
+			fmt.Fprintln(config.Progress, "the cluster's data and logs are kept in", strings.Join(dirs, ", "))
 		} else {
-			err = errors.Join(err, os.RemoveAll(own.Dir))
+			err = errors.Join(err, removeBenchDirs(dirs))
 		}
 	}()
 
@@ -119,8 +138,14 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 		}
 	}
 	if runtime.GOOS == "linux" {
+		var pids []int
+		var data []string
 		for _, node := range cluster.Nodes() {
 			config.Nodes = append(config.Nodes, usage.Process(node.Name, node.PID))
+			pids, data = append(pids, node.PID()), append(data, node.Dir)
+		}
+		if config.Aged.Parcels > 0 {
+			config.Disk = func() (usage.DiskSample, error) { return usage.Disk(data, pids) }
 		}
 	}
 	result, err = load.Run(ctx, config)
@@ -139,6 +164,35 @@ func newBenchDir(parent string) (string, error) {
 		return "", err
 	}
 	return os.MkdirTemp(parent, "waybill-bench-")
+}
+
+func newBenchDirs(parents []string) (dirs []string, _ error) {
+	for _, parent := range parents {
+		dir, err := newBenchDir(parent)
+		if err != nil {
+			return nil, errors.Join(err, removeBenchDirs(dirs))
+		}
+		dirs = append(dirs, dir)
+	}
+	return dirs, nil
+}
+
+func removeBenchDirs(dirs []string) (err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return err
+}
+
+// alsoCustomize edits each node's Spec after whatever already does.
+func alsoCustomize(cluster *devcluster.Config, edit func(index int, spec *devcluster.Spec)) {
+	earlier := cluster.Customize
+	cluster.Customize = func(index int, spec *devcluster.Spec) {
+		if earlier != nil {
+			earlier(index, spec)
+		}
+		edit(index, spec)
+	}
 }
 
 // printBench prints a result, and returns an error if it holds a wrong answer.

@@ -14,7 +14,10 @@ import (
 )
 
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions"}
+var ownClusterFlags = []string{
+	"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions",
+	"machine-memory", "node-dirs",
+}
 
 const followUpsHelp = "give every cash write a follow-up, which adds the cash to a driver's record"
 
@@ -40,7 +43,7 @@ func (b *bench) addFlags(flags *pflag.FlagSet) func() error {
 	// the right sets depend on the machine. Use it for any figure that you report: journal/load-generator.md.
 	flags.StringVar(&b.loadCPUs, "load-cpus", "", "pin the load to these `CPUs`, such as 12-27")
 
-	steps := []func() error{b.addClusterFlags(flags), b.addShapeFlags(flags), b.addPartFlags(flags)}
+	steps := []func() error{b.addClusterFlags(flags), b.addShapeFlags(flags), b.addAgedFlags(flags), b.addPartFlags(flags)}
 	return func() error {
 		if !flags.Changed("seed") {
 			c.Seed = load.NewSeed()

@@ -54,6 +54,8 @@ type Config struct {
 
 	// Nodes says how to sample the nodes' CPU and memory. Without it they are read from /metrics.
 	Nodes []usage.Source
+	// Disk, if set, samples the nodes' use of their disk, for an aged run.
+	Disk func() (usage.DiskSample, error)
 	// Progress, if set, gets a line every second.
 	Progress io.Writer
 	// OnStart, if set, is told when second 0 will be, as the warm-up begins. It must not block.
@@ -97,6 +99,8 @@ type Shape struct {
 	EventSize int     `json:"event_size"`
 
 	Hot Hot `json:"hot,omitzero"`
+	// Aged, if set, makes the load the aged one.
+	Aged Aged `json:"aged,omitzero"`
 
 	// RetryRate is how many acknowledged writes a second are picked to be sent
 	// again, each at one of RetryAges. With no ages, three in four are retried
@@ -150,8 +154,11 @@ func (s Shape) HotKey() string { return ledger.HotKey(s.name()) }
 func (s Shape) name() string { return strconv.FormatUint(s.Seed, 36) }
 
 // liveParcels returns how many parcels one part keeps under way, so that a
-// parcel's scans are spread over half of the run.
+// parcel's scans are spread over half of the run. In an aged run it is all that stay.
 func (s Shape) liveParcels() int {
+	if stock := s.stock(); stock.Parcels > 0 {
+		return stock.Parcels - stock.Leaving
+	}
 	writes := s.Rate * max(s.Mix.Scans, s.Mix.Cash) / s.Mix.sum() * (s.Warmup + s.Duration).Seconds()
 	return max(1, int(writes/2)/ledger.ScansPerParcel/s.Parts)
 }
@@ -200,7 +207,7 @@ func (c Config) Check() error {
 	case c.EventSize > api.MaxEventSize:
 		return fmt.Errorf("an event can have at most %d bytes", api.MaxEventSize)
 	}
-	return nil
+	return c.checkAged()
 }
 
 // clientName puts a client's name under the token's, as a secured cluster demands.

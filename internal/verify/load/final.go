@@ -176,13 +176,14 @@ func (c reader) get(ctx context.Context, key string) (*api.Record, error) {
 }
 
 func (c reader) checkParcel(ctx context.Context, parcel ledger.Target) error {
-	key := c.ledger.Key(parcel)
+	key, read := c.ledger.Key(parcel), c.ledger.BeginRead(parcel)
 	record, err := c.get(ctx, key)
 	if err != nil {
 		return err
 	}
 	var history []*api.Event
 	if record != nil {
+		c.ledger.StoredDeadline(read, record)
 		history, err = c.history(ctx, key, maxHistory)
 	}
 	if err == nil {

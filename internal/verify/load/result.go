@@ -36,6 +36,7 @@ type Result struct {
 	Counts  Counts        `json:"counts"`
 	Retried Retried       `json:"retried"`
 	Final   Final         `json:"final_check"`
+	Aging   *Aging        `json:"aging,omitempty"`
 
 	Nodes      []usage.Report `json:"nodes"`
 	Generators []usage.Report `json:"generators"`

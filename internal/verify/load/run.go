@@ -6,6 +6,7 @@
 // client sends them (calls.go). The ledger makes up each request and judges its
 // answer, the link plays the network, and the meter keeps the waits. Some ids
 // are retried later (retry.go), and the run ends by reading it all back (final.go).
+// An aged run first fills the store (aged.go).
 package load
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/verify/load/ledger"
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
+	"github.com/parcelwise/waybill/internal/verify/load/usage"
 	"github.com/parcelwise/waybill/internal/verify/trace"
 )
 
@@ -36,6 +38,9 @@ type run struct {
 	landings landings
 	doubts   doubts
 	turns    turns
+	// These belong to an aged run. disk has the first and the last sample, or none.
+	filledIn time.Duration
+	disk     []usage.DiskSample
 
 	// zero is the end of the warm-up. Other times are offsets from it.
 	zero time.Time
@@ -62,6 +67,9 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	}
 	defer func() { err = errors.Join(err, r.trace.Close()) }()
 
+	if err := r.fill(ctx); err != nil {
+		return nil, err
+	}
 	result, err = r.play(ctx)
 	if err != nil {
 		return nil, err
@@ -71,14 +79,17 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 		return nil, err
 	}
 	result.Wrong = r.findings.Wrong()
-	return result, result.finish()
+	if err = result.finish(); err == nil && r.Aged.Parcels > 0 {
+		result.Aging = r.aging(result)
+	}
+	return result, err
 }
 
 func (r *run) prepare() (err error) {
 	r.ledger = ledger.New(ledger.Config{
 		Prefix: r.name(), Part: r.Part, Parts: r.Parts,
 		LiveParcels: r.liveParcels(), EventSize: r.EventSize, Counters: r.Counters, Skew: r.Skew,
-		HotCounters: r.Hot.Counters, Shards: r.cluster.shards, FollowUps: r.FollowUps,
+		HotCounters: r.Hot.Counters, Shards: r.cluster.shards, FollowUps: r.FollowUps, Stock: r.stock(),
 	}, r.findings)
 	r.retries = newRetries(r)
 	r.crowds = r.newCrowds()
@@ -96,6 +107,9 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 		err = r.landings.start(ctx, r)
 	}
 	defer r.landings.stop()
+	if err == nil {
+		err = r.startExpiry(ctx)
+	}
 	if err == nil {
 		err = r.agreeOnStart(ctx)
 	}
@@ -117,6 +131,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	sides.Go(func() { r.churn(measuring) })
 	sides.Go(func() { r.reconnect(measuring) })
 	sides.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, measuring) })
+	sides.Go(func() { r.sampleDisk(measuring) })
 	retries.Go(func() { r.retries.run(running, measuring) })
 
 	result.Seconds = r.watch(ctx)

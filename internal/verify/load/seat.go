@@ -89,6 +89,12 @@ func (s *seat) sendAndUnlock(a arrival) {
 	m := s.member
 	m.open++
 	s.open++
+	if a.read() && s.run.Aged.Parcels > 0 && s.random.IntN(3) == 0 {
+		target := s.run.ledger.Pick(ledger.Scan, s.random)
+		s.mu.Unlock()
+		s.readHistory(m, a, target)
+		return
+	}
 	if a.read() {
 		target := s.last
 		if !s.wrote || s.random.IntN(2) == 0 {

@@ -21,6 +21,7 @@ const (
 func (r *Result) WriteSummary(out io.Writer) {
 	r.writeHeadline(out)
 	r.writeWaits(out)
+	r.writeAging(out)
 	r.writeUsage(out)
 	r.writeChecks(out)
 }
@@ -57,6 +58,7 @@ func (r *Result) writeWaits(out io.Writer) {
 	row("hot writes, clean links", f.HotWrites)
 	row("hot writes, bad links", f.BadHotWrites)
 	row("reads, clean links", f.Reads)
+	row("histories, clean links", f.Histories)
 	row("reads, bad links", f.BadReads)
 	row("retries of old ids", f.Retries)
 	row("follow-ups landed", f.Landings)

@@ -6,8 +6,10 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -53,6 +55,8 @@ type Config struct {
 	HotCounters, Shards int
 	// FollowUps has cash go on to drivers, who belong to one part.
 	FollowUps bool
+	// Stock, if set, makes the run an aged one.
+	Stock Stock
 }
 
 // Ledger is safe for concurrent use.
@@ -66,13 +70,15 @@ type Ledger struct {
 
 // New returns an empty ledger that reports wrong answers to findings.
 func New(config Config, findings *Findings) *Ledger {
-	return &Ledger{
+	l := &Ledger{
 		config:   config,
 		parcels:  newParcels(fmt.Sprintf("%s/parcel/%d-", config.Prefix, config.Part), config.LiveParcels),
 		counters: newCounters(config),
 		drivers:  newDrivers(config),
 		findings: findings,
 	}
+	l.parcels.stock(config.Stock)
+	return l
 }
 
 // Target is a parcel or a counter.
@@ -97,6 +103,7 @@ type Write struct {
 	before progress
 	amount int64
 	// floor is a total that the counter had reached before this write began.
+	// For a parcel of an aged run it is when the write began, in seconds since 1970.
 	floor     int64
 	eventSeed uint64
 }
@@ -107,6 +114,9 @@ func (l *Ledger) Begin(kind Kind, random *rand.Rand) Write {
 		return l.counters.begin(kind, random)
 	}
 	w := l.parcels.begin(kind, random)
+	if l.aged() {
+		w.floor = time.Now().Unix()
+	}
 	if d := l.DriverOf(w); d != nil {
 		d.issued.add(w.amount, 1)
 	}
@@ -129,6 +139,9 @@ func (l *Ledger) OpsIn(list *api.OpList, w Write) []client.Op {
 	}
 	if w.Target.parcel {
 		list.Append(FieldHistory, string(l.event(make([]byte, 0, usualEvent), w)))
+		if l.aged() {
+			list.Copy(renewal)
+		}
 	}
 	return list.Ops()
 }
@@ -140,7 +153,7 @@ func (l *Ledger) Applied(w Write, id client.ID, results []*api.Result) {
 	}
 	var err error
 	if w.Target.parcel {
-		err = w.checkParcelResults(results)
+		err = l.checkParcelWrite(w, results)
 		l.parcels.applied(w, hashEvent(codec.ViewString(l.event(make([]byte, 0, usualEvent), w)), id.Client, id.Seq))
 	} else {
 		err = l.counters.applied(w, results)
@@ -176,13 +189,21 @@ func (l *Ledger) Pick(kind Kind, random *rand.Rand) Target {
 type Read struct {
 	target Target
 	before progress
+	digest uint32
 	floor  int64
+	// These are seconds since 1970, for a parcel of an aged run.
+	began, deadline int64
 }
 
 // BeginRead must be called before the read is sent.
 func (l *Ledger) BeginRead(t Target) Read {
 	if t.parcel {
-		return Read{target: t, before: l.parcels.get(t.index).acked}
+		p := l.parcels.get(t.index)
+		r := Read{target: t, before: p.acked, digest: p.digest}
+		if l.aged() {
+			r.began, r.deadline = time.Now().Unix(), l.deadline(t)
+		}
+		return r
 	}
 	return Read{target: t, floor: l.counters.all[t.index].highest.Load()}
 }
@@ -192,6 +213,7 @@ func (l *Ledger) EndRead(r Read, record *api.Record) {
 	var err error
 	if r.target.parcel {
 		_, err = checkParcel(r.target.index, record, r.before, l.parcels.get(r.target.index).issued())
+		err = cmp.Or(err, l.checkDeadline(r, record))
 	} else {
 		err = l.counters.read(r, record.GetCounters()[FieldTotal])
 	}

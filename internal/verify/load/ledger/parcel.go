@@ -113,6 +113,9 @@ func checkParcel(index uint32, record *api.Record, least, most progress) (progre
 
 // StoredParcel checks a parcel's record and whole history, read after the last write.
 func (l *Ledger) StoredParcel(t Target, record *api.Record, history []*api.Event) {
+	if len(history) == 0 && l.mayHaveExpired(t) {
+		return
+	}
 	p := l.parcels.get(t.index)
 	seen, err := checkParcel(t.index, record, p.acked, p.issued())
 	if err == nil {
@@ -128,6 +131,11 @@ func (p parcel) checkHistory(history []*api.Event, seen progress) error {
 	if len(history) < seen.events() || len(history) > p.issued().events() {
 		return fmt.Errorf("the history has %d events, and the record says %d", len(history), seen.events())
 	}
+	return p.checkEvents(history)
+}
+
+// checkEvents checks that a history, which is long enough, begins with the acknowledged events.
+func (p parcel) checkEvents(history []*api.Event) error {
 	var digest uint32
 	for i, e := range history[:p.acked.events()] {
 		if e.GetPosition() != uint64(i+1) {

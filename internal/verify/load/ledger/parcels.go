@@ -30,7 +30,9 @@ type bin struct {
 	all []parcel
 	// live holds places in all.
 	live []uint32
-	_    [8]byte // Fills the cache line.
+	// deadlines goes with all, in an aged run. They are seconds since 1970.
+	deadlines []uint32
+	_         [48]byte // Fills the cache lines.
 }
 
 func newParcels(prefix string, live int) *parcels {

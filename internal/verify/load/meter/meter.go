@@ -21,6 +21,7 @@ const (
 	Retries                   // of old ids
 	Landings                  // of a sample of follow-ups, from when their writes were due
 	Lateness                  // how late the generator itself took up each arrival
+	Histories                 // reads of whole histories, on clean links
 	groups
 )
 

@@ -21,11 +21,13 @@ type Figures struct {
 	Retries      Waits `json:"old_retries,omitzero"`
 	Landings     Waits `json:"follow_ups_landed,omitzero"`
 	Lateness     Waits `json:"generator_lateness,omitzero"`
+	Histories    Waits `json:"histories,omitzero"`
 }
 
 func (f *Figures) of(g Group) *Waits {
 	return [groups]*Waits{
 		&f.Writes, &f.BadWrites, &f.Reads, &f.BadReads, &f.HotWrites, &f.BadHotWrites, &f.Retries, &f.Landings, &f.Lateness,
+		&f.Histories,
 	}[g]
 }
 
