@@ -53,12 +53,12 @@ func serveImage(dir string, size int64, delay time.Duration) (path string, stop 
 			err = errors.Join(err, os.RemoveAll(home))
 		}
 	}()
-	// The mount then hides the file that holds the data.
 	backing, err := os.Create(filepath.Join(home, "data"))
 	if err != nil {
 		return "", nil, err
 	}
-	if err := backing.Truncate(size); err != nil {
+	// With no name, the data is gone however this process ends.
+	if err := errors.Join(backing.Truncate(size), os.Remove(backing.Name())); err != nil {
 		return "", nil, err
 	}
 	root, file := &fs.Inode{}, &image{fd: int(backing.Fd()), size: size, delay: delay, waiting: make(chan read, maxOpen)}
@@ -78,8 +78,14 @@ func serveImage(dir string, size int64, delay time.Duration) (path string, stop 
 		return "", nil, err
 	}
 	return filepath.Join(home, "image"), func() error {
-		if err := server.Unmount(); err != nil {
-			return err
+		// The loop device lets go of the image a while after it is detached.
+		for deadline := time.Now().Add(time.Minute); ; {
+			if err := server.Unmount(); err == nil {
+				break
+			} else if time.Now().After(deadline) {
+				return err
+			}
+			time.Sleep(100 * time.Millisecond)
 		}
 		return errors.Join(backing.Close(), os.RemoveAll(home))
 	}, nil

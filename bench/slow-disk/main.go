@@ -30,10 +30,26 @@ func main() {
 		fmt.Fprintln(os.Stderr, "usage: slow-disk [-size GIB] [-delay D] DIR[,DIR...] COMMAND...")
 		os.Exit(2)
 	}
+	if os.Getenv(isolated) == "" {
+		fmt.Fprintln(os.Stderr, "slow-disk:", isolate())
+		os.Exit(1)
+	}
 	if err := run(strings.Split(flag.Arg(0), ","), *size<<30, *delay, flag.Args()[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "slow-disk:", err)
 		os.Exit(1)
 	}
+}
+
+// isolated is set in the environment once this process has mounts of its own.
+const isolated = "SLOW_DISK_ISOLATED"
+
+// isolate starts this program again where no other sees its mounts, and so none can keep them busy. It returns only if it fails.
+func isolate() error {
+	unshare, err := exec.LookPath("unshare")
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(unshare, append([]string{"unshare", "--mount"}, os.Args...), append(os.Environ(), isolated+"=1"))
 }
 
 func run(dirs []string, size int64, delay time.Duration, command []string) (err error) {
