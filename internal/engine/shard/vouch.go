@@ -5,6 +5,8 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // Marks are between disks, so a member that is newer than a copy of the cluster can't tell that copy's replicas from the
@@ -36,4 +38,17 @@ func (d *doubt) unweighed() (nodes []cluster.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// isOfAnotherHistory reports whether Raft would take an append to fit a log that it cannot fit. A member's log begins
+// after the entry that added it, so a log that shares any entry with the sender's has that one too. Only a fork repeats an index and a term.
+func (r *Replica) isOfAnotherHistory(m *wire.RaftMessage) bool {
+	return r.neverHeardOf(membership.ReplicaID(m.From)) &&
+		(m.Index < r.Log().Hard.Commit || r.Log().Contains(raftlog.EntryID{Index: m.Index, Term: m.LogTerm}))
+}
+
+// neverHeardOf reports whether no entry that the replica has can have added that member.
+func (r *Replica) neverHeardOf(id membership.ReplicaID) bool {
+	_, member := r.state.Group.Member(id)
+	return !member && !r.state.Group.Removed(id) && !slices.ContainsFunc(r.Log().Unapplied(), raftlog.Entry.ChangesMembers)
 }

@@ -239,6 +239,30 @@ func TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk(t *testing.T) {
 	})
 }
 
+// No disk that is left has a mark against the copy of n3. Its log is the longer, so Raft alone would acknowledge the real entries unseen.
+func TestCopyWithALongerLogAcknowledgesNothingToNewMembers(t *testing.T) {
+	elsewhere := func(s script) {
+		rehearseOn(1, 2, 3)(s)
+		for range 100 {
+			s.apply(s.owner(0))
+		}
+		s.runFor(time.Second)
+	}
+	tellFork(t, 5, stopN3, elsewhere, func(s script, copied *world) {
+		n1, n2, n3 := s.cast()
+		s.serve()
+		s.place(0, 4, 5, 3)
+		s.until("both have left", func() bool { return n1.process.core.Replica(0) == nil && n2.process.core.Replica(0) == nil })
+		s.giveUp(n1)
+		s.giveUp(n2)
+		s.bringBack(n3, copied, true)
+		n3.start()
+		s.runFor(2 * timeout.Longest)
+		s.serve()
+		s.giveUp(n3)
+	})
+}
+
 // A sound replica looks the same, if it has missed the move. It says whom it waits for.
 func TestReplicaThatMissedAMoveWaitsForItsLastVoter(t *testing.T) {
 	tell(t, 4, func(s script) {

@@ -189,6 +189,11 @@ var plantedDiskBugs = []plantedBug{
 		old:  " && d.env.Peers.Mark(m.ID.Node()).Disk == m.Disk", new: "",
 	},
 	{
+		name: "fork-fits-a-new-members-log", breaks: SyncedOnMajority, script: "TestCopyWithALongerLogAcknowledgesNothingToNewMembers",
+		file: "engine/shard/vouch.go",
+		old:  "return r.neverHeardOf(membership.ReplicaID(m.From)) &&", new: "return false &&",
+	},
+	{
 		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
 		file: "engine/core/replace.go",
 		old:  "case s.replica != nil && s.replica.MayHaveForked(id), id", new: "case id",
