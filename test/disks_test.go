@@ -51,7 +51,8 @@ func TestOldCopyOfADiskIsNoticed(t *testing.T) {
 	})
 	log, err := os.ReadFile(victim.Log)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "setting the data aside")
+	// It catches up in place, unless an owner that counts on the lost entries reaches it first.
+	require.Regexp(t, "this disk has gone back in time|setting the data aside", string(log))
 }
 
 func TestNodeThatMissedTheLogGetsASnapshot(t *testing.T) {
