@@ -25,6 +25,7 @@ We had rejected the latter, as an outage lasts longer than a recovery. We now pa
 2. n2 and n3 are cut off together. Two other machines take their names, and the shard is recovered from n1 and acknowledges a write.
 
 In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1.
+Machines that were all paused for over a lease serve too. That could be mended, as they can see the pause, at the price of a long stop.
 A client whose ids carry the new lineage gets `UNKNOWN` from them, but a read carries none.
 
 So before a node is started on another machine for a recovery, its old machine must be switched off. It may then boot again.
