@@ -26,7 +26,8 @@ Not run: TLS, a real loss of power, wrong clocks, and old machines that run on b
   And to choose real disks that have not served since their copy takes more steps than it said.
 
 [The copy that did without](../bugs/copy-that-did-without-overrules.md) was played with a window of an hour, so that the real nodes' stop is within a lease. 1.1.0 reads 68 for 4040.
-This version does not answer, and reads 4040 once the real n2 is back. `TestCopyThatDidWithoutOverrulesNobody` fails with the rule planted out.
+This version does not answer, and reads 4040 once the real n2 is back. With the rule planted out, `TestCopyThatDidWithoutOverrulesNobody` saw only another text in `/readyz`, as its copy could not win an election.
+It now has later terms and a write, and shows the wrong total. The seeds had taken five minutes and over 5 GB to catch that planted bug.
 
 ## The tests that were replaced
 

@@ -92,12 +92,23 @@ func TestCopyOfAStoppedNodeStopsNobody(t *testing.T) {
 
 // Neither n1 nor the copy of n3 has a mark against the other.
 func TestCopyThatDidWithoutOverrulesNobody(t *testing.T) {
-	tellFork(t, 3, stopN3, rehearseOn(2, 3), func(s script, copied *world) {
+	elsewhere := func(s script) {
+		rehearseOn(2, 3)(s)
+		for range 3 { // The copy's terms are later, so it would win.
+			stopAll(s)
+			s.machine(2).start()
+			s.machine(3).start()
+			s.serve()
+		}
+	}
+	tellFork(t, 3, stopN3, elsewhere, func(s script, copied *world) {
 		n1, n2, n3 := s.cast()
 		wr := s.serve()
 		n2.stop(killed)
 		s.bringBack(n3, copied, true)
 		n3.start()
+		s.runFor(2 * timeout.Longest)
+		s.submitWrite(n1, s.stamped(n1))
 		s.staysOwnerless()
 		s.ErrorContains(n3.process.core.Ready(), "waits for n2")
 		n2.start()

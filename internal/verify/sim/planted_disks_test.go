@@ -154,7 +154,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "e.Passed && !skipped &&", new: "false &&",
 	},
 	{
-		name: "fork-skipped-node-heeded", breaks: SameEntries, seeds: ForkSeeds,
+		name: "fork-skipped-node-heeded", breaks: RightResults, script: "TestCopyThatDidWithoutOverrulesNobody",
 		file: "storage/identity/judge.go",
 		old:  "case !lacks && !skipped:", new: "case !lacks:",
 	},
