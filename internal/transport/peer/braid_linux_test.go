@@ -123,8 +123,37 @@ func TestANearLinkIsNeverBraided(t *testing.T) {
 		carry(t, a, b, 1)
 	}
 	require.NoError(t, regions.Reroute(make([]time.Duration, 3), 0.01))
-	for range 2 {
-		carry(t, a, b, 250)
+	for whole := 0; whole < 2; {
+		if carryUnlessBroken(t, a, b, 250) {
+			whole++
+		}
+		require.Zero(t, a.Stats().Strands)
+		require.Less(t, a.Stats().Connects, uint64(5))
 	}
-	require.Zero(t, a.Stats().Strands)
+}
+
+// carryUnlessBroken is carry for a near link. A segment that is lost twice leaves that silent for long enough
+// to be given up, with its packets. It then reports false, once the link has been made anew and is empty.
+func carryUnlessBroken(t *testing.T, a, b *node, count int) (whole bool) {
+	// Either end may dial.
+	dials := func() uint64 { return a.Stats().Connects + b.Stats().Connects }
+	before := dials()
+	for i := range count {
+		a.Send(2, numbered(i))
+	}
+	for next, end := 0, time.Now().Add(patience); next < count; {
+		select {
+		case packet := <-b.packets:
+			if broken := dials() > before; broken && len(packet) == 0 {
+				return false
+			} else if !broken && len(packet) > 0 {
+				require.Equal(t, numbered(next), packet)
+				next++
+			}
+		case <-time.After(time.Second):
+			require.True(t, time.Now().Before(end), "only %d came: %+v", next, a.Stats())
+			a.Send(2, nil) // A link is dialled only for a packet.
+		}
+	}
+	return true
 }
