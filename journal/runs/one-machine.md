@@ -374,3 +374,16 @@ takes minutes. Run alone, they had p99 65.7 at 66.8 µs (251 s waited). No node 
 - `taskset -c 12-31 go run ./bench/http`: 57,037 writes/s, with p50 18.4 and p99 33.2 (a9c831f). This is a closed loop
   of 1,024 writers that add to counters, and not the standard load.
 - `bench/idle` gives the idle cluster's CPU, and `BenchmarkStream` in `internal/transport/server` an idle connection's memory.
+
+## Format 5 against 1.1.0
+
+Do the new time, lineages, cuts and the shared turns cost a write anything? `50b458a6` and `4bcf97b7` took turns on an idle virtual machine of 32 cores:
+
+    waybill bench --rate 200000 --duration 30s --check-time 3s --server-cpus 0-11 --load-cpus 12-27
+
+| | µs of CPU a write, by run | p99 in ms, by run |
+|---|---|---|
+| 1.1.0 | 39.7, 37.7, 38.0, 37.5 | 50.1, 23.9, 25.4, 20.6 |
+| Format 5 | 38.7, 38.2, 38.0, 37.6 | 24.8, 24.3, 21.8, 20.3 |
+
+The medians are 37.85 and 38.1 µs, and the second is within the first's range. The host was crowded in the first run. No answer was wrong.
