@@ -174,10 +174,18 @@ func (f *filler) enter() bool {
 }
 
 func (f *filler) send(w ledger.Fill) {
-	if !f.enter() {
-		return
+	if f.enter() {
+		f.issue(w)
 	}
+}
+
+// issue makes a write again if it waited out the window, which is short in a bench and may pass while the store is busy.
+func (f *filler) issue(w ledger.Fill) {
 	done := func(receipt client.Receipt, err error) {
+		if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Cause == api.Cause_NEVER_ARRIVED {
+			f.issue(w)
+			return
+		}
 		if err != nil {
 			f.fail(err)
 		} else {

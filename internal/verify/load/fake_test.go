@@ -35,6 +35,8 @@ const (
 	expiresEarly     bug = "expires ids inside the window"
 	neverExpires     bug = "never expires an id"
 	readsLoseCounter bug = "loses the counters in the end"
+	// This one breaks no promise.
+	missesFill bug = "is too busy for some writes of a fill"
 )
 
 // fake is a store in memory behind the real client port. It answers at once.
@@ -66,6 +68,7 @@ type fakeRecord struct {
 	counters map[string]int64
 	state    string
 	events   []*api.Event
+	expires  uint64
 }
 
 func startFake(t testing.TB, bug bug, shards int, window time.Duration) (f *fake, addrs []string) {
@@ -145,6 +148,7 @@ func (f *fake) respond(s *fakeShard, r *api.Request) *api.Response {
 		Counters:  maps.Clone(record.counters),
 		States:    map[string]string{"state": record.state},
 		Histories: map[string]uint64{"history": uint64(len(record.events))},
+		ExpiresAt: record.expires,
 	}}}
 }
 
@@ -174,6 +178,9 @@ func (f *fake) apply(record *fakeRecord, w *api.WriteRequest) *api.Answer {
 	if move := w.Ops[0].GetMove(); move != nil && move.From != record.state || f.has(refuses) {
 		return api.Refusal(api.Cause_CONDITION_FAILED, "the state differs")
 	}
+	if strings.HasPrefix(w.Client, "filler") && f.has(missesFill) {
+		return api.Refusal(api.Cause_NEVER_ARRIVED, "too late")
+	}
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED}
 	for _, op := range w.Ops {
 		result := &api.Result{}
@@ -188,6 +195,9 @@ func (f *fake) apply(record *fakeRecord, w *api.WriteRequest) *api.Answer {
 			if f.has(wrongState) {
 				result.Result = &api.Result_State{State: op.Move.From}
 			}
+		case *api.Op_Expire:
+			record.expires = f.Now() + uint64(op.Expire.GetTtlSeconds())*1e6
+			result.Result = &api.Result_ExpiresAt{ExpiresAt: record.expires}
 		}
 		answer.Results = append(answer.Results, result)
 	}

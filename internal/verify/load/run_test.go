@@ -71,6 +71,16 @@ func TestARightStorePasses(t *testing.T) {
 }
 
 // A client that finds the time far behind its own estimate, as it can after a pause, goes on with lower seqs under a new identity.
+func TestAFillOutlastsWritesThatMissTheWindow(t *testing.T) {
+	t.Parallel()
+	_, config := small(t, missesFill, time.Minute)
+	// With no scans, no parcel has to expire, which the fake can't do.
+	config.Aged, config.Mix, config.CheckTime = load.Aged{Parcels: 500, Passes: 2}, load.Mix{Counts: 1}, 0
+	result := run(t, config)
+	require.NoError(t, result.Err())
+	assert.EqualValues(t, 500, result.Final.Parcels)
+}
+
 func TestANewIdentityIsNoBreachOfOrder(t *testing.T) {
 	t.Parallel()
 	f, config := small(t, "", 15*time.Minute)
