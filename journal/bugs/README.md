@@ -17,12 +17,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
+- [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 

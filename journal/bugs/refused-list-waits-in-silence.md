@@ -1,0 +1,13 @@
+# refused-list-waits-in-silence
+
+**State.** Open.
+
+**Found by** [an independent test](../runs/catalog.md).
+
+**How it showed.** Two of a shard's three nodes were down. `waybill refused list` said nothing for 66 s, and then failed with "the shard has no owner at present". It listed no other shard.
+
+**Cause.** It [leaves out a shard that is lost](gone-shard-hides-lost-follow-ups.md) only on every node's word, which a dead node does not give. It then waits for that shard as for a failover, and `eachShard` turns off the lines that would say so.
+
+**Fix.** None yet. It could print the lists that it gets, and name the shards that gave none. Until then, start the dead nodes, on empty disks if need be, or read `GET /v1/admin/refused/SHARD`.
+
+**Test.** `test/known/refused-list-waits-in-silence`, which is expected to fail.
