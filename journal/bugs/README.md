@@ -12,6 +12,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
 - [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
