@@ -56,3 +56,33 @@ A count below 0.69 means that the caches hold the records, and that the store is
 With a sleeping thread for each read it gave 33,000 at most; now one goroutine releases them all. It writes 280 MB a second, and a small write
 with its sync takes 2.6 ms. So one such disk is not enough for three nodes, and each gets its own. That is barely above
 39,000 and below 57,000: measure it again on idle cores before judging a store at those rates.
+
+## A first baseline
+
+These are single runs of format 5 with the store of 1.1.0. The nodes, the generator and the disks shared six cores of a
+machine that had twice as much work as cores. So trust the counts, and not the waits or the CPU time. Each had 600 clients, a fill of one pass,
+`--retained-log 64MiB`, and 20 or 30 measured seconds. No answer was wrong.
+
+| | Plain disk | Slow disks | Slow disk, one node |
+|---|--:|--:|--:|
+| Nodes | 3 | 3 | 1 |
+| `--memory`, `--machine-memory` (MiB) | 512, 640 | 256, 320 | 256, 300 |
+| Parcels | 1,500,000 | 2,000,000 | 3,400,000 |
+| A node's files, as a multiple of its memory | 2 | 6 | 9 |
+| The fill | 38 s | 117 s | 172 s |
+| Writes a second: offered, applied | 5,000, 4,964 | 5,000, 4,917 | 3,000, 2,323 |
+| p99 | 41 ms | 1.8 s | 26 s |
+| Reads a write | 0.11 | 0.71 | 1.24 |
+| Bytes read a write | 2,000 | 11,100 | 14,800 |
+| Bytes written a write | 4,200 | 3,400 | 1,900 |
+| CPU a write | 230 µs | 750 µs | 760 µs |
+
+The first column's reads include those of other programs, since its disk was shared.
+None reaches 20 times the memory. A fill of 7 million on one node ended at 4.2 million, when a write waited for longer than the window of 15 s.
+The fill now makes such a write again. We have not found out why it waited, nor where the CPU time goes with so little memory.
+
+## What the tool lacks
+
+- A fill can't be kept for another run, and every parcel has events. At these speeds 300 million parcels would take hours, and 240 GB.
+- Reads are not split between owners and followers. Compare one node with three to see what followers read.
+- The peers in `bench/compare` have no aged load.
