@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -375,7 +377,7 @@ func logOnOwnerAlone(t *testing.T, path string, ops []op) (c cluster, owner *dev
 		}
 		require.Equal(t, "UNKNOWN", try(owner, path, request).Outcome)
 		var held feed.Held
-		response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?cluster=" + clusterID)
+		response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?" + url.Values{"cluster": {clusterID}, feed.Protocol: {peer.Protocol}}.Encode())
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(feed.NewReader(response.Body).JSON(&held), response.Body.Close()))
 		c.destroy()
