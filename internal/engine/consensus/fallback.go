@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -60,9 +58,7 @@ func (r *Raft) resumeAsLeader() {
 	for _, m := range r.group.Members {
 		r.stepFrom(m.ID, pb.MsgVoteResp, 0)
 	}
-	if status := r.library.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != hard.Term {
-		panic(fmt.Sprintf("the leader of term %d lost its own election, and is a %v in term %d", hard.Term, status.RaftState, status.GetTerm()))
-	}
+	r.assertElected(hard.Term)
 }
 
 // stepOrHold gives a peer's message to the library, now or after the sync.

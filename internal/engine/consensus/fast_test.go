@@ -204,6 +204,31 @@ func TestFollowerWithoutRoomIsFedLater(t *testing.T) {
 	require.Zero(t, leader.env.Fallbacks+first.env.Fallbacks)
 }
 
+func TestALaggingFollowersMessagesFitItsLinkAndTheLimit(t *testing.T) {
+	const size, entries = 10 << 10, 60
+	for name, portion := range map[string]int{"a thin link": 2*size + size/2, "a wide link": 1 << 30} {
+		t.Run(name, func(t *testing.T) {
+			r, leader, first, _ := calmRig(t)
+			leader.model, leader.portionsAsked = nil, 0 // The model knows no portions.
+			first.full, first.portion = true, portion
+			for range entries {
+				require.NoError(t, leader.raft.Propose(make([]byte, size)))
+			}
+			require.Zero(t, leader.portionsAsked, "a follower that keeps up costs no question")
+
+			first.full, r.flying = false, nil
+			require.NoError(t, leader.raft.Propose(nil))
+			most := 0
+			for _, m := range r.flying {
+				if m.To == uint64(first.id) {
+					most = max(most, len(m.Entries))
+				}
+			}
+			require.InDelta(t, min(portion, r.limits.Of(limit.MessageBytes))/size, most, 1, "a message ends with the entry that fills it")
+		})
+	}
+}
+
 func TestSilentFollowerIsSentOnlySoMuch(t *testing.T) {
 	r, leader, first, _ := calmRig(t)
 	leader.model = nil // It would take long over so many entries.

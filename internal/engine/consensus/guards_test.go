@@ -90,7 +90,7 @@ func removals(file *ast.File, source string) (all []removal) {
 		case *ast.CallExpr:
 			if name := text(n.Fun); name == "min" || name == "max" {
 				for i := range n.Args {
-					all = append(all, removal{n.Pos(), n.End(), fmt.Sprintf("[]uint64{%s, %s}[%d]", text(n.Args[0]), text(n.Args[1]), i)})
+					all = append(all, removal{n.Pos(), n.End(), fmt.Sprintf("max(%s, min(%s, %s))", text(n.Args[i]), text(n.Args[0]), text(n.Args[1]))})
 				}
 			}
 		}

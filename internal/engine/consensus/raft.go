@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"time"
 	"unsafe"
 
@@ -181,4 +182,11 @@ func (r *Raft) entries(lo, hi, maxSize uint64) []raftlog.Entry {
 		r.host.NeedsOldEntries()
 	}
 	return entries
+}
+
+// assertElected stops a node whose library has lost the election that it replays. It would otherwise act as a leader that it is not.
+func (r *Raft) assertElected(term uint64) {
+	if status := r.library.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != term {
+		panic(fmt.Sprintf("the leader of term %d lost its own election, and is a %v in term %d", term, status.RaftState, status.GetTerm()))
+	}
 }

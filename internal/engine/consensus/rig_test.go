@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -42,6 +43,8 @@ type member struct {
 
 	// These are what the others' hosts say of it.
 	away, full, slow bool
+	portion          int
+	portionsAsked    int
 
 	disk disk
 	// unsynced has the log as each flush left it, and durable as the last synced one did.
@@ -119,7 +122,11 @@ func (m *member) must(ok bool, format string, args ...any) {
 }
 
 func (m *member) Live(id membership.ReplicaID) bool { return !m.member(id).away }
-func (m *member) Portion(membership.ReplicaID) int  { return 1 << 30 }
+
+func (m *member) Portion(id membership.ReplicaID) int {
+	m.portionsAsked++
+	return cmp.Or(m.member(id).portion, 1<<30)
+}
 
 func (m *member) HasRoom(id membership.ReplicaID) bool { return !m.member(id).full }
 func (m *member) RoleChanged(raft.StateType)           {}
