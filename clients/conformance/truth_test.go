@@ -101,7 +101,13 @@ func anotherCluster(t *testing.T, r *rig) {
 	r.requireStored(parcel, "first", "second")
 
 	giveAway(func(string) bool { return true })
-	requireApplied(t, d.write(parcel, collect("moved")...), collected(1)...)
+	moved := d.write(parcel, collect("moved")...)
+	if moved.Cause == "NEVER_ARRIVED" {
+		// It left on a connection to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.
+		require.Equal(t, "NOT_APPLIED", moved.Outcome)
+		moved = d.write(parcel, collect("moved")...)
+	}
+	requireApplied(t, moved, collected(1)...)
 }
 
 // garbledOnTheWay has a proxy drop the bodies of requests, so that a node calls them INVALID.
