@@ -102,8 +102,8 @@ func anotherCluster(t *testing.T, r *rig) {
 
 	giveAway(func(string) bool { return true })
 	moved := d.write(parcel, collect("moved")...)
-	if moved.Cause == "NEVER_ARRIVED" {
-		// It left on a connection to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.
+	if r.language == "go" && moved.Cause == "NEVER_ARRIVED" {
+		// It was put on a stream to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.
 		require.Equal(t, "NOT_APPLIED", moved.Outcome)
 		moved = d.write(parcel, collect("moved")...)
 	}

@@ -21,6 +21,10 @@ type sighting struct {
 // inspect looks at a node after each of its rounds.
 func (w *world) inspect(p *process) {
 	w.checkTime(p)
+	// After a fork, a copy's disk may remember more of a sound one.
+	if disk := p.machine.disk; p.core.WentBack() && !disk.harmed && !disk.garbled && w.ledgers[0].beforeFork == 0 {
+		w.violate(HealthyDisks, "%v takes its sound disk for one that has gone back", p.machine)
+	}
 	for _, l := range w.ledgers {
 		replica := p.core.Replica(l.shard)
 		if replica == nil || l.disowns(replica.Summary().Replica) || p.machine.disk.foreign[l.shard] {
