@@ -29,6 +29,16 @@ With a sixth of the planted bugs that is about 12,000 s, or six minutes of 32 co
 and each pass waited for its one slowest package. The lanes are cut so that each should end within about ten minutes.
 Two cores need an hour and a half or more for the same work.
 
+## On 32 cores
+
+| Commit | Seconds | |
+|---|--:|---|
+| `bad4d219` | 928 | Five stages failed: a test that lacked a new parameter, a script's quoting, guards that no test missed, and a race in a conformance case. The simulator under the race detector waited for the linters, and then ran its serial tests in one process. |
+| `f567fca8` | 717 | Passed. That stage now starts at once, in three processes. It and `conformance` are the longest, at 643 and 621 s. |
+
+A run of all the planted bugs found two that the redesigns had made harmless or moved. One now has a check of its own: that no sound disk is taken for one that has gone back.
+The assertion that a leader wins its replayed election is in `raft.go`, outside the files whose guards are removed, as no test can miss an assertion that holds.
+
 ## Options
 
 | Option | Why not |

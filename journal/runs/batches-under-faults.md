@@ -70,3 +70,7 @@ The drills' new probe of batches finds a planted bug, the loss of `batch.chain`,
 - `many-dead-shards-silence-live-feeds`: the new tests are stricter on the node, and **weaker end to end**, as none follows a library's feeds beside many dead shards. The old script passed, once, on 2080d436.
 - Dead connections that lock a name out: the new test is as strict on the node, and also keeps idle ones. It does not time a client's write, as the script did.
 - `slowlink_test.go` and `http_test.go`: as strict.
+
+## A second reader, on the check of deadlines
+
+The old check was wrong, and the new one has three gaps. It holds a record only to its first deadline, so one could show a later deadline and go before it. It lets shown deadlines move back. And it allows for a whole outage, even the part before the deadline was set.
