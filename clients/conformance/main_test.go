@@ -37,7 +37,8 @@ var installs = map[string]string{
 	"python": `cp -r $CLIENTS/python source
 		/usr/bin/python3 -m pip install -q --root-user-action ignore --no-index --no-build-isolation --target site ./source >&2
 		echo env PYTHONPATH=$PWD/site /usr/bin/python3 $CLIENTS/conformance/drivers/driver.py`,
-	"typescript": `npm pack --silent $CLIENTS/typescript >&2
+	// Packing compiles into the library's own folder, so only one test may do that at a time.
+	"typescript": `flock $CLIENTS/typescript npm pack --silent $CLIENTS/typescript >&2
 		mkdir -p node_modules/@parcelwise/waybill
 		tar -xf *.tgz --strip-components 1 -C node_modules/@parcelwise/waybill
 		ln -s $CLIENTS/typescript/node_modules node_modules/@parcelwise/waybill/
