@@ -15,6 +15,7 @@ import (
 
 func newDevCommand() *cobra.Command {
 	var config devcluster.Config
+	settings := cluster.DefaultSettings()
 	cmd := &cobra.Command{
 		Use:   "dev [flags] [-- flags for serve]",
 		Short: "Start a cluster on this machine",
@@ -28,11 +29,15 @@ func newDevCommand() *cobra.Command {
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			config.Flags = args
+			config.Flags = withOptionFlags(cmd.Flags(), args)
 			if err := cluster.CheckWindow(config.Window); err != nil {
 				return err
 			}
 			if err := resumeDev(cmd, &config); err != nil {
+				return err
+			}
+			settings.Window, settings.KeepOutcomes = config.Window, config.KeepOutcomes
+			if err := settings.Check(); err != nil {
 				return err
 			}
 			return runDev(cmd.Context(), cmd.OutOrStdout(), config)
@@ -45,7 +50,8 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.Replicas, "replicas", 0, "replicas of each shard (default 3, or one a node if there are fewer)")
 	flags.IntVar(&config.Port, "port", 7400, "first port: each node takes ten, and 0 picks free ones")
 	flags.DurationVar(&config.Window, "window", 15*time.Minute, "how long a retry gets its original result")
-	flags.DurationVar(&config.KeepOutcomes, "keep-outcomes", defaultKeepOutcomes, "how long an outcome can be looked up")
+	flags.DurationVar(&config.KeepOutcomes, "keep-outcomes", settings.KeepOutcomes, "how long an outcome can be looked up")
+	addOptionFlags(flags, &settings)
 	return cmd
 }
 

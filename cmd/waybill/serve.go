@@ -22,6 +22,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -30,9 +31,6 @@ import (
 	"github.com/parcelwise/waybill/internal/node"
 	"github.com/parcelwise/waybill/internal/transport/server"
 )
-
-// defaultKeepOutcomes outlasts a weekend offline, or a token that is replaced days after it was revoked.
-const defaultKeepOutcomes = 7 * 24 * time.Hour
 
 type serveCommand struct {
 	node                                 node.Config
@@ -56,7 +54,6 @@ func newServeCommand() *cobra.Command {
 			if err := s.parse(); err != nil {
 				return usageError(cmd, err)
 			}
-			s.node.Catalog.DefaultOutcomes = !cmd.Flags().Changed("keep-outcomes")
 			return s.log.lastWords(s.node.Logger, s.runOrRestart(cmd.Context()))
 		},
 	}
@@ -70,10 +67,10 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&who.Zone, "zone", "", "what fails together with this node; a shard's replicas go to different zones")
 	flags.StringVar(&s.founders, "founders", "", "all the nodes that start a new cluster, this one included")
 	flags.StringVar(&who.Join, "join", "", "any node of the cluster to join, unless --founders lists this node")
-	flags.IntVar(&who.Settings.Shards, "shards", 2000, "the number of shards of a new cluster, which can never change")
-	flags.IntVar(&who.Settings.Replicas, "replicas", 3, "the replicas of each shard of a new cluster")
-	flags.DurationVar(&who.Settings.Window, "window", 15*time.Minute, "how long a new cluster answers a retry with its original result")
-	flags.DurationVar(&who.Settings.KeepOutcomes, "keep-outcomes", defaultKeepOutcomes, "how long a new cluster keeps outcomes for look-up")
+	who.Settings = cluster.DefaultSettings()
+	flags.IntVar(&who.Settings.Shards, "shards", who.Settings.Shards, "the number of shards of a new cluster, which can never change")
+	flags.DurationVar(&who.Settings.Window, "window", who.Settings.Window, "how long a new cluster answers a retry with its original result")
+	addOptionFlags(flags, &who.Settings)
 	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
 	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")

@@ -33,6 +33,7 @@ var revisions = [...]string{
 	"a report has a readiness and a member, and a greeting says if a rebuild was cut short",
 	"a new disk notes that its number is provisional",
 	"a read can ask for a record with the events of all its histories",
+	"the map has owner zones, keep-log, copy-rate and erase-within",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

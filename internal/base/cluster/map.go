@@ -2,8 +2,6 @@
 // the nodes are, where replicas should be, and where they are.
 package cluster
 
-import "time"
-
 // NodeID names a node for as long as the cluster exists. Zero is no node.
 type NodeID uint16
 
@@ -26,14 +24,6 @@ type Node struct {
 	// FoundingDisk is the disk that the node founded the cluster with, or zero
 	// if it joined later. Only that disk may create replicas out of nothing.
 	FoundingDisk DiskID `json:"founding_disk,omitempty"`
-}
-
-// Settings are chosen when the cluster is founded.
-type Settings struct {
-	Shards       int           `json:"shards"`
-	Replicas     int           `json:"replicas"`
-	Window       time.Duration `json:"window"`
-	KeepOutcomes time.Duration `json:"keep_outcomes"`
 }
 
 // Placement says where one shard's replicas should be. The shard's owner moves

@@ -177,7 +177,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	if err := c.persist(ctx, c.tryFindCluster); err != nil {
 		return err
 	}
-	if err := c.checkSettings(c.State().Settings, theCluster); err != nil {
+	if err := c.checkSettings(c.State().Settings); err != nil {
 		return err
 	}
 	if mayHaveTwin {

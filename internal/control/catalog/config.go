@@ -30,10 +30,8 @@ type Config struct {
 	// cluster when the node has no map, or the addresses in its map are out of date.
 	Founders []Founder
 	Join     string
-	// Settings must be the same on all founders. A node that joins ignores them.
+	// Settings must be the same on all founders of a new cluster. After that the map rules. A node that joins ignores them.
 	Settings cluster.Settings
-	// DefaultOutcomes means that Settings.KeepOutcomes was not chosen. It then holds for a new cluster, and one that exists keeps its own.
-	DefaultOutcomes bool
 	// UpgradeWithout names dead nodes that AwaitUpgrade need not hear from.
 	UpgradeWithout []string
 	// Trusted is closed once the node's peers have vouched for its disk. Until
@@ -108,7 +106,7 @@ func (c *Config) check() error {
 	if c.Settings.Shards < 1 || c.Settings.Replicas < 1 {
 		return errors.New("--shards and --replicas must be at least 1")
 	}
-	return nil
+	return c.Settings.Check()
 }
 
 // hints returns the addresses that the flags name.
@@ -125,6 +123,9 @@ func (c *Config) hints() []string {
 
 // flags spells settings the way that an operator gave them.
 func flags(s cluster.Settings) string {
-	return fmt.Sprintf("--shards %d --replicas %d --window %v --keep-outcomes %v",
-		s.Shards, s.Replicas, s.Window, s.KeepOutcomes)
+	text := fmt.Sprintf("--shards %d --window %v", s.Shards, s.Window)
+	for _, o := range cluster.Options {
+		text += fmt.Sprintf(" --%s %s", o.Name, o.Get(&s))
+	}
+	return text
 }

@@ -97,15 +97,11 @@ func (c *Catalog) used() bool {
 	return c.State() != nil || c.lostMap || c.seat.used || c.cfg.Cluster != "" || c.cfg.SetAside
 }
 
-const theCluster = "the cluster"
-
-// checkSettings refuses to run a founder whose flags differ from those of whose.
-func (c *Catalog) checkSettings(theirs cluster.Settings, whose string) error {
-	if c.cfg.DefaultOutcomes && whose == theCluster {
-		theirs.KeepOutcomes = c.cfg.Settings.KeepOutcomes
-	}
-	if c.cfg.Join == "" && theirs != c.cfg.Settings {
-		return refusal{fmt.Errorf("%s has %s, but %s was given %s", whose, flags(theirs), c.cfg.Name, flags(c.cfg.Settings))}
+// checkSettings refuses to run a founder whose flags differ from its cluster's settings in what can never change.
+func (c *Catalog) checkSettings(s cluster.Settings) error {
+	if given := c.cfg.Settings; c.cfg.Join == "" && (s.Shards != given.Shards || s.Window != given.Window) {
+		return refusal{fmt.Errorf("the cluster has --shards %d --window %v, but %s was given --shards %d --window %v",
+			s.Shards, s.Window, c.cfg.Name, given.Shards, given.Window)}
 	}
 	return nil
 }
@@ -118,7 +114,10 @@ func (c *Catalog) checkFounder(f Founder, h hello) error {
 	if h.Founders != c.foundersDigest() {
 		return fmt.Errorf("%s and %s were given different --founders: the lists must be the same, in the same order", f.Name, c.cfg.Name)
 	}
-	return c.checkSettings(h.Settings, f.Name)
+	if !h.Used && h.Settings != c.cfg.Settings {
+		return refusal{fmt.Errorf("%s has %s, but %s was given %s", f.Name, flags(h.Settings), c.cfg.Name, flags(c.cfg.Settings))}
+	}
+	return nil
 }
 
 // checkSpelling is for before a founder's address goes into the map. A node that is listed under another one takes itself for moved.
@@ -213,6 +212,9 @@ func (c *Catalog) foundHere(ctx context.Context) (Founding, error) {
 	}
 
 	first := c.firstState(rolls[0])
+	if err := first.OwnerZones.CheckOn(first.Nodes); err != nil {
+		return Founding{}, refusal{err}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.State(); s != nil {

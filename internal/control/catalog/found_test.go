@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -47,18 +48,28 @@ func TestMismatchedFlagsAreRefused(t *testing.T) {
 	awaitStarted(nodes...)
 }
 
-func TestAClusterKeepsItsOwnOutcomesWhenTheDefaultChanges(t *testing.T) {
+func TestTheMapRulesOverFlagsThatMayChange(t *testing.T) {
 	t.Parallel()
 	n := found(t, 1)[0]
+	founded := n.Map().Settings
 	n.stop()
-	n.cfg.Settings.KeepOutcomes *= 7
+	n.cfg.Settings.Window *= 2
 	n.launch()
 	require.ErrorContains(t, <-n.started, "n1 was given")
 
 	n.stop()
-	n.cfg.DefaultOutcomes = true
+	n.cfg.Settings = cluster.DefaultSettings()
+	n.cfg.Settings.Window, n.cfg.Settings.Replicas = founded.Window, 5
 	start(n)
-	require.Equal(t, time.Hour, n.Map().KeepOutcomes)
+	require.Equal(t, founded, n.Map().Settings)
+}
+
+func TestAnOlderMapGetsTheDefaults(t *testing.T) {
+	var s State
+	require.NoError(t, json.Unmarshal([]byte(`{"shards":4,"replicas":1,"window":5,"keep_outcomes":0}`), &s))
+	want := cluster.DefaultSettings()
+	want.Shards, want.Replicas, want.Window, want.KeepOutcomes = 4, 1, 5, 0
+	require.Equal(t, want, s.Settings)
 }
 
 func TestOnlyAnOperatorFoundsAndOnlyOnce(t *testing.T) {

@@ -79,7 +79,7 @@ func (c *Catalog) tryFindCluster(ctx context.Context) error {
 	case c.cfg.Cluster != "" && s.ID != c.cfg.Cluster:
 		return refusal{fmt.Errorf("this node's data is of cluster %s, and the nodes that it found are of %s", c.cfg.Cluster, s.ID)}
 	}
-	if err := c.checkSettings(s.Settings, theCluster); err != nil {
+	if err := c.checkSettings(s.Settings); err != nil {
 		return err
 	}
 	s = c.allowForRemoval(ctx, s)

@@ -69,8 +69,10 @@ func (s *State) Recover(answered map[cluster.NodeID]cluster.RunID) bool {
 	return s.Extend(cluster.Recovery{ID: identity.Random(), Generation: slices.Max(s.Generations)}, answered)
 }
 
-// UnmarshalJSON gives a lineage to a map from before format 5. One step stands for all its recoveries, and every node works out the same.
+// UnmarshalJSON gives the newer settings and a lineage to a map from before format 5.
+// One step stands for all its recoveries, and every node works out the same.
 func (s *State) UnmarshalJSON(data []byte) error {
+	s.Settings = cluster.DefaultSettings()
 	type fields State
 	stored := struct {
 		*fields
