@@ -1,0 +1,122 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"runtime"
+	"sort"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// An index gives each pack its low: the shortest key that is above the pack before,
+// and not above the pack's own first item. The first pack's is empty.
+//
+//	index   entry ..., mark ...
+//	entry   how much of the last low this one repeats, the rest of it, the pack's size
+//	mark    where an entry that repeats nothing starts (4 bytes), and where its pack does (8)
+type index struct {
+	entries, marks []byte
+	// memory must be kept alive for as long as those are read.
+	memory *memory
+}
+
+const (
+	packsPerMark = 32
+	markSize     = 4 + 8
+)
+
+type indexBuilder struct {
+	entries, marks, low []byte
+	packs               int
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func (b *indexBuilder) add(low []byte, offset int64, size int) {
+	if b.packs%packsPerMark == 0 {
+		b.marks = codec.AppendFixed(binary.LittleEndian.AppendUint32(b.marks, uint32(len(b.entries))), uint64(offset))
+		b.low = b.low[:0]
+	}
+	repeated := commonPrefix(b.low, low)
+	b.entries = codec.AppendUint(codec.AppendBytes(codec.AppendUint(b.entries, repeated), low[repeated:]), size)
+	b.low = append(b.low[:0], low...)
+	b.packs++
+}
+
+func (b *indexBuilder) appendTo(buf []byte) []byte {
+	return append(append(buf, b.entries...), b.marks...)
+}
+
+func (t *Table) parseIndex(m *memory) (*index, error) {
+	data, err := t.unseal(m.bytes, t.indexAt)
+	split := len(data) - (t.Packs+packsPerMark-1)/packsPerMark*markSize
+	if err != nil || split <= 0 {
+		return nil, errSpoilt
+	}
+	return &index{data[:split], data[split:], m}, nil
+}
+
+func (x *index) mark(i int) (entries codec.Reader, offset int64) {
+	mark := x.marks[i*markSize:]
+	return codec.NewReader(x.entries[binary.LittleEndian.Uint32(mark):]), int64(binary.LittleEndian.Uint64(mark[4:]))
+}
+
+// lastMark returns the last mark that is not too far. The first never is.
+func (x *index) lastMark(tooFar func(low []byte, offset int64) bool) (entries codec.Reader, offset int64) {
+	return x.mark(sort.Search(len(x.marks)/markSize-1, func(i int) bool {
+		entries, offset := x.mark(i + 1)
+		entries.Uint()
+		return tooFar(entries.Bytes(), offset)
+	}))
+}
+
+// locate finds the last pack whose low is not above key.
+func (x *index) locate(key []byte) (offset int64, size int) {
+	entries, offset := x.lastMark(func(low []byte, _ int64) bool { return bytes.Compare(low, key) > 0 })
+	// The last low is not above the key, and shares so many bytes with it. One that repeats more differs from the key in the same byte.
+	for matched := 0; entries.More(); {
+		if repeated, rest := int(entries.Uint()), entries.Bytes(); repeated <= matched {
+			if bytes.Compare(rest, key[repeated:]) > 0 {
+				break
+			}
+			matched = repeated + commonPrefix(rest, key[repeated:])
+		}
+		offset, size = offset+int64(size), int(entries.Uint())
+	}
+	runtime.KeepAlive(x)
+	return offset, size
+}
+
+// A walk goes through an index's entries.
+type walk struct {
+	index   *index
+	entries codec.Reader
+	// from is the offset of the first pack that next stops at.
+	from int64
+
+	low    []byte
+	offset int64
+	size   int
+}
+
+func (x *index) walkFrom(from int64) walk {
+	entries, offset := x.lastMark(func(_ []byte, offset int64) bool { return offset > from })
+	return walk{index: x, entries: entries, from: from, offset: offset}
+}
+
+func (w *walk) next() (ok bool) {
+	for !ok && w.entries.More() {
+		repeated := w.entries.Uint()
+		w.low = append(w.low[:repeated], w.entries.Bytes()...)
+		w.offset, w.size = w.offset+int64(w.size), int(w.entries.Uint())
+		ok = w.offset >= w.from
+	}
+	runtime.KeepAlive(w.index)
+	return ok
+}

@@ -1,0 +1,222 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const defaultMemory = 64 << 20
+
+// Config says where tables are. Only Dir is required, and it must exist.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Memory bounds all filters and indexes together, in bytes.
+	Memory int64
+}
+
+// A Set is the tables of one folder, which share a budget of memory.
+type Set struct {
+	fs     vfs.FS
+	dir    string
+	budget budget
+}
+
+// NewSet does not touch the disk.
+func NewSet(config Config) *Set {
+	return &Set{fs: cmp.Or(config.FS, vfs.Default), dir: config.Dir, budget: budget{limit: cmp.Or(config.Memory, defaultMemory)}}
+}
+
+// Path returns where a table's file is.
+func (s *Set) Path(number uint64) string { return s.fs.PathJoin(s.dir, Name(number)) }
+
+// A Table may be read by many goroutines at once.
+type Table struct {
+	// These three are nil until they are needed.
+	filter atomic.Pointer[filter]
+	index  atomic.Pointer[index]
+	file   atomic.Pointer[vfs.File]
+
+	Info
+	set *Set
+
+	// loading is held while the filter or the index is read. It is taken before opening, which guards closed.
+	loading, opening sync.Mutex
+	closed           bool
+
+	filterHolding, indexHolding holding
+}
+
+// Open does not touch the disk.
+func (s *Set) Open(info Info) *Table {
+	t := &Table{Info: info, set: s}
+	s.budget.open(t)
+	return t
+}
+
+// Close frees the table. No call but MayHave may be running, and later ones fail.
+func (t *Table) Close() error {
+	t.opening.Lock()
+	defer t.opening.Unlock()
+	if t.closed {
+		return nil
+	}
+	t.closed = true
+	t.set.budget.close(t)
+	if file := t.file.Swap(nil); file != nil {
+		return (*file).Close()
+	}
+	return nil
+}
+
+// Remove closes the table, and deletes its file if that is still there.
+func (t *Table) Remove() error {
+	closeErr, err := t.Close(), t.set.fs.Remove(t.set.Path(t.Number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return closeErr
+	}
+	return errors.Join(closeErr, err)
+}
+
+// MayHave is false only for a hash that the writer was not told of. It never waits, so it is true until the filter is loaded.
+func (t *Table) MayHave(hash uint64) bool {
+	f := t.filter.Load()
+	return f == nil || f.admits(hash)
+}
+
+// Covers reports whether a key is within the table's range.
+func (t *Table) Covers(key []byte) bool {
+	return bytes.Compare(t.First, key) <= 0 && bytes.Compare(key, t.Last) <= 0
+}
+
+// Locate returns the only pack that can hold a key, if any can. It waits for the disk only to load the index.
+func (t *Table) Locate(key []byte) (_ Place, ok bool, _ error) {
+	if !t.Covers(key) {
+		return Place{}, false, nil
+	}
+	x, err := t.loadIndex()
+	if err != nil {
+		return Place{}, false, err
+	}
+	offset, size := x.locate(key)
+	return Place{t, offset, size}, true, nil
+}
+
+// Find is Locate for a key that the filter admits, by its hash. It loads the filter if there is room.
+func (t *Table) Find(hash uint64, key []byte) (_ Place, ok bool, _ error) {
+	if !t.Covers(key) {
+		return Place{}, false, nil
+	}
+	if err := t.loadFilter(); err != nil || !t.MayHave(hash) {
+		return Place{}, false, err
+	}
+	return t.Locate(key)
+}
+
+// Load reads the index and the filter before they are needed, as far as there is room.
+func (t *Table) Load() error {
+	if t.set.budget.worthLoading(t.indexSize()) {
+		if _, err := t.loadIndex(); err != nil {
+			return err
+		}
+	}
+	return t.loadFilter()
+}
+
+func (t *Table) loadIndex() (*index, error) {
+	if x := t.index.Load(); x != nil {
+		return x, nil
+	}
+	t.loading.Lock()
+	defer t.loading.Unlock()
+	if x := t.index.Load(); x != nil {
+		return x, nil
+	}
+	x, err := t.readIndex()
+	if err == nil {
+		t.set.budget.keepIndex(t, x)
+	}
+	return x, err
+}
+
+func (t *Table) loadFilter() error {
+	wanted := func() bool {
+		return t.filter.Load() == nil && t.filterSize() > 0 && t.set.budget.worthLoading(t.filterSize())
+	}
+	if !wanted() {
+		return nil
+	}
+	t.loading.Lock()
+	defer t.loading.Unlock()
+	if !wanted() {
+		return nil
+	}
+	f, err := t.readFilter()
+	if err == nil {
+		t.set.budget.keepFilter(t, f, false)
+	}
+	return err
+}
+
+func (t *Table) readIndex() (*index, error) {
+	return readPart(t, "the index", t.indexAt, t.indexSize(), t.parseIndex)
+}
+
+func (t *Table) readFilter() (*filter, error) {
+	return readPart(t, "the filter", t.filterAt, t.filterSize(), t.parseFilter)
+}
+
+func readPart[T any](t *Table, name string, offset, size int64, parse func(*memory) (*T, error)) (part *T, _ error) {
+	m, err := allocate(size)
+	if err == nil {
+		err = t.readAt(m.bytes, offset)
+	}
+	if err == nil {
+		part, err = parse(m)
+	}
+	return part, t.blameAll(name, err)
+}
+
+func (t *Table) openFile() (vfs.File, error) {
+	if file := t.file.Load(); file != nil {
+		return *file, nil
+	}
+	t.opening.Lock()
+	defer t.opening.Unlock()
+	if t.closed {
+		return nil, fs.ErrClosed
+	}
+	if file := t.file.Load(); file != nil {
+		return *file, nil
+	}
+	file, err := t.set.fs.Open(t.set.Path(t.Number), vfs.RandomReadsOption)
+	if err == nil {
+		t.file.Store(&file)
+	}
+	return file, err
+}
+
+func (t *Table) readAt(buf []byte, offset int64) error {
+	file, err := t.openFile()
+	if err != nil {
+		return err
+	}
+	if n, err := file.ReadAt(buf, offset); n < len(buf) {
+		return cmp.Or(err, io.EOF)
+	}
+	return nil
+}
+
+// announce has the kernel start a read. Any error is left for the read itself to meet.
+func (t *Table) announce(offset int64, size int) {
+	if file, err := t.openFile(); err == nil {
+		_ = file.Prefetch(offset, int64(size))
+	}
+}
