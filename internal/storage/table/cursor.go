@@ -147,14 +147,10 @@ func (c *Cursor) buffer(offset int64, size int) error {
 // Check reads about so many bytes of the file from the disk itself, starting with the first part at or after an offset. It returns
 // where to go on, also after a Damage; that is Size at the end.
 func (t *Table) Check(offset int64, size int) (next int64, err error) {
-	file, err := t.openFile()
-	if err != nil {
-		return t.Size, t.blameAll("the file", err)
-	}
 	// The kernel may have had the file since it was written, and its copy says nothing of the disk's.
 	if offset == 0 {
-		if err := durable.DropCache(file); err != nil {
-			return offset, err
+		if err := t.withFile(durable.DropCache); err != nil {
+			return t.Size, t.blameAll("the file", err)
 		}
 	}
 	if offset >= t.indexAt {

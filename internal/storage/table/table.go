@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -27,11 +26,14 @@ type Set struct {
 	fs     vfs.FS
 	dir    string
 	budget budget
+	files  files
 }
 
 // NewSet does not touch the disk.
 func NewSet(config Config) *Set {
-	return &Set{fs: cmp.Or(config.FS, vfs.Default), dir: config.Dir, budget: budget{limit: cmp.Or(config.Memory, defaultMemory)}}
+	s := &Set{fs: cmp.Or(config.FS, vfs.Default), dir: config.Dir}
+	s.budget.limit, s.files.limit = cmp.Or(config.Memory, defaultMemory), mayOpen()
+	return s
 }
 
 // Path returns where a table's file is.
@@ -39,17 +41,16 @@ func (s *Set) Path(number uint64) string { return s.fs.PathJoin(s.dir, Name(numb
 
 // A Table may be read by many goroutines at once.
 type Table struct {
-	// These three are nil until they are needed.
+	// These are nil until they are needed.
 	filter atomic.Pointer[filter]
 	index  atomic.Pointer[index]
-	file   atomic.Pointer[vfs.File]
 
 	Info
 	set *Set
 
-	// loading is held while the filter or the index is read. It is taken before opening, which guards closed.
-	loading, opening sync.Mutex
-	closed           bool
+	// loading is held while the filter or the index is read.
+	loading sync.Mutex
+	handle  handle
 
 	filterHolding, indexHolding holding
 }
@@ -63,17 +64,15 @@ func (s *Set) Open(info Info) *Table {
 
 // Close frees the table. No call but MayHave may be running, and later ones fail.
 func (t *Table) Close() error {
-	t.opening.Lock()
-	defer t.opening.Unlock()
-	if t.closed {
+	h := &t.handle
+	h.Lock()
+	defer h.Unlock()
+	if h.closed {
 		return nil
 	}
-	t.closed = true
+	h.closed = true
 	t.set.budget.close(t)
-	if file := t.file.Swap(nil); file != nil {
-		return (*file).Close()
-	}
-	return nil
+	return t.set.files.close(h)
 }
 
 // Remove closes the table, and deletes its file if that is still there.
@@ -107,6 +106,25 @@ func (t *Table) Locate(key []byte) (_ Place, ok bool, _ error) {
 	}
 	offset, size := x.locate(key)
 	return Place{t, offset, size}, true, nil
+}
+
+// Span appends the packs that can hold a key from first to last, in order.
+func (t *Table) Span(places []Place, first, last []byte) ([]Place, error) {
+	if bytes.Compare(first, t.Last) > 0 || bytes.Compare(last, t.First) < 0 {
+		return places, nil
+	}
+	x, err := t.loadIndex()
+	if err != nil {
+		return places, err
+	}
+	from, size := x.locate(first)
+	places = append(places, Place{t, from, size})
+	if to, _ := x.locate(last); to > from {
+		for w := x.walkFrom(from + 1); w.next() && w.offset <= to; {
+			places = append(places, Place{t, w.offset, w.size})
+		}
+	}
+	return places, nil
 }
 
 // Find is Locate for a key that the filter admits, by its hash. It loads the filter if there is room.
@@ -182,41 +200,4 @@ func readPart[T any](t *Table, name string, offset, size int64, parse func(*memo
 		part, err = parse(m)
 	}
 	return part, t.blameAll(name, err)
-}
-
-func (t *Table) openFile() (vfs.File, error) {
-	if file := t.file.Load(); file != nil {
-		return *file, nil
-	}
-	t.opening.Lock()
-	defer t.opening.Unlock()
-	if t.closed {
-		return nil, fs.ErrClosed
-	}
-	if file := t.file.Load(); file != nil {
-		return *file, nil
-	}
-	file, err := t.set.fs.Open(t.set.Path(t.Number), vfs.RandomReadsOption)
-	if err == nil {
-		t.file.Store(&file)
-	}
-	return file, err
-}
-
-func (t *Table) readAt(buf []byte, offset int64) error {
-	file, err := t.openFile()
-	if err != nil {
-		return err
-	}
-	if n, err := file.ReadAt(buf, offset); n < len(buf) {
-		return cmp.Or(err, io.EOF)
-	}
-	return nil
-}
-
-// announce has the kernel start a read. Any error is left for the read itself to meet.
-func (t *Table) announce(offset int64, size int) {
-	if file, err := t.openFile(); err == nil {
-		_ = file.Prefetch(offset, int64(size))
-	}
 }

@@ -151,6 +151,14 @@ func TestAgreesWithASortedList(t *testing.T) {
 			require.NoError(t, c.Err())
 			outside := func(key []byte) bool { return bytes.Compare(key, start) < 0 || bytes.Compare(key, end) >= 0 }
 			require.Equal(t, slices.DeleteFunc(slices.Clone(keys), outside), slices.DeleteFunc(scanned, outside))
+
+			places, err := table.Span(nil, start, end)
+			spanned := [][]byte{}
+			require.NoError(t, errors.Join(err, s.Read(places, func(_ int, _, pack []byte) error {
+				spanned = append(spanned, keysOf(pack)...)
+				return nil
+			})))
+			require.Equal(t, slices.DeleteFunc(slices.Clone(keys), outside), slices.DeleteFunc(spanned, outside))
 		}
 		require.NoError(t, table.Close())
 		require.Equal(t, Memory{Limit: s.budget.limit}, s.Memory())
@@ -191,6 +199,7 @@ func TestKeyCostsOneReadAndAnAbsentOneNone(t *testing.T) {
 func TestShortMemoryCostsFiltersBeforeIndexes(t *testing.T) {
 	keys := parcels(20_000)
 	s, disk := newSet(200 << 10)
+	s.files.limit = 3
 	var tables []*Table
 	var readers sync.WaitGroup
 	for number := range uint64(10) {
@@ -212,6 +221,7 @@ func TestShortMemoryCostsFiltersBeforeIndexes(t *testing.T) {
 	disk.reads.Store(0)
 	readAll()
 	require.EqualValues(t, len(tables), disk.reads.Load())
+	require.Equal(t, s.files.limit, s.files.open.Len())
 }
 
 // requireRightOrDamaged returns how many keys a cursor could save.
