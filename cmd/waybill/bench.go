@@ -36,6 +36,8 @@ type bench struct {
 	machineMemory uint64
 	// nodeDirs, if set, are the disks that the nodes take in turn.
 	nodeDirs []string
+	// sequels names what is done to its own cluster after an aged run.
+	sequels []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -138,15 +140,15 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 		}
 	}
 	if runtime.GOOS == "linux" {
-		var pids []int
-		var data []string
 		for _, node := range cluster.Nodes() {
 			config.Nodes = append(config.Nodes, usage.Process(node.Name, node.PID))
-			pids, data = append(pids, node.PID()), append(data, node.Dir)
 		}
 		if config.Aged.Parcels > 0 {
-			config.Disk = func() (usage.DiskSample, error) { return usage.Disk(data, pids) }
+			config.Disk = func() (usage.DiskSample, error) { return sampleDisk(cluster) }
 		}
+	}
+	for _, name := range b.sequels {
+		config.Sequels = append(config.Sequels, sequel(name, cluster))
 	}
 	result, err = load.Run(ctx, config)
 	// The data is thrown away, so there is no need to wait for an orderly stop.

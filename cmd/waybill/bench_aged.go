@@ -2,15 +2,18 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/load"
 	"github.com/parcelwise/waybill/internal/verify/load/tune"
+	"github.com/parcelwise/waybill/internal/verify/load/usage"
 )
 
 // addAgedFlags adds what measures an old store. It is off because a fill takes time and disk: journal/aged-load.md.
@@ -18,15 +21,24 @@ func (b *bench) addAgedFlags(flags *pflag.FlagSet) func() error {
 	aged := &b.load.Aged
 	flags.IntVar(&aged.Parcels, "aged", 0, "first fill the store with this many `parcels`, and play the aged load")
 	flags.IntVar(&aged.Passes, "fill-passes", 1, "with --aged: spread a parcel's scans over this many passes, up to 10")
+	flags.BoolVar(&aged.Bare, "bare", false, "with --aged: give those parcels no events, so that more fit on the disk")
+	flags.StringSliceVar(&b.sequels, "then", nil, "own cluster, with --aged: last, time a `restart` of all nodes, a refill of one, or both")
 	flags.StringSliceVar(&b.nodeDirs, "node-dirs", nil, "own cluster: keep the nodes' data under these `directories`, one each, and not under --dir")
 	limit := flags.String("machine-memory", "", "own cluster: limit each node's memory, with the kernel's cache, to this `size`; needs root")
 
 	return func() (err error) {
 		if aged.Parcels == 0 {
-			if flags.Changed("fill-passes") {
-				return errors.New("--fill-passes needs --aged")
+			for _, name := range []string{"fill-passes", "bare", "then"} {
+				if flags.Changed(name) {
+					return fmt.Errorf("--%s needs --aged", name)
+				}
 			}
 			*aged = load.Aged{}
+		}
+		for _, name := range b.sequels {
+			if name != "restart" && (name != "refill" || b.cluster.Nodes < 3) {
+				return errors.New("--then takes restart and, with three nodes or more, refill")
+			}
 		}
 		if *limit == "" {
 			return nil
@@ -39,6 +51,38 @@ func (b *bench) addAgedFlags(flags *pflag.FlagSet) func() error {
 		}
 		return nil
 	}
+}
+
+func sampleDisk(cluster *devcluster.Cluster) (usage.DiskSample, error) {
+	var pids []int
+	var dirs []string
+	for _, node := range cluster.Nodes() {
+		pids, dirs = append(pids, node.PID()), append(dirs, node.Dir)
+	}
+	return usage.Disk(dirs, pids)
+}
+
+// sequel stops all nodes and starts them again or, for a refill, starts the last one on an empty disk.
+func sequel(name string, cluster *devcluster.Cluster) load.Sequel {
+	nodes := cluster.Nodes()
+	prepare := (*devcluster.Node).Stop
+	if name == "refill" {
+		nodes = nodes[len(nodes)-1:]
+		prepare = func(n *devcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) }
+	}
+	all := func(do func(*devcluster.Node) error) error {
+		var group errgroup.Group
+		for _, n := range nodes {
+			group.Go(func() error { return do(n) })
+		}
+		return group.Wait()
+	}
+	return load.Sequel{Name: name, Prepare: func() error { return all(prepare) }, Do: func(ctx context.Context) error {
+		if err := all((*devcluster.Node).Restart); err != nil {
+			return err
+		}
+		return cluster.WaitReady(ctx)
+	}}
 }
 
 // limitMemory gives each node a limit of its own. Call release once the nodes have ended, also after an error.

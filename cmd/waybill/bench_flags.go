@@ -16,7 +16,7 @@ import (
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
 var ownClusterFlags = []string{
 	"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions",
-	"machine-memory", "node-dirs",
+	"machine-memory", "node-dirs", "then",
 }
 
 const followUpsHelp = "give every cash write a follow-up, which adds the cash to a driver's record"

@@ -33,6 +33,8 @@ type Aged struct {
 	Parcels int `json:"parcels"`
 	// Passes is how many writes a parcel's scans are spread over, each in its own pass over all parcels.
 	Passes int `json:"passes"`
+	// Bare parcels have a state and a deadline but no events, so that more fit on a disk.
+	Bare bool `json:"bare,omitempty"`
 }
 
 // Aging is what only an aged run reports.
@@ -42,7 +44,8 @@ type Aging struct {
 	Arrived int `json:"arrived"`
 	Expired int `json:"expired"`
 	// Disk is nil if the nodes' disk could not be sampled.
-	Disk *DiskCost `json:"disk,omitempty"`
+	Disk    *DiskCost    `json:"disk,omitempty"`
+	Sequels []SequelTime `json:"sequels,omitempty"`
 }
 
 // DiskCost is what all nodes together asked of the disk in the measured seconds, for each acknowledged write.
@@ -65,7 +68,7 @@ func (s Shape) stock() ledger.Stock {
 	if s.Aged.Parcels == 0 {
 		return ledger.Stock{}
 	}
-	return ledger.Stock{Parcels: s.Aged.Parcels, Leaving: int(s.arrivals() * (1.25*(s.Warmup+s.Duration).Seconds() + 5))}
+	return ledger.Stock{Parcels: s.Aged.Parcels, Bare: s.Aged.Bare, Leaving: int(s.arrivals() * (1.25*(s.Warmup+s.Duration).Seconds() + 5))}
 }
 
 func (c Config) checkAged() error {
@@ -274,5 +277,8 @@ func (r *Result) writeAging(out io.Writer) {
 		fmt.Fprintf(out, "Disk      %.2f reads, %.0f bytes read and %.0f bytes written for each write, on all nodes together\n",
 			d.Reads, d.BytesRead, d.BytesWritten)
 		fmt.Fprintf(out, "          they held %d MiB at the start and %d MiB at the end\n", d.HeldAtStart>>20, d.HeldAtEnd>>20)
+	}
+	for _, s := range a.Sequels {
+		fmt.Fprintf(out, "Then      a %s took %.1f s, until %d parcels had been read and checked; the nodes held %d MiB\n", s.Name, s.Seconds, sequelParcels, s.Held>>20)
 	}
 }

@@ -56,6 +56,8 @@ type Config struct {
 	Nodes []usage.Source
 	// Disk, if set, samples the nodes' use of their disk, for an aged run.
 	Disk func() (usage.DiskSample, error)
+	// Sequels are timed after the final check of an aged run.
+	Sequels []Sequel
 	// Progress, if set, gets a line every second.
 	Progress io.Writer
 	// OnStart, if set, is told when second 0 will be, as the warm-up begins. It must not block.

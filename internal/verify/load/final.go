@@ -65,6 +65,8 @@ func (d *doubts) add(w ledger.Write, id client.ID) {
 type reader struct {
 	*run
 	client *client.Client
+	// An outage puts deadlines off.
+	afterOutage bool
 }
 
 func (r *run) readBack(ctx context.Context, result *Result) {
@@ -81,7 +83,7 @@ func (r *run) check(ctx context.Context, result *Result) (err error) {
 			return err
 		}
 		defer conn.Close()
-		clients = append(clients, reader{r, conn})
+		clients = append(clients, reader{run: r, client: conn})
 	}
 	final := &result.Final
 	if final.Settled, err = each(ctx, clients, slices.Values(r.doubts.all), reader.settle); err != nil {
@@ -183,7 +185,9 @@ func (c reader) checkParcel(ctx context.Context, parcel ledger.Target) error {
 	}
 	var history []*api.Event
 	if record != nil {
-		c.ledger.StoredDeadline(read, record)
+		if !c.afterOutage {
+			c.ledger.StoredDeadline(read, record)
+		}
 		history, err = c.history(ctx, key, maxHistory)
 	}
 	if err == nil {

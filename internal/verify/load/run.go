@@ -78,11 +78,13 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	sequels, failed := r.timeSequels(ctx)
 	result.Wrong = r.findings.Wrong()
 	if err = result.finish(); err == nil && r.Aged.Parcels > 0 {
 		result.Aging = r.aging(result)
+		result.Aging.Sequels = sequels
 	}
-	return result, err
+	return result, errors.Join(err, failed)
 }
 
 func (r *run) prepare() (err error) {

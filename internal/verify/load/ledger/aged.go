@@ -24,11 +24,14 @@ var renewal = client.ExpireAfter(Life)
 // the live set, with 1 to ScansPerParcel scans each, as it would be after a long time.
 type Stock struct {
 	Parcels, Leaving int
+	// Bare leaves out the events of those scans.
+	Bare bool
 }
 
 func (l *Ledger) aged() bool { return l.config.Stock.Parcels > 0 }
 
 func (ps *parcels) stock(s Stock) {
+	ps.scattered = s.Parcels > 0
 	for n := range s.Parcels {
 		b := &ps.bins[n%len(ps.bins)]
 		if n >= s.Leaving {
@@ -70,7 +73,7 @@ func (l *Ledger) Fill(n, pass, passes int) (Fill, bool) {
 		return f, false
 	}
 	f.Ops = append(make([]client.Op, 0, 2+f.to-f.from), client.Move(FieldState, route[f.from], route[f.to]))
-	for scan := f.from; scan < f.to; scan++ {
+	for scan := f.from; scan < f.to && !l.config.Stock.Bare; scan++ {
 		f.Ops = append(f.Ops, client.Append(FieldHistory, codec.ViewString(l.event(make([]byte, 0, l.config.EventSize+8), Write{
 			eventSeed: scramble(uint64(n)<<8 | uint64(scan)),
 		}))))
@@ -103,6 +106,10 @@ func (l *Ledger) filled(f Fill, id client.ID, results []*api.Result) (err error)
 		err = fmt.Errorf("the state is %q, not %q", got, route[f.to])
 	}
 	l.parcels.update(f.Target.index, func(p *parcel) {
+		if l.config.Stock.Bare {
+			p.acked = progress{scans: f.to, bare: f.to}
+			return
+		}
 		for i := 1; i <= int(f.to-f.from); i++ {
 			p.acked.scans++
 			p.digest = extend(p.digest, hashEvent(f.Ops[i].GetAppend().GetEvent(), id.Client, id.Seq))

@@ -1,7 +1,7 @@
 // Package ledger makes up a load's writes and reads, and knows what their
 // answers must be.
 //
-// It keeps no list of writes. A parcel takes eight bytes and a counter
+// It keeps no list of writes. A parcel takes twelve bytes and a counter
 // thirty-two, with no pointers, so the garbage collector never looks inside.
 package ledger
 

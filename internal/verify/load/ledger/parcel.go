@@ -23,9 +23,11 @@ const maxPayments = 100
 // route and its payments follow from its number.
 type progress struct {
 	scans, payments uint8
+	// bare counts the scans that left no event, which only a fill makes.
+	bare uint8
 }
 
-func (p progress) events() int { return int(p.scans) + int(p.payments) }
+func (p progress) events() int { return int(p.scans) - int(p.bare) + int(p.payments) }
 
 func (p progress) after(kind Kind) progress {
 	if kind == Scan {
@@ -96,10 +98,10 @@ func (w Write) checkParcelResults(results []*api.Result) error {
 func checkParcel(index uint32, record *api.Record, least, most progress) (progress, error) {
 	state, events := record.GetStates()[FieldState], record.GetHistories()[FieldHistory]
 	scans := slices.Index(route[:], state)
-	if scans < 0 || events < uint64(scans) || events > uint64(most.events()) {
+	if scans < int(most.bare) || events < uint64(scans-int(most.bare)) || events > uint64(most.events()) {
 		return progress{}, fmt.Errorf("the state is %q with %d events, after at most %v", state, events, most)
 	}
-	seen := progress{scans: uint8(scans), payments: uint8(events) - uint8(scans)}
+	seen := progress{scans: uint8(scans), payments: uint8(events) + most.bare - uint8(scans), bare: most.bare}
 	switch cash, want := record.GetCounters()[FieldCash], cashAfter(index, seen.payments); {
 	case !least.within(seen):
 		return seen, fmt.Errorf("it shows %v, but %v were acknowledged", seen, least)

@@ -23,6 +23,8 @@ type parcels struct {
 	prefix      string
 	slotsPerBin int
 	bins        []bin
+	// scattered keys are in no order of age, as with many shippers. A store has less to merge if they are.
+	scattered bool
 }
 
 type bin struct {
@@ -41,6 +43,9 @@ func newParcels(prefix string, live int) *parcels {
 }
 
 func (ps *parcels) key(index uint32) string {
+	if ps.scattered {
+		index *= 0x9e3779b1 // An odd factor, so no two collide.
+	}
 	var room [64]byte
 	return string(strconv.AppendUint(append(room[:0], ps.prefix...), uint64(index), 10))
 }
