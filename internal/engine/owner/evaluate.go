@@ -43,7 +43,7 @@ func (o *Owner) evaluate(t *task) {
 		o.inOneEntry(func() {
 			number = o.add(&decided)
 			if emptied != nil {
-				o.erase(written, emptied)
+				o.erase(written, emptied, nil)
 			}
 			if then != nil {
 				o.followUps.source.add(brief, then)
@@ -63,7 +63,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
 		return false, nil
 	}
-	decided.Answer = effect.Answer
+	decided.Answer, decided.Change = effect.Answer, effect.WriteChange(h.key)
 	if len(effect.Patch) > 0 {
 		o.change(h, effect, decided)
 	} else if len(h.latest) > 0 {

@@ -32,15 +32,15 @@ func (o *Owner) hasExpired(head []byte) bool {
 // eraseIfExpired logs the erasure of a record whose time is up.
 func (o *Owner) eraseIfExpired(h *head) {
 	if o.hasExpired(h.latest) {
-		o.erase(h, record.Erasure(h.latest))
+		o.erase(h, record.Erasure(h.latest), record.ExpiryChange)
 	}
 }
 
-// erase takes the effect of a write that has left no field, or that of an expiry.
-func (o *Owner) erase(h *head, effect *record.Effect) {
+// erase takes the effect of a write that has left no field, or that of an expiry. Only the latter is a change of its own.
+func (o *Owner) erase(h *head, effect *record.Effect, change []byte) {
 	var w entry.Write
 	o.change(h, effect, &w)
-	o.add(&entry.Write{Key: h.key, Moved: w.Moved})
+	o.add(&entry.Write{Key: h.key, Moved: w.Moved, Change: change})
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.

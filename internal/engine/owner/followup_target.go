@@ -125,15 +125,18 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	if len(effect.Events) > 0 {
 		o.noteFollowUp(source, queued.Client, queued.Seq)
 	}
+	// The effect's events still point into the packed operations, so the change goes behind them.
+	packed := len(o.env.packedOps)
+	o.env.packedOps = effect.AppendFollowUpChange(o.env.packedOps, head.key)
+	w := entry.Write{Client: queued.Client, Seq: queued.Seq, Change: o.env.packedOps[packed:]}
 	if len(effect.Patch) > 0 {
-		w := entry.Write{Client: queued.Client, Seq: queued.Seq}
 		o.change(head, effect, &w)
-		o.add(&w)
 	} else if len(head.latest) > 0 {
-		o.erase(head, effect)
+		o.erase(head, effect, nil)
 	} else {
 		o.noteEnds(head, effect)
 	}
+	o.add(&w)
 	o.env.Stats.FollowUpsApplied++
 	return true
 }

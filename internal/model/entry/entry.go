@@ -34,6 +34,9 @@ type Write struct {
 	// Moved tells the store which deadline the record had, so that it need not read the old head: see record.Moved.
 	// It is 0 if the record neither had nor has one, and in entries below format 5.
 	Moved uint64
+
+	// Change has what consumers of changes need besides, encoded by package record. It is empty if the write is no change.
+	Change []byte
 }
 
 // Erases reports whether w has a key and nothing else. Such a write is the
@@ -85,10 +88,10 @@ func AppendWrite(buf []byte, w *Write) []byte {
 	buf = codec.AppendBytes(buf, w.Answer)
 	buf = codec.AppendBytes(buf, w.Key)
 	buf = codec.AppendBytes(buf, w.Head)
-	if w.Moved == 0 {
+	if w.Moved == 0 && len(w.Change) == 0 {
 		buf = codec.AppendUint(buf, len(w.Events))
-	} else { // It goes as an event of no field, so other writes pay nothing for it.
-		buf = append(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), 0)
+	} else { // They go as an event of no field, so entries from below format 5 read as they are.
+		buf = codec.AppendBytes(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), w.Change)
 	}
 	for _, event := range w.Events {
 		buf = codec.AppendBytes(buf, event.Field)
@@ -136,11 +139,11 @@ func (r *Reader) Next(w *Write) bool {
 	w.Answer = r.codec.Bytes()
 	w.Key = r.codec.Bytes()
 	w.Head = r.codec.Bytes()
-	w.Events, w.Moved = w.Events[:0], 0
+	w.Events, w.Moved, w.Change = w.Events[:0], 0, nil
 	for range r.codec.Count() {
 		field, position, text := r.codec.Bytes(), r.codec.Uint(), r.codec.Bytes()
 		if len(field) == 0 {
-			w.Moved = position
+			w.Moved, w.Change = position, text
 			continue
 		}
 		w.Events = append(w.Events, Event{Field: field, Position: position, Text: text})

@@ -32,6 +32,7 @@ type Op struct {
 	Field []byte
 
 	Amount, Min, Max int64  // Add
+	HasMin, HasMax   bool   // Add
 	Event            []byte // Append
 	From, To         []byte // Move, and To for Set
 	Before           uint64 // Trim
@@ -124,7 +125,9 @@ func (op *Op) Read(r *codec.Reader) {
 	op.Field = r.Bytes()
 	switch op.Kind {
 	case Add:
-		op.Amount, op.Min, op.Max = int64(r.Uint()), readBound(r, math.MinInt64), readBound(r, math.MaxInt64)
+		op.Amount = int64(r.Uint())
+		op.Min, op.HasMin = readBound(r, math.MinInt64)
+		op.Max, op.HasMax = readBound(r, math.MaxInt64)
 	case Append:
 		op.Event = r.Bytes()
 	case Move:
@@ -136,9 +139,9 @@ func (op *Op) Read(r *codec.Reader) {
 	}
 }
 
-func readBound(r *codec.Reader, none int64) int64 {
+func readBound(r *codec.Reader, none int64) (bound int64, given bool) {
 	if r.Bool() {
-		return int64(r.Uint())
+		return int64(r.Uint()), true
 	}
-	return none
+	return none, false
 }

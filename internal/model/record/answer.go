@@ -37,6 +37,9 @@ func tag(field protowire.Number, kind protowire.Type) byte {
 	return byte(protowire.EncodeTag(field, kind))
 }
 
+// outcomeSize is what an answer has before its results.
+const outcomeSize = 2
+
 func (a *answer) begin() {
 	*a = append((*a)[:0], tag(answerOutcome, protowire.VarintType), byte(api.Outcome_APPLIED))
 }

@@ -51,7 +51,7 @@ var plantedFeedBugs = []plantedBug{
 	{
 		name: "emptied-record-not-erased", breaks: RightResults, seeds: FeedSeeds,
 		file: "engine/owner/evaluate.go",
-		old:  "o.erase(written, emptied)", new: "_ = written",
+		old:  "o.erase(written, emptied, nil)", new: "_ = written",
 	},
 	{
 		name: "reader-not-woken", breaks: ReadersWoken, seeds: FeedSeeds,
