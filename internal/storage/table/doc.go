@@ -23,6 +23,13 @@
 // keeps them within a budget (budget.go): short of memory it gives up filters first, which
 // costs a read in vain for each table without one, and then indexes, which must be read again.
 //
+// # Reading
+//
+// A thread that waits for one read costs more than the read. So look-ups are written plainly, and
+// Together runs many as coroutines: once each wants packs, all those go to the disk at once (read.go).
+// On Linux, a pack that the kernel has not cached is read past its cache, which halves the cost.
+// One that is asked for again soon is read through the cache, and so stays there (fetch.go).
+//
 // # Damage
 //
 // A bad checksum, a bad sector, and a short or missing file give a *Damage, which says

@@ -3,9 +3,11 @@ package table
 import (
 	"cmp"
 	"container/list"
+	"errors"
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -21,43 +23,61 @@ type files struct {
 	open list.List
 }
 
-// A handle is a table's file. Whoever uses it holds the lock for reading.
+// A handle is a table's file.
 type handle struct {
-	sync.RWMutex
-	// file and place are nil while the file is not open.
-	file   vfs.File
+	sync.Mutex
+	descriptors
 	place  *list.Element
 	closed bool
+	// users keep the file open. The count rises only under the lock.
+	users atomic.Int32
 }
 
-// mayOpen leaves most of the process's files for its connections.
+// descriptors are nil while the file is not open.
+type descriptors struct {
+	file vfs.File
+	// direct passes the kernel's cache by. It stays nil until it is wanted, and where the file system has no such thing.
+	direct      vfs.File
+	triedDirect bool
+}
+
+func (d descriptors) close() error {
+	if d.direct == nil {
+		return d.file.Close()
+	}
+	return errors.Join(d.file.Close(), d.direct.Close())
+}
+
+// mayOpen leaves three quarters of the process's descriptors for its connections.
 func mayOpen() int {
 	limit := unix.Rlimit{Cur: 1 << 10}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, 1<<22) / 4)
+	return int(min(limit.Cur, 1<<22) / 8)
 }
 
 func (f *files) add(h *handle) {
 	f.mu.Lock()
-	var idle []vfs.File
+	var idle []descriptors
 	for next := f.open.Front(); next != nil && f.open.Len() >= f.limit; {
 		other := next.Value.(*handle)
 		if next = next.Next(); other.TryLock() {
-			idle = append(idle, f.take(other))
+			if other.users.Load() == 0 {
+				idle = append(idle, f.take(other))
+			}
 			other.Unlock()
 		}
 	}
 	h.place = f.open.PushBack(h)
 	f.mu.Unlock()
-	for _, file := range idle {
-		_ = file.Close() // It was only read.
+	for _, d := range idle {
+		_ = d.close() // They were only read.
 	}
 }
 
-func (f *files) take(h *handle) (file vfs.File) {
+func (f *files) take(h *handle) (taken descriptors) {
 	f.open.Remove(h.place)
-	file, h.file, h.place = h.file, nil, nil
-	return file
+	taken, h.descriptors, h.place = h.descriptors, descriptors{}, nil
+	return taken
 }
 
 func (f *files) close(h *handle) error {
@@ -65,42 +85,40 @@ func (f *files) close(h *handle) error {
 		return nil
 	}
 	f.mu.Lock()
-	file := f.take(h)
+	taken := f.take(h)
 	f.mu.Unlock()
-	return file.Close()
+	return taken.close()
 }
 
-// withFile keeps the file open while use runs.
-func (t *Table) withFile(use func(vfs.File) error) error {
-	for h := &t.handle; ; {
-		if h.RLock(); h.file != nil {
-			err := use(h.file)
-			h.RUnlock()
-			return err
-		}
-		h.RUnlock()
-		if err := t.openFile(); err != nil {
-			return err
-		}
-	}
-}
-
-func (t *Table) openFile() error {
+// acquire keeps the file open until release.
+func (t *Table) acquire() (vfs.File, error) {
 	h := &t.handle
 	h.Lock()
 	defer h.Unlock()
 	if h.closed {
-		return fs.ErrClosed
+		return nil, fs.ErrClosed
 	}
-	if h.file != nil {
-		return nil
-	}
-	file, err := t.set.fs.Open(t.set.Path(t.Number), vfs.RandomReadsOption)
-	if err == nil {
+	if h.file == nil {
+		file, err := t.set.fs.Open(t.set.Path(t.Number), vfs.RandomReadsOption)
+		if err != nil {
+			return nil, err
+		}
 		h.file = file
 		t.set.files.add(h)
 	}
-	return err
+	h.users.Add(1)
+	return h.file, nil
+}
+
+func (t *Table) release() { t.handle.users.Add(-1) }
+
+func (t *Table) withFile(use func(vfs.File) error) error {
+	file, err := t.acquire()
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	return use(file)
 }
 
 func (t *Table) readAt(buf []byte, offset int64) error {

@@ -1,76 +1,163 @@
 package table
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"sync"
-
-	"github.com/klauspost/compress/s2"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-// A Place is where a pack lies. Places of the same pack are equal.
-type Place struct {
-	table  *Table
-	offset int64
-	size   int
+// A Reader fetches packs. A Set is one, and Together gives one to each job.
+type Reader interface {
+	// Read has the disk fetch the packs side by side, and visits them in order, each with its last key.
+	// The bytes are good until visit returns, which must not read. The first error ends the reading.
+	Read(places []Place, visit func(i int, last, pack []byte) error) error
 }
 
-// buffers hold packs as they are stored, and one as it was given.
-type buffers struct{ stored, plain []byte }
+// One Read has only so much in flight, unless a single pack is larger.
+const (
+	packsAtOnce = 64
+	bytesAtOnce = 256 << 10
+)
 
-var readBuffers = sync.Pool{New: func() any { return new(buffers) }}
-
-// fill reads part of a table into stored.
-func (b *buffers) fill(t *Table, offset int64, size int) error {
-	b.stored = slices.Grow(b.stored[:0], size)[:size]
-	err := t.readAt(b.stored, offset)
-	if err != nil {
-		b.stored = b.stored[:0]
-	}
-	return err
-}
-
-// open checks and decodes the pack that was stored at an offset.
-func (b *buffers) open(t *Table, offset int64, stored []byte) (last, pack []byte, _ error) {
-	data, err := t.unseal(stored, offset)
-	r := codec.NewReader(data)
-	last, compressed := r.Bytes(), r.Bool()
-	pack = data[len(data)-r.Len():]
-	if compressed {
-		b.plain, err = s2.Decode(b.plain[:cap(b.plain)], pack)
-		pack = b.plain
-	}
-	if err != nil || r.Err() != nil {
-		return nil, nil, errSpoilt
-	}
-	return last, slices.Clip(pack), nil
-}
-
-// Read has the disk fetch all the packs at once, and visits them in order, each with its last key.
-// The bytes are good until visit returns. The first error ends the reading.
-func (s *Set) Read(places []Place, visit func(i int, last, pack []byte) error) (err error) {
-	repeats := func(i int) bool { return i > 0 && places[i] == places[i-1] }
-	for i, p := range places {
-		if len(places) > 1 && !repeats(i) {
-			p.table.announce(p.offset, p.size)
+// readWith is Read, given a way to have packs fetched.
+func readWith(fetch func([]Place) []fetched, b *buffers, places []Place, visit func(i int, last, pack []byte) error) error {
+	for done := 0; done < len(places); {
+		count := 0
+		for size := 0; count < min(len(places)-done, packsAtOnce) && size < bytesAtOnce; count++ {
+			size += places[done+count].size
 		}
-	}
-	b := readBuffers.Get().(*buffers)
-	defer readBuffers.Put(b)
-	var last, pack []byte
-	for i, p := range places {
-		if !repeats(i) {
-			if err = b.fill(p.table, p.offset, p.size); err == nil {
-				last, pack, err = b.open(p.table, p.offset, b.stored)
+		for _, f := range fetch(places[done:][:count]) {
+			var last, pack []byte
+			if f.err == nil {
+				last, pack, f.err = b.open(f.table, f.offset, f.stored())
 			}
-		}
-		if err != nil {
-			return p.table.blamePack(p.offset, err)
-		}
-		if err := visit(i, last, pack); err != nil {
-			return err
+			if f.err != nil {
+				return f.table.blamePack(f.offset, f.err)
+			}
+			if err := visit(done, last, pack); err != nil {
+				return err
+			}
+			done++
 		}
 	}
 	return nil
+}
+
+// Read implements Reader.
+func (s *Set) Read(places []Place, visit func(i int, last, pack []byte) error) error {
+	c := s.crews.hire(s)
+	defer s.crews.release(c)
+	return readWith(func(places []Place) []fetched {
+		c.fetcher.want(places)
+		return c.fetcher.fetch()
+	}, &c.buffers, places, visit)
+}
+
+// Together runs jobs 0 to n-1 on the calling thread, each until it reads, and then fetches for all at once.
+// So a job must hold no lock while it reads. All run to their ends, and the first error is returned.
+func (s *Set) Together(n int, job func(i int, r Reader) error) error {
+	c := s.crews.hire(s)
+	defer s.crews.release(c)
+	c.job, c.started, c.jobs, c.err = job, 0, n, nil
+	for i := 0; c.started < n; i++ {
+		if i == len(c.hands) {
+			c.hands = append(c.hands, newHand(c))
+		}
+		if h := c.hands[i]; !h.finishes() {
+			c.waiting = append(c.waiting, h)
+		}
+	}
+	for len(c.waiting) > 0 {
+		c.fetched = c.fetcher.fetch()
+		c.waiting = slices.DeleteFunc(c.waiting, (*hand).finishes)
+	}
+	c.job = nil
+	return c.err
+}
+
+// A crew is what one call of Read or Together needs. It is kept for the next.
+type crew struct {
+	fetcher fetcher
+	buffers buffers
+
+	hands, waiting []*hand
+	fetched        []fetched
+
+	job           func(i int, r Reader) error
+	started, jobs int
+	err           error
+}
+
+// A hand is a coroutine that runs its crew's jobs, one after another.
+type hand struct {
+	crew   *crew
+	resume func() (waits, ok bool)
+	yield  func(waits bool) bool
+	stop   func()
+}
+
+func newHand(c *crew) *hand {
+	h := &hand{crew: c}
+	h.resume, h.stop = iter.Pull(func(yield func(waits bool) bool) {
+		for h.yield = yield; c.started < c.jobs || yield(false); {
+			c.started++
+			err := c.job(c.started-1, h)
+			c.err = cmp.Or(c.err, err)
+		}
+	})
+	return h
+}
+
+// finishes lets the hand go on, until it waits for packs or no job is left.
+func (h *hand) finishes() bool {
+	waits, _ := h.resume()
+	return !waits
+}
+
+// Read implements Reader.
+func (h *hand) Read(places []Place, visit func(i int, last, pack []byte) error) error {
+	return readWith(func(places []Place) []fetched {
+		at := h.crew.fetcher.want(places)
+		h.yield(true)
+		return h.crew.fetched[at:][:len(places)]
+	}, &h.crew.buffers, places, visit)
+}
+
+// crews has the idle ones. Their coroutines keep their grown stacks.
+type crews struct {
+	mu   sync.Mutex
+	idle []*crew
+}
+
+func (cs *crews) hire(s *Set) (c *crew) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	last := len(cs.idle) - 1
+	if last < 0 {
+		return &crew{fetcher: fetcher{set: s}}
+	}
+	c, cs.idle = cs.idle[last], cs.idle[:last]
+	return c
+}
+
+func (cs *crews) release(c *crew) {
+	const keptBytes = 1 << 20
+	if cap(c.fetcher.pages)+cap(c.buffers.plain) > keptBytes {
+		c.fetcher.shed()
+		c.buffers, c.fetched = buffers{}, nil
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.idle = append(cs.idle, c)
+}
+
+func (cs *crews) dismiss() {
+	for _, c := range cs.idle {
+		for _, h := range c.hands {
+			h.stop()
+		}
+		c.fetcher.queue.close()
+	}
+	cs.idle = nil
 }

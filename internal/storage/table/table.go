@@ -19,6 +19,8 @@ type Config struct {
 	Dir string
 	// Memory bounds all filters and indexes together, in bytes.
 	Memory int64
+	// Watch, if set, runs each wait for the disk that does not go through FS.
+	Watch func(wait func())
 }
 
 // A Set is the tables of one folder, which share a budget of memory.
@@ -27,14 +29,24 @@ type Set struct {
 	dir    string
 	budget budget
 	files  files
+	watch  func(wait func())
+	asked  asked
+	crews  crews
 }
 
 // NewSet does not touch the disk.
 func NewSet(config Config) *Set {
 	s := &Set{fs: cmp.Or(config.FS, vfs.Default), dir: config.Dir}
 	s.budget.limit, s.files.limit = cmp.Or(config.Memory, defaultMemory), mayOpen()
+	s.asked = newAsked(s.budget.limit)
+	if s.watch = config.Watch; s.watch == nil {
+		s.watch = func(wait func()) { wait() }
+	}
 	return s
 }
+
+// Close frees what the set keeps for reading. No call may be running. Its tables must be closed one by one.
+func (s *Set) Close() { s.crews.dismiss() }
 
 // Path returns where a table's file is.
 func (s *Set) Path(number uint64) string { return s.fs.PathJoin(s.dir, Name(number)) }

@@ -1,0 +1,93 @@
+package table
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+// page is what reads past the kernel's cache are aligned to.
+const page = 4 << 10
+
+// fetched is a pack on its way from the disk.
+type fetched struct {
+	Place
+	// pages has room for all the pages of the file that the pack touches.
+	pages []byte
+	// cached means that reading it will not wait, and arrived that it has been read.
+	cached, arrived bool
+	err             error
+}
+
+func (p Place) firstPage() int64 { return p.offset &^ (page - 1) }
+
+func (p Place) pagesSize() int { return (int(p.offset%page) + p.size + page - 1) &^ (page - 1) }
+
+func (f *fetched) stored() []byte { return f.pages[f.offset%page:][:f.size] }
+
+// A fetcher reads one batch of packs after another.
+type fetcher struct {
+	set          *Set
+	wanted, last []fetched
+	pages        []byte
+	queue        queue
+}
+
+// want adds to the next batch, and returns where in it the places are.
+func (f *fetcher) want(places []Place) (at int) {
+	for _, p := range places {
+		f.wanted = append(f.wanted, fetched{Place: p})
+	}
+	return len(f.wanted) - len(places)
+}
+
+// fetch reads the batch. The result is good until the next.
+func (f *fetcher) fetch() []fetched {
+	batch := f.wanted
+	f.wanted, f.last = f.last[:0], batch
+	f.makeRoom(batch)
+	f.queue.readCold(f.set, batch)
+	// What is left goes through the file system's interface. So does what has failed, and all errors come from there.
+	for i := range batch {
+		if p := &batch[i]; !p.arrived && !p.cached && len(batch) > 1 {
+			p.table.announce(p.offset, p.size)
+		}
+	}
+	// The last is likely the last to come, so this order waits least often.
+	for i := len(batch) - 1; i >= 0; i-- {
+		if p := &batch[i]; !p.arrived {
+			p.err = p.table.readAt(p.stored(), p.offset)
+		}
+	}
+	return batch
+}
+
+func (f *fetcher) makeRoom(batch []fetched) {
+	size := 0
+	for i := range batch {
+		size += batch[i].pagesSize()
+	}
+	if size > len(f.pages) {
+		unaligned := make([]byte, size+size/4+page)
+		f.pages = unaligned[-uintptr(unsafe.Pointer(&unaligned[0]))%page:]
+	}
+	for i, left := 0, f.pages; i < len(batch); i++ {
+		size := batch[i].pagesSize()
+		batch[i].pages, left = left[:size], left[size:]
+	}
+}
+
+// shed frees the fetcher's memory.
+func (f *fetcher) shed() { f.pages, f.wanted, f.last = nil, nil, nil }
+
+// asked has short hashes of the packs that were lately read from the disk. A new one overwrites another.
+type asked []atomic.Uint32
+
+// newAsked remembers packs that would fill about a quarter of a budget.
+func newAsked(memory int64) asked { return make(asked, memory/(4*page)+1) }
+
+// again notes a pack, and reports whether it was there already.
+func (a asked) again(p Place) bool {
+	hash := (p.table.Number<<40 + uint64(p.offset) + 1) * 0x9e3779b97f4a7c15
+	short := uint32(hash ^ hash>>32)
+	return a[hash>>32*uint64(len(a))>>32].Swap(short) == short
+}
