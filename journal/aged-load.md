@@ -12,6 +12,7 @@ the store is redesigned. [The manual](../docs/contributors/aged-load.md) says ho
   answers could no longer be known in advance. So writes set 120 days, which still moves the deadline each time. Just before the run,
   one more write gives each of the oldest parcels a deadline within it. Their events are in the oldest files, but their
   records have just been written, which flatters expiry somewhat.
+- **Keys are scattered.** At first they rose with a parcel's age, which would let a store skip merges and drop whole files.
 - **Costs come from the kernel**, and not from the store's counters, which a redesign would change.
 - **The delay is in a block device.** A sleep before `pread` would miss io_uring, and would charge for cached pages. The test machine's
   kernel has no `dm-delay`, `null_blk` or `ublk`, and a control group's throttle limits a rate but adds no wait. So ext4 runs on a loop
@@ -54,8 +55,8 @@ A count below 0.69 means that the caches hold the records, and that the store is
 | 128 | 50,000 | 2.5 ms |
 
 With a sleeping thread for each read it gave 33,000 at most; now one goroutine releases them all. It writes 280 MB a second, and a small write
-with its sync takes 2.6 ms. So one such disk is not enough for three nodes, and each gets its own. That is barely above
-39,000 and below 57,000: measure it again on idle cores before judging a store at those rates.
+with its sync takes 2.6 ms. So one such disk is not enough for three nodes, and each gets its own. On five nearly idle cores, of which it took three, it gave
+45,000 a second at 1.4 ms with 64 in flight, and 72,000 at 1.8 ms with 128. That is above the 39,000 and the 57,000 that are needed, the second not by much.
 
 ## A first baseline
 
@@ -83,6 +84,5 @@ The fill now makes such a write again. We have not found out why it waited, nor 
 
 ## What the tool lacks
 
-- A fill can't be kept for another run, and every parcel has events. At these speeds 300 million parcels would take hours, and 240 GB.
+- A fill can't be kept for another run.
 - Reads are not split between owners and followers. Compare one node with three to see what followers read.
-- The peers in `bench/compare` have no aged load.

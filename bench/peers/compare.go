@@ -20,6 +20,9 @@ import (
 // trialSlack bounds what a trial may spend on starting, draining and checking.
 const trialSlack = 2 * time.Minute
 
+// fillSlack is added for each old parcel.
+const fillSlack = 100 * time.Microsecond
+
 // comparison is a run, and the trials that it has made so far.
 type comparison struct {
 	*options
@@ -111,14 +114,24 @@ func (c *comparison) runTrial(ctx context.Context, s *system.System, rate float6
 		return system.Result{}, err
 	}
 	defer os.RemoveAll(dir)
-	ctx, cancel := context.WithTimeout(ctx, c.warmup+c.duration+trialSlack)
+	var disks []string
+	for _, parent := range c.disks {
+		disk, remove, err := host.Scratch(parent)
+		if err != nil {
+			return system.Result{}, err
+		}
+		defer func() { _ = remove() }() // The janitor tries again.
+		disks = append(disks, disk)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.warmup+c.duration+trialSlack+time.Duration(c.aged)*fillSlack)
 	defer cancel()
 	ctx, stop := host.LimitDisk(ctx, dir, c.diskGB*1e9)
 	defer stop()
 
 	result, err := s.Run(ctx, system.Trial{
-		Config:   load.Config{Rate: rate, Warmup: c.warmup, Duration: c.duration, Seed: rand.Uint64()},
+		Config:   load.Config{Rate: rate, Warmup: c.warmup, Duration: c.duration, Seed: rand.Uint64(), Aged: c.aged},
 		Settings: s.Settings, Bin: c.bin, Dir: dir, ServerCPUs: c.serverCPUs, LoadCPUs: c.loadCPUs,
+		Disks: disks, Memory: c.memoryMiB << 20,
 	})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)

@@ -23,10 +23,15 @@ type options struct {
 	dir, out, redraw         string
 	diskGB                   int64
 	json                     bool
+	aged                     int
+	disks                    []string
+	memoryMiB                uint64
 }
 
-func systemNames() (names []string) {
-	for _, s := range system.All() {
+func systemNames() []string { return namesOf(system.All()) }
+
+func namesOf(systems []*system.System) (names []string) {
+	for _, s := range systems {
 		names = append(names, s.Name)
 	}
 	return names
@@ -48,6 +53,9 @@ func parseOptions(args []string) (*options, error) {
 	flags.StringVar(&o.loadCPUs, "load-cpus", "", "`CPUs` for the load (default: the rest)")
 	flags.StringVar(&o.dir, "dir", "/var/tmp", "where the clusters keep their data: a real disk that every user can reach")
 	flags.Int64Var(&o.diskGB, "disk", 15, "stop a trial whose data passes this many GB")
+	flags.IntVar(&o.aged, "aged", 0, "compare Waybill and PostgreSQL on a store that holds this many `parcels`")
+	flags.StringSliceVar(&o.disks, "node-dirs", nil, "with --aged: a `directory` for each of the three replicas")
+	flags.Uint64Var(&o.memoryMiB, "machine-memory", 0, "with --aged: limit each replica's memory, with the kernel's cache, to this many `MiB`")
 	flags.StringVar(&o.out, "out", "waybill-compare", "`directory` for trials.txt and latency.svg")
 	flags.StringVar(&o.redraw, "redraw", "", "measure nothing, and report on the table of trials in this `file`")
 	if err := flags.Parse(args); err != nil {
@@ -62,6 +70,13 @@ func parseOptions(args []string) (*options, error) {
 		return nil, errors.New("--trials must be at least 1")
 	case (o.serverCPUs == "") != (o.loadCPUs == ""):
 		return nil, errors.New("--server-cpus and --load-cpus go together")
+	case o.aged <= 0 && (o.aged < 0 || o.disks != nil || o.memoryMiB > 0):
+		return nil, errors.New("--node-dirs and --machine-memory need --aged, of at least 1")
+	case o.disks != nil && len(o.disks) != 3:
+		return nil, errors.New("--node-dirs takes three directories")
+	}
+	if o.aged > 0 && !flags.Changed("systems") {
+		*names = namesOf(system.Aged())
 	}
 	if err := o.chooseCPUs(); err != nil {
 		return nil, err
@@ -81,11 +96,14 @@ func (o *options) chooseCPUs() (err error) {
 
 func (o *options) chooseSystems(names []string, rates map[string]int, settings []string) error {
 	all := system.All()
+	if o.aged > 0 {
+		all = system.Aged()
+	}
 	find := func(name string) (*system.System, error) {
-		if i := slices.Index(systemNames(), name); i >= 0 {
+		if i := slices.Index(namesOf(all), name); i >= 0 {
 			return all[i], nil
 		}
-		return nil, fmt.Errorf("%q is not one of %v", name, systemNames())
+		return nil, fmt.Errorf("%q is not one of %v", name, namesOf(all))
 	}
 	for _, s := range all {
 		if o.cores < host.StandardCores {

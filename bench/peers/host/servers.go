@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/parcelwise/waybill/internal/verify/load/tune"
 )
 
 const (
@@ -35,7 +37,10 @@ type Servers struct {
 	User *syscall.Credential
 	// Signal stops a server, also if this process dies. The default is SIGKILL.
 	Signal syscall.Signal
+	// Limit, if set, bounds the memory of each server, with the kernel's cache.
+	Limit uint64
 
+	groups  []*tune.Memory
 	running []*exec.Cmd
 	logs    []string
 }
@@ -64,13 +69,24 @@ func (s *Servers) Start(ctx context.Context, name, program string, args ...strin
 		return err
 	}
 	s.running, s.logs = append(s.running, cmd), append(s.logs, log.Name())
-	return nil
+	if s.Limit == 0 {
+		return nil
+	}
+	group, err := tune.LimitMemory(s.Limit)
+	if err != nil {
+		return err
+	}
+	s.groups = append(s.groups, group)
+	return group.Add(cmd.Process.Pid)
 }
 
 // Wait returns once the servers are gone, after their context has ended.
 func (s *Servers) Wait() {
 	for _, cmd := range s.running {
 		_ = cmd.Wait() // They end by a signal.
+	}
+	for _, group := range s.groups {
+		_ = group.Close() // An empty group that is left does no harm.
 	}
 }
 

@@ -32,16 +32,25 @@ type Config struct {
 	Rate             float64
 	Warmup, Duration time.Duration
 	Seed             uint64
+	// Aged is how many parcels are under way at the start, from FirstParcel on. With 0 the store is empty.
+	Aged int
 }
 
 // Key is a counter's number or, above those, a parcel's.
 type Key uint32
 
+const (
+	// FirstParcel is the lowest key of a parcel.
+	FirstParcel Key = counters + 1
+	// Scatter times a parcel's key, in 32 bits, is its name. So names are in no order of age.
+	Scatter = 0x9e3779b1
+)
+
 func (k Key) String() string {
 	if k < counters {
 		return "counter/" + strconv.Itoa(int(k))
 	}
-	return "parcel/" + strconv.Itoa(int(k))
+	return "parcel/" + strconv.Itoa(int(k*Scatter))
 }
 
 // Write is one send. A repeat has the ID and content of an earlier one.
@@ -129,6 +138,13 @@ func newKeys(c Config, random *rand.Rand) *keys {
 	for rank := range counters {
 		sum += math.Pow(float64(rank+1), -skew)
 		k.zipf = append(k.zipf, sum)
+	}
+	if c.Aged > 0 {
+		for i := range c.Aged {
+			k.parcels = append(k.parcels, k.newParcel())
+			k.parcels[i].scans = random.IntN(scansPerParcel)
+		}
+		return k
 	}
 	// With this many under way, a parcel's scans take about half of the trial.
 	for range 1 + int(c.Rate*scanShare*c.Duration.Seconds()/2/scansPerParcel) {

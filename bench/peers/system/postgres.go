@@ -12,9 +12,14 @@ import (
 
 // A row of writes is both the event and its completion record. Should two
 // copies of an id race, its primary key fails the second one's transaction.
+// Old parcels get no events, which would never be read.
 const postgresSchema = `
-CREATE TABLE records (key text PRIMARY KEY, total bigint NOT NULL) WITH (fillfactor = 70);
-CREATE TABLE writes (id bigint PRIMARY KEY, key text NOT NULL, total bigint NOT NULL, event bytea)`
+CREATE TABLE records (key text, total bigint NOT NULL) WITH (fillfactor = 70);
+INSERT INTO records SELECT 'parcel/' || ((n * %d) & 4294967295), 0 FROM generate_series(%d::bigint, %d) n;
+ALTER TABLE records ADD PRIMARY KEY (key);
+VACUUM (FREEZE) records;
+CREATE TABLE writes (id bigint PRIMARY KEY, key text NOT NULL, total bigint NOT NULL, event bytea);
+`
 
 // postgresOne applies a write, or finds its original result.
 const postgresOne = `
@@ -53,9 +58,6 @@ type postgresClient struct {
 
 // The connections end with their server.
 func newPostgresClient(ctx context.Context, control *pgx.Conn, settings Settings) (*postgresClient, error) {
-	if _, err := control.Exec(ctx, postgresSchema); err != nil {
-		return nil, err
-	}
 	c := &postgresClient{control: control, batch: settings.count("batch"), asSet: settings["mode"] == "set"}
 	for range settings.count("conns") {
 		conn, err := pgx.ConnectConfig(ctx, control.Config())
@@ -151,7 +153,7 @@ func (c *postgresClient) Stored(ctx context.Context) (load.Stored, error) {
 	}
 	var key string
 	var total int64
-	rows, _ := c.control.Query(ctx, `SELECT key, total FROM records`) // ForEachRow returns its error.
+	rows, _ := c.control.Query(ctx, `SELECT key, total FROM records WHERE total <> 0`) // ForEachRow returns its error.
 	_, err := pgx.ForEachRow(rows, []any{&key, &total}, func() error {
 		stored.Totals[key] = total
 		return nil

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -65,7 +66,8 @@ func installPostgres(ctx context.Context) error {
 func startPostgres(ctx context.Context, trial Trial, servers *host.Servers) (load.Client, error) {
 	bin, _ := postgresBin()
 	servers.Signal = syscall.SIGQUIT // An immediate shutdown, which frees the shared memory.
-	if err := initPostgres(ctx, bin, servers); err != nil {
+	dirs, err := initPostgres(ctx, bin, trial, servers)
+	if err != nil {
 		return nil, err
 	}
 	addresses, err := host.Addresses(replicas)
@@ -77,7 +79,10 @@ func startPostgres(ctx context.Context, trial Trial, servers *host.Servers) (loa
 	for i, address := range addresses {
 		name := fmt.Sprint("n", i)
 		_, port, _ := net.SplitHostPort(address)
-		args := append([]string{"-D", name, "-p", port, "--cluster_name=" + name, "--primary_conninfo=" + primary}, postgresFlags...)
+		args := append([]string{"-D", dirs[i], "-p", port, "--cluster_name=" + name, "--primary_conninfo=" + primary}, postgresFlags...)
+		if trial.Memory > 0 {
+			args = append(args, fmt.Sprintf("--shared_buffers=%dkB", trial.Memory/4>>10), "--wal_buffers=16MB", "--max_wal_size=4GB")
+		}
 		if err := servers.Start(ctx, name, filepath.Join(bin, "postgres"), append(args, trial.Settings.serverFlags()...)...); err != nil {
 			return nil, err
 		}
@@ -98,32 +103,46 @@ func startPostgres(ctx context.Context, trial Trial, servers *host.Servers) (loa
 	return newPostgresClient(ctx, control, trial.Settings)
 }
 
-// initPostgres makes the primary's directory, and copies it for the standbys.
-func initPostgres(ctx context.Context, bin string, servers *host.Servers) error {
+// initPostgres makes and fills the primary's directory, and copies it for the standbys.
+func initPostgres(ctx context.Context, bin string, trial Trial, servers *host.Servers) (dirs []string, _ error) {
+	disks := trial.Disks
+	if disks == nil {
+		disks = slices.Repeat([]string{trial.Dir}, replicas)
+	}
 	if os.Geteuid() == 0 {
 		// PostgreSQL refuses to run as root.
 		nobody, err := user.Lookup("nobody")
 		if err != nil {
-			return err
+			return nil, err
 		}
 		uid, _ := strconv.Atoi(nobody.Uid)
 		gid, _ := strconv.Atoi(nobody.Gid)
 		servers.User = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-		if err := os.Chown(servers.Dir, uid, gid); err != nil {
-			return err
+		for _, disk := range disks {
+			if err := os.Chown(disk, uid, gid); err != nil {
+				return nil, err
+			}
 		}
+	}
+	for i, disk := range disks {
+		dirs = append(dirs, filepath.Join(disk, fmt.Sprint("n", i)))
 	}
 	for _, step := range [][]string{
-		{filepath.Join(bin, "initdb"), "--no-sync", "--auth=trust", "--username=compare", "--locale=C", "n0"},
-		{"cp", "-a", "n0", "n1"},
-		{"cp", "-a", "n0", "n2"},
-		{"touch", "n1/standby.signal", "n2/standby.signal"},
+		{filepath.Join(bin, "initdb"), "--no-sync", "--auth=trust", "--username=compare", "--locale=C", dirs[0]},
+		{filepath.Join(bin, "postgres"), "--single", "-F", "-D", dirs[0], "--maintenance_work_mem=1GB", "--exit_on_error=on", "postgres"},
+		{"cp", "-a", dirs[0], dirs[1]},
+		{"cp", "-a", dirs[0], dirs[2]},
+		{"touch", dirs[1] + "/standby.signal", dirs[2] + "/standby.signal"},
+		// What the kernel has cached so far would not count against the servers' memory.
+		append([]string{"sh", "-c", `find "$@" -type f -size +1M -exec dd of={} oflag=nocache conv=notrunc,fdatasync count=0 \;`, "sh"}, dirs...),
 	} {
-		if output, err := servers.Command(ctx, step[0], step[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w: %s", strings.Join(step, " "), err, output)
+		cmd := servers.Command(ctx, step[0], step[1:]...)
+		cmd.Stdin = strings.NewReader(fmt.Sprintf(postgresSchema, load.Scatter, load.FirstParcel, int(load.FirstParcel)+trial.Aged-1))
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("%s: %w: %s", strings.Join(step, " "), err, output)
 		}
 	}
-	return nil
+	return dirs, nil
 }
 
 func checkStandbys(ctx context.Context, primary *pgx.Conn) error {

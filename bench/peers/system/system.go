@@ -42,6 +42,16 @@ func All() []*System {
 	}
 }
 
+// Aged returns the systems that can be measured on an old store, at their best known settings for that.
+func Aged() []*System {
+	return []*System{
+		{Name: "waybill", Rate: 150_000, Run: runWaybill, Settings: Settings{}},
+		// A connection waits for each read in turn, so it takes many.
+		{Name: "postgres", Rate: 20_000, Run: peer(startPostgres), Install: installPostgres,
+			Settings: Settings{"conns": "96", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--wal_compression": "lz4"}},
+	}
+}
+
 // Trial says what to run, and where.
 type Trial struct {
 	load.Config
@@ -49,6 +59,10 @@ type Trial struct {
 	// Bin holds the programs that bench/compare built, and Dir is empty.
 	Bin, Dir             string
 	ServerCPUs, LoadCPUs string
+	// Disks, if set, are an empty directory for each replica's data.
+	Disks []string
+	// Memory, if set, bounds each replica's memory, with the kernel's cache.
+	Memory uint64
 }
 
 // Result is what a trial measured.
@@ -63,7 +77,7 @@ type starter func(ctx context.Context, trial Trial, servers *host.Servers) (load
 
 func peer(start starter) func(context.Context, Trial) (Result, error) {
 	return func(ctx context.Context, trial Trial) (Result, error) {
-		servers := &host.Servers{Dir: trial.Dir, CPUs: trial.ServerCPUs}
+		servers := &host.Servers{Dir: trial.Dir, CPUs: trial.ServerCPUs, Limit: trial.Memory}
 		if percent, ok := trial.Settings["gogc"]; ok {
 			servers.Env = []string{"GOGC=" + percent}
 		}

@@ -51,6 +51,15 @@ func runWaybill(ctx context.Context, trial Trial) (Result, error) {
 		"--warmup", trial.Warmup.String(), "--duration", trial.Duration.String(), "--drain", "10s", "--check-time", "2s",
 		"--server-cpus", trial.ServerCPUs, "--load-cpus", trial.LoadCPUs,
 	}
+	if trial.Aged > 0 {
+		args = append(args, "--aged", strconv.Itoa(trial.Aged))
+	}
+	if trial.Disks != nil {
+		args = append(args, "--node-dirs", strings.Join(trial.Disks, ","))
+	}
+	if trial.Memory > 0 {
+		args = append(args, "--machine-memory", fmt.Sprint(trial.Memory), "--memory", fmt.Sprint(trial.Memory/5*4))
+	}
 	bench := host.Servers{Dir: trial.Dir, CPUs: trial.LoadCPUs}
 	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), append(args, trial.Settings.serverFlags()...)...)
 	var progress bytes.Buffer

@@ -46,6 +46,11 @@ func (m *Memory) Enter() []string {
 	return []string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, filepath.Join(m.dir, "cgroup.procs")}
 }
 
+// Add moves a process into the group. What it has used or started so far stays outside.
+func (m *Memory) Add(pid int) error {
+	return os.WriteFile(filepath.Join(m.dir, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0)
+}
+
 // Close removes the group. It allows a while for its processes to end.
 func (m *Memory) Close() error {
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(20 * time.Millisecond) {
