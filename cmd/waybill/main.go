@@ -85,6 +85,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Look after it:",
 		newStatusCommand(),
+		newConfigCommand(),
 		newNodeCommand(),
 		newShardCommand(),
 		newRefusedCommand(),

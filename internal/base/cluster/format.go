@@ -35,6 +35,7 @@ var revisions = [...]string{
 	"a read can ask for a record with the events of all its histories",
 	"the map has owner zones, keep-log, copy-rate and erase-within",
 	"a change logs its operations",
+	"the map says what replicas was raised from",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

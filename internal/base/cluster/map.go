@@ -51,6 +51,8 @@ type Map struct {
 	Founding   [][]NodeID  `json:"founding"`
 	// Generations is indexed by shard, and empty while all are in generation 0.
 	Generations []uint64 `json:"generations,omitempty"`
+	// ReplicasBefore has what Replicas was raised from, by the latest generation at the time.
+	ReplicasBefore map[uint64]int `json:"replicas_before,omitempty"`
 	// Recoveries are the lineage's steps after ID, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	// Answered has the run of each node that answered the last of them.

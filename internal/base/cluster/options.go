@@ -40,12 +40,12 @@ var Options = []Option{
 	},
 	{
 		"keep-outcomes", "the `time` for which an outcome can be looked up",
-		func(s *Settings) string { return spell(s.KeepOutcomes) },
+		func(s *Settings) string { return Spell(s.KeepOutcomes) },
 		func(s *Settings, text string) error { return setSpan(&s.KeepOutcomes, text) },
 	},
 	{
 		"keep-log", "the `time` for which the log is kept, for nodes and readers that fall behind",
-		func(s *Settings) string { return spell(s.KeepLog) },
+		func(s *Settings) string { return Spell(s.KeepLog) },
 		func(s *Settings, text string) error { return setSpan(&s.KeepLog, text) },
 	},
 	{
@@ -54,7 +54,7 @@ var Options = []Option{
 	},
 	{
 		"erase-within", "the `time` after which an erased record is in no file; at least keep-outcomes and keep-log",
-		func(s *Settings) string { return spell(s.EraseWithin()) }, setErasure,
+		func(s *Settings) string { return Spell(s.EraseWithin()) }, setErasure,
 	},
 }
 
@@ -74,7 +74,7 @@ func OptionNamed(name string) (Option, error) {
 }
 
 func setOwnerZones(s *Settings, text string) error {
-	if text == allZones || text == "" {
+	if text == allZones {
 		s.OwnerZones = ""
 		return nil
 	}
@@ -114,8 +114,8 @@ func setErasure(s *Settings, text string) error {
 	return setSpan(&s.ChosenErasure, text)
 }
 
-// spell leaves out the zeros at the end of 48h0m0s.
-func spell(d time.Duration) string {
+// Spell leaves out the zeros at the end of 48h0m0s.
+func Spell(d time.Duration) string {
 	switch text := d.String(); {
 	case d == 0 || d%time.Minute != 0:
 		return text

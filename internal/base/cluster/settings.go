@@ -49,7 +49,7 @@ func (s Settings) longestKept() time.Duration { return max(s.Window, s.KeepOutco
 func (s Settings) Check() error {
 	if s.ChosenErasure != 0 && s.ChosenErasure < s.longestKept() {
 		return fmt.Errorf("erase-within (%v) can't be less than keep-outcomes (%v), keep-log (%v) or the window (%v)",
-			spell(s.ChosenErasure), spell(s.KeepOutcomes), spell(s.KeepLog), spell(s.Window))
+			Spell(s.ChosenErasure), Spell(s.KeepOutcomes), Spell(s.KeepLog), Spell(s.Window))
 	}
 	return nil
 }
@@ -75,11 +75,11 @@ func (z Zones) Has(zone string) bool {
 	return z == ""
 }
 
-// CheckOn refuses zones in which no node stays. Such a name is nearly always misspelled.
+// CheckOn refuses zones that none of some nodes is in. Such a name is nearly always misspelled.
 func (z Zones) CheckOn(nodes []Node) error {
 	var known []string
 	for _, n := range nodes {
-		if !n.Draining && n.Zone != "" {
+		if n.Zone != "" {
 			known = append(known, n.Zone)
 		}
 	}

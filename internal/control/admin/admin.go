@@ -62,6 +62,8 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "nodes/undrain", h.setDraining(false))
 	route("POST", "nodes/do-without", h.doWithout)
 	route("DELETE", "nodes/{name}", h.remove)
+	route("GET", "config", h.settings)
+	route("POST", "config", h.set)
 	route("POST", "upgrade/finalize", h.finalize)
 	route("POST", "catalog/suspend", h.suspend)
 	route("POST", "catalog/rebuild", h.rebuild)

@@ -87,7 +87,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		j.nodes, j.calmSince = nodes, now
 	}
 	view := placement.View{
-		Nodes: nodes, Replicas: state.Replicas, MovesPerNode: j.cfg.MovesPerNode,
+		Nodes: nodes, Replicas: state.Replicas, OwnerZones: state.OwnerZones, MovesPerNode: j.cfg.MovesPerNode,
 		Slow:     nodesThatSay(seen, func(r cluster.Report) bool { return r.Slow }),
 		Full:     nodesThatSay(seen, func(r cluster.Report) bool { return len(r.NoRoomFor) > 0 }),
 		Capacity: capacities(seen), Dismissed: map[cluster.NodeID]bool{},

@@ -44,7 +44,7 @@ func newWorld(nodes int) *world {
 	for i := range nodes {
 		w.Nodes = append(w.Nodes, cluster.Node{ID: cluster.NodeID(i + 1), Zone: fmt.Sprint(i % 3)})
 	}
-	for _, set := range placement.Found(w.Nodes, w.Shards, w.Replicas) {
+	for _, set := range placement.Found(w.Nodes, w.Settings) {
 		w.Placements = append(w.Placements, cluster.Placement{Nodes: set})
 	}
 	w.Seats = placement.Seats(w.Nodes, nil, 3)

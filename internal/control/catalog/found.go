@@ -267,7 +267,7 @@ func (c *Catalog) firstState(roll []hello) *State {
 			ClientAddr: addr, PeerAddr: withPort(addr, peerPort),
 		})
 	}
-	s.Founding = placement.Found(s.Nodes, s.Shards, s.Replicas)
+	s.Founding = placement.Found(s.Nodes, s.Settings)
 	for _, nodes := range s.Founding {
 		s.Placements = append(s.Placements, cluster.Placement{Nodes: nodes})
 	}

@@ -17,8 +17,8 @@ import (
 //
 // Shards are dealt to as many copysets (groups of nodes) as there are nodes.
 // With 3 replicas each node is then in 3 copysets and has about 6 peers.
-func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
-	replicas = min(replicas, len(nodes))
+func Found(nodes []cluster.Node, settings cluster.Settings) [][]cluster.NodeID {
+	shards, replicas := settings.Shards, min(settings.Replicas, len(nodes))
 	copysets := min(shards, len(nodes))
 	zoneSizes := map[string]int{}
 	for _, n := range nodes {
@@ -46,16 +46,17 @@ func Found(nodes []cluster.Node, shards, replicas int) [][]cluster.NodeID {
 			placed[shard] = withFirst(set, first)
 		}
 	}
-	polish(nodes, placed, replicas)
-	for levelOwners(nodes, placed) {
+	polish(nodes, placed, View{Replicas: replicas, OwnerZones: settings.OwnerZones})
+	owners := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !settings.OwnerZones.Has(n.Zone) })
+	for levelOwners(owners, placed) {
 	}
 	return placed
 }
 
 // polish makes at once the changes that a balancer would start with, where the
 // numbers didn't divide evenly.
-func polish(nodes []cluster.Node, placed [][]cluster.NodeID, replicas int) {
-	v := View{Shards: make([]Shard, len(placed)), Replicas: replicas, MovesPerNode: len(placed)}
+func polish(nodes []cluster.Node, placed [][]cluster.NodeID, v View) {
+	v.Shards, v.MovesPerNode = make([]Shard, len(placed)), len(placed)
 	for _, n := range nodes {
 		v.Nodes = append(v.Nodes, Node{ID: n.ID, Zone: n.Zone})
 	}
@@ -109,6 +110,9 @@ func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeI
 // anything runs, a whole chain of transfers costs nothing.
 func levelOwners(nodes []cluster.Node, placed [][]cluster.NodeID) (changed bool) {
 	owns := map[cluster.NodeID][]int{}
+	for _, n := range nodes {
+		owns[n.ID] = nil
+	}
 	for shard, set := range placed {
 		owns[set[0]] = append(owns[set[0]], shard)
 	}
@@ -141,7 +145,8 @@ func nearestPoorer(start cluster.NodeID, owns map[cluster.NodeID][]int, placed [
 	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
 		for _, shard := range owns[queue[0]] {
 			for _, id := range placed[shard] {
-				if _, seen := reachedBy[id]; seen {
+				_, mayOwn := owns[id]
+				if _, seen := reachedBy[id]; seen || !mayOwn {
 					continue
 				}
 				reachedBy[id] = shard

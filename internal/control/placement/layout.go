@@ -26,6 +26,7 @@ type layout struct {
 type holder struct {
 	Node
 	held, owned int
+	mayOwn      bool
 	// share is the number of replicas that it would hold in an even layout.
 	share float64
 	// busy counts the copies that it is sending or receiving.
@@ -50,6 +51,7 @@ func newLayout(v View) *layout {
 			staying++
 		}
 	}
+	l.markOwnerZones()
 	l.replicas = min(v.Replicas, staying)
 	l.perZone = zoneLimit(zoneSizes, l.replicas)
 	for _, s := range l.Shards {
@@ -176,7 +178,7 @@ func (l *layout) move(shard int, from cluster.NodeID, to *holder) {
 		to.busy++
 		l.node(s.Owner).busy++
 	}
-	l.place(shard, nodes)
+	l.place(shard, l.ownerFirst(nodes))
 }
 
 func (l *layout) place(shard int, nodes []cluster.NodeID) {

@@ -28,7 +28,7 @@ const (
 func (l *layout) evenOwners() {
 	able := 0
 	for _, h := range l.nodes {
-		if h.Status == Up && !l.Slow[h.ID] {
+		if h.Status == Up && h.mayOwn && !l.Slow[h.ID] {
 			able++
 		}
 	}
@@ -49,8 +49,10 @@ func (l *layout) evenOwners() {
 	mean := idleLoad + meanLoad
 	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
 
-	for id := range l.Slow {
-		weights[id] = math.Inf(1)
+	for _, h := range l.nodes {
+		if l.Slow[h.ID] || !h.mayOwn {
+			weights[h.ID] = math.Inf(1)
+		}
 	}
 	transfers := map[cluster.NodeID]int{}
 	for _, i := range heaviestFirst {
@@ -59,7 +61,7 @@ func (l *layout) evenOwners() {
 		to := slices.MinFunc(s.Nodes, func(a, b cluster.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
 		weight, gap := base+s.Load, weights[from]-weights[to]
 		switch {
-		case !s.free() || l.node(to).Status != Up || l.Slow[from]:
+		case !s.free() || l.node(to).Status != Up || math.IsInf(weights[from], 1):
 		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
 		case gap < 2*weight-1e-6 || gap < tolerance:
 		case max(transfers[from], transfers[to]) >= transfersPerNode:

@@ -47,9 +47,10 @@ type Shard struct {
 
 // View is all that a plan is made from.
 type View struct {
-	Nodes    []Node
-	Shards   []Shard
-	Replicas int
+	Nodes      []Node
+	Shards     []Shard
+	Replicas   int
+	OwnerZones cluster.Zones
 	// Slow has the nodes that leave their shards to their peers for now.
 	Slow map[cluster.NodeID]bool
 	// Full has the nodes that have lately had no room for some shard. They keep what they hold, and get more only if no other node can take it.
@@ -76,6 +77,7 @@ type Change struct {
 func Next(v View) []Change {
 	l := newLayout(v)
 	waiting := l.repair()
+	waiting = l.homeOwners() || waiting
 	// A node that is briefly down would skew everyone's share.
 	someDown := slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Status == Down })
 	if !waiting && !someDown && !v.RepairOnly {

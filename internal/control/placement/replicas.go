@@ -7,11 +7,15 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// repair moves replicas off leaving nodes and out of crowded zones, and adds
-// those that are missing. It reports whether there was any such work.
+// repair moves replicas off leaving nodes and out of crowded zones, adds
+// those that are missing, and drops those that are too many. It reports whether there was any such work.
 func (l *layout) repair() (work bool) {
 	for i := range l.Shards {
 		s := &l.Shards[i]
+		if len(s.Nodes) > l.Replicas {
+			work = l.shrink(i) || work
+			continue
+		}
 		from, needed := l.defect(s)
 		if !needed {
 			continue
@@ -68,14 +72,19 @@ func (l *layout) defect(s *Shard) (from cluster.NodeID, needed bool) {
 	if s.Pinned {
 		return 0, false
 	}
+	stranded := l.strands(s, 0) && !slices.ContainsFunc(s.Nodes, func(id cluster.NodeID) bool { return l.crowded(s, id) })
 	for _, id := range s.Nodes {
 		h := l.node(id)
-		crowded := l.inZone(s, h.Zone, 0) > l.perZone
-		if crowded && (from == 0 || h.excess() > l.node(from).excess()) {
+		misplaced := l.crowded(s, id) || stranded
+		if misplaced && (from == 0 || h.excess() > l.node(from).excess()) {
 			from = id
 		}
 	}
 	return from, from != 0
+}
+
+func (l *layout) crowded(s *Shard, id cluster.NodeID) bool {
+	return l.inZone(s, l.node(id).Zone, 0) > l.perZone
 }
 
 // copying reports whether a shard is being copied to a node that will keep it.
@@ -100,17 +109,21 @@ func (l *layout) insteadOf(s *Shard, full cluster.NodeID, next *holder) *holder 
 // waiting costs less than a replica that has to move twice.
 func (l *layout) destination(s *Shard, from cluster.NodeID) *holder {
 	var best *holder
-	var bestCost [6]float64
+	var bestCost [7]float64
 	// A node with a full disk fails with all its shards. That is worse than to wait for one that may yet come back.
 	mayWait := from != 0 && !l.Dismissed[from]
+	strands := l.strands(s, from)
+	// Only for the sake of an owner zone is a replica moved that is otherwise well placed.
+	onlyHome := strands && from != 0 && l.node(from).Status != Leaving && !s.turnedAway(from) && !l.crowded(s, from)
 	for _, to := range l.nodes {
 		tight := !l.takes(to, mustShed)
-		if !l.fits(s, from, to) || tight && mayWait {
+		if !l.fits(s, from, to) || tight && mayWait || onlyHome && (!to.mayOwn || l.Full[to.ID]) {
 			continue
 		}
-		cost := [6]float64{
+		cost := [7]float64{
 			bit(l.Full[to.ID]),
 			bit(tight),
+			bit(strands && !to.mayOwn),
 			float64(max(0, to.held+1-to.ceiling())),
 			bit(to.busy >= l.MovesPerNode),
 			float64(l.newPeers(s, from, to.ID)),
@@ -170,7 +183,7 @@ func (l *layout) fill(to *holder, allowed func(from, to *holder) bool) (possible
 			}
 			for _, id := range s.Nodes {
 				from := l.node(id)
-				if !allowed(from, to) || !l.fits(s, id, to) {
+				if !allowed(from, to) || !l.fits(s, id, to) || !to.mayOwn && l.strands(s, id) {
 					continue
 				}
 				possible = true

@@ -20,13 +20,17 @@ type world struct {
 
 // newWorld founds a cluster whose nodes are in the given zones.
 func newWorld(t require.TestingT, zones []int, shards, replicas int) *world {
-	w := &world{t: t, View: View{Replicas: replicas, MovesPerNode: 8}}
+	return newWorldWith(t, zones, cluster.Settings{Shards: shards, Replicas: replicas})
+}
+
+func newWorldWith(t require.TestingT, zones []int, settings cluster.Settings) *world {
+	w := &world{t: t, View: View{Replicas: settings.Replicas, OwnerZones: settings.OwnerZones, MovesPerNode: 8}}
 	w.add(zones...)
 	var nodes []cluster.Node
 	for _, n := range w.Nodes {
 		nodes = append(nodes, cluster.Node{ID: n.ID, Zone: n.Zone})
 	}
-	for _, set := range Found(nodes, shards, replicas) {
+	for _, set := range Found(nodes, settings) {
 		w.Shards = append(w.Shards, Shard{Nodes: set, Owner: set[0]})
 	}
 	return w
@@ -72,7 +76,7 @@ func (w *world) start(c Change) {
 	added := slices.DeleteFunc(slices.Clone(c.Nodes), func(id cluster.NodeID) bool { return slices.Contains(s.Nodes, id) })
 	require.NotZero(w.t, s.Owner, "a shard with no owner was moved")
 	require.LessOrEqual(w.t, len(added), 1)
-	require.GreaterOrEqual(w.t, len(c.Nodes), len(s.Nodes))
+	require.GreaterOrEqual(w.t, len(c.Nodes), min(len(s.Nodes), max(w.Replicas, len(s.Nodes)-1)))
 	require.Len(w.t, slices.Compact(slices.Sorted(slices.Values(c.Nodes))), len(c.Nodes))
 	if len(added) == 0 {
 		w.handed++

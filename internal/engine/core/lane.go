@@ -103,6 +103,7 @@ func (l *lane) run() {
 func (l *lane) takeConditions() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
+	l.shards.Owners.Policy.KeepOutcomes = c.layout.KeepOutcomes
 	l.shards.Owners.Origins.Use(c.layout)
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.Legacy = c.legacy()

@@ -15,7 +15,8 @@ import (
 // slack is how far, in µs, the time may outrun the stopwatch before that is skipped. Nodes' times differ by less.
 const slack = 1_000_000
 
-// Policy says how long ids and their outcomes last.
+// Policy says how long ids and their outcomes last. KeepOutcomes may differ from one step to the next, as it
+// can be changed, and owners hear of that at different times. Only what they log counts.
 type Policy struct {
 	Window       time.Duration
 	KeepOutcomes time.Duration
@@ -61,10 +62,27 @@ func (p Policy) Advance(t *entry.Times, s *Step) {
 	t.Time, t.Skipped, t.Excess = t.Time+step, t.Skipped+skip+owed, uint32(excess-skip)
 
 	t.Horizon = trail(t.Horizon, &t.HorizonGap, t.Time, minus(step, s.Jumped), window)
-	t.KeptFrom = min(trail(t.KeptFrom, &t.KeptGap, t.Time, minus(step, skip+owed), kept), t.Horizon)
+	counted := holdBack(t, step, minus(step, skip+owed), kept)
+	t.KeptFrom = min(trail(t.KeptFrom, &t.KeptGap, t.Time, counted, kept), t.Horizon)
 	if t.Fence <= t.KeptFrom {
 		t.Fence, t.Lost = 0, 0
 	}
+}
+
+// keptFor returns the most time that may have counted since KeptFrom.
+func keptFor(t *entry.Times) uint64 { return minus(t.Time, t.KeptFrom+t.KeptGap.To-t.KeptGap.From) }
+
+// holdBack returns how much of a step's counted time moves KeptFrom. Once outcomes are to be kept for longer, it stands still until
+// the difference has counted. To wait for the time alone would let a wrong clock end the wait. Meanwhile all gaps join the latest.
+func holdBack(t *entry.Times, step, counted, span uint64) uint64 {
+	age := minus(keptFor(t), step)
+	if age >= span || t.KeptFrom == 0 {
+		return counted
+	}
+	if counted < step {
+		t.KeptGap = entry.Gap{From: t.KeptFrom + age + counted, To: t.Time}
+	}
+	return minus(counted, span-age)
 }
 
 // trail moves an edge on by the time that has counted. If that leaves it more than its span behind, the difference is a gap,
@@ -86,6 +104,9 @@ func Resume(t *entry.Times, now uint64) {
 	outage := minus(now, t.Time)
 	if t.Time += outage; t.Horizon != 0 {
 		t.Horizon, t.Skipped = t.Horizon+outage, t.Skipped+outage
+		if t.KeptGap.To == 0 && outage > 0 && !t.Unmetered {
+			t.KeptGap = entry.Gap{From: t.Time - outage, To: t.Time}
+		}
 	}
 }
 
@@ -95,5 +116,5 @@ func (p Policy) IsYoung(seq uint64, t *entry.Times) bool {
 		return true
 	}
 	window, kept := p.spans()
-	return seq >= t.KeptFrom+kept-window
+	return seq >= t.KeptFrom+minus(min(kept, keptFor(t)), window)
 }

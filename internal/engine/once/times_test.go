@@ -103,3 +103,34 @@ func TestAnIdleShardOfAnOldFormatKeepsItsDeadlines(t *testing.T) {
 	s.Advance(&s.Times, &Step{Now: s.Time, Reached: stopped, Owed: minute})
 	require.Equal(t, stopped-minute, s.Odometer(), "that is owed only once")
 }
+
+func TestKeepingMoreRevivesNothingAndOutlastsWrongClocks(t *testing.T) {
+	for _, leaps := range []int{0, 1, 5} {
+		s := newTimed()
+		keptFrom, id := s.KeptFrom, s.Time
+		s.KeepOutcomes = 10 * time.Hour
+		for i := range 10 {
+			if i < leaps {
+				s.step(day, 0, 0)
+			}
+			require.Equal(t, i == 0, s.IsYoung(id, &s.Times))
+			require.Equal(t, keptFrom, s.KeptFrom)
+			s.run(hour)
+		}
+		require.Less(t, s.KeptFrom, id)
+		s.run(6 * hour)
+		s.requireUsual(t)
+	}
+}
+
+func TestKeepingLessGivesEveryIDTheNewTimeOrItsOld(t *testing.T) {
+	s := newTimed()
+	s.KeepOutcomes = 10 * time.Hour
+	s.run(10 * hour)
+	keptFrom := s.KeptFrom
+	s.KeepOutcomes = time.Hour
+	s.run(hour)
+	require.Equal(t, keptFrom+hour, s.KeptFrom)
+	s.run(20 * minute)
+	s.requireUsual(t)
+}

@@ -94,7 +94,7 @@ func (r roster) tooFew() bool {
 		}
 	}
 	// A cluster may have fewer nodes than it wants replicas.
-	whole := min(r.env.Map.Replicas, len(r.env.Map.Nodes))
+	whole := min(r.env.Map.ReplicasToOpen(r.state.Replica.Generation()), len(r.env.Map.Nodes))
 	return r.state.Replica.Generation() > 0 && voters/2 < whole/2
 }
 

@@ -22,7 +22,7 @@ func (r roster) rank() int {
 	return rank
 }
 
-// byPreference returns the members with the preferred owner first. The rest
+// byPreference returns the members with the preferred owner first, and then those in owner zones. Equals
 // take turns from shard to shard, so that a dead node's shards are shared out.
 func (r roster) byPreference() []membership.Member {
 	target := r.target().Nodes
@@ -35,13 +35,16 @@ func (r roster) byPreference() []membership.Member {
 func (r roster) preference(node cluster.NodeID, target []cluster.NodeID) int {
 	i := slices.Index(target, node)
 	if i < 0 {
-		return 2 * len(target)
+		return 4 * len(target)
 	}
 	if i > 0 {
 		i = 1 + (i+int(r.mixedShard()))%(len(target)-1)
+		if !r.env.Map.InOwnerZone(node) {
+			i += len(target)
+		}
 	}
 	if r.isSlow(node) {
-		i += len(target)
+		i += 2 * len(target)
 	}
 	return i
 }

@@ -28,7 +28,7 @@ func (w *world) found() {
 		m.crystal.rate = m.rate
 		w.machines = append(w.machines, m)
 		if m.member {
-			layout.Nodes = append(layout.Nodes, cluster.Node{ID: m.id, Name: m.String(), FoundingDisk: m.disk.id})
+			layout.Nodes = append(layout.Nodes, cluster.Node{ID: m.id, Name: m.String(), Zone: w.shape.zoneOf(m.id), FoundingDisk: m.disk.id})
 			w.after(w.dice.upTo(time.Second), m.start)
 		}
 	}
@@ -93,13 +93,13 @@ func (w *world) shuffledNodes() []cluster.NodeID {
 	return ids
 }
 
-func (w *world) drawPlacement() []cluster.NodeID { return w.shuffledNodes()[:w.shape.replicas] }
+func (w *world) drawPlacement() []cluster.NodeID { return w.shuffledNodes()[:w.layout().Replicas] }
 
 func (w *world) join(m *machine) {
 	w.logf("%v joins", m)
 	m.member = true
 	w.edit(func(layout *cluster.Map) {
-		layout.Nodes = append(layout.Nodes, cluster.Node{ID: m.id, Name: m.String()})
+		layout.Nodes = append(layout.Nodes, cluster.Node{ID: m.id, Name: m.String(), Zone: w.shape.zoneOf(m.id)})
 	})
 	m.start()
 }

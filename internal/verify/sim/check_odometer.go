@@ -126,7 +126,8 @@ func (w *world) checkPace(l *ledger, e *loggedEntry, made time.Duration) {
 		}
 	}
 	pass("horizon", &s.horizon, e.times.Horizon, w.shape.window)
-	pass("oldest outcome", &s.keptFrom, e.times.KeptFrom, w.shape.keepOutcomes)
+	_, kept := w.outcomesKept(0)
+	pass("oldest outcome", &s.keptFrom, e.times.KeptFrom, kept)
 }
 
 // madeAfter returns when the latest of an entry's writes was first sent, or 0 if it has none.

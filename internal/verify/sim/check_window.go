@@ -18,20 +18,25 @@ type stamp struct {
 	lag time.Duration
 	// follows is the latest time of an acknowledged write that the seq may have been taken from.
 	follows uint64
+	// revision is that of the oldest map that a node had.
+	revision uint64
 }
 
 func (w *world) stamp(seq uint64) stamp {
 	_, told := w.clusterTimes()
 	// Half the grace is left for steering and drift.
 	timely := told != 0 && seq+uint64(w.shape.grace().Microseconds())/2 >= w.frontier()
-	return stamp{sent: w.now, timely: timely, lag: min(max(-w.ahead(seq), 0), w.shape.lease()), follows: min(seq, w.time.acknowledged)}
+	return stamp{
+		sent: w.now, timely: timely, lag: min(max(-w.ahead(seq), 0), w.shape.lease()),
+		follows: min(seq, w.time.acknowledged), revision: w.oldestRevision(),
+	}
 }
 
 func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 	wr, lasts := a.write, w.shape.window
 	lookUp := a.request.GetOutcome() != nil
 	if lookUp {
-		lasts = w.shape.keepOutcomes
+		lasts, _ = w.outcomesKept(wr.stamp.revision)
 	}
 	age, seqAge := w.now-wr.stamp.sent, -w.ahead(wr.request.Seq)
 	reached := w.mayBeAhead()

@@ -232,7 +232,7 @@ func (w *world) moveShard(*machine) {
 	if w.dice.chance(0.3) {
 		w.after(w.dice.upTo(3*time.Second), func() {
 			destroyed := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.destroyed })
-			if !w.calm && !destroyed {
+			if !w.calm && !destroyed && len(before) == w.layout().Replicas {
 				w.reach(MoveUndone)
 				w.place(shard, before...)
 			}
@@ -248,7 +248,7 @@ func (w *world) joinNext(*machine) {
 	}
 }
 
-func (w *world) hasSpareNode() bool { return len(w.layout().Nodes) > w.shape.replicas }
+func (w *world) hasSpareNode() bool { return len(w.layout().Nodes) > w.layout().Replicas }
 
 func (w *world) drainIfRoom(m *machine) {
 	if w.hasSpareNode() {

@@ -117,6 +117,21 @@ var plantedTimeBugs = []plantedBug{
 		old:  "minus(step, skip+owed), kept)", new: "step, kept)",
 	},
 	{
+		name: "owners-keep-the-first-setting", breaks: FullWindow, seeds: SettingSeeds,
+		file: "engine/core/lane.go",
+		old:  "l.shards.Owners.Policy.KeepOutcomes = c.layout.KeepOutcomes", new: "",
+	},
+	{
+		name: "keeping-more-goes-by-cluster-time", breaks: FullWindow, seeds: SettingSeeds,
+		file: "engine/once/times.go",
+		old:  "age >= span || t.KeptFrom == 0", new: "true",
+	},
+	{
+		name: "keeping-more-revives-ids", breaks: TrueRefusals, seeds: SettingSeeds,
+		file: "engine/once/times.go",
+		old:  "max(at, min(next, due))", new: "min(next, due)",
+	},
+	{
 		name: "new-gap-replaces-the-old", breaks: FullWindow, script: "TestOutcomesGoThoughOutagesKeepComing",
 		file: "engine/once/times.go",
 		old:  "next < due && gap.To == 0", new: "next < due",

@@ -14,6 +14,8 @@ type shape struct {
 	// The nodes after the founders may join later.
 	nodes, founders, replicas, shards int
 	window, keepOutcomes              time.Duration
+	// zoned deals the nodes to three zones.
+	zoned bool
 
 	segmentSize, checkpointSize int64
 	retainedLog                 uint64

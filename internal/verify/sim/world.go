@@ -72,6 +72,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds {
 		return runFork(seed, log)
 	}
+	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= SettingSeeds {
+		return runWithSettings(seed, log)
+	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	if seed%3 == 1 {
