@@ -164,7 +164,7 @@ func (l *lane) poll() {
 // collect hands what a run left behind to the core. It runs between lanes' runs.
 func (l *lane) collect() error {
 	c := l.core
-	l.startLoads()
+	l.collectLoads()
 	l.collectDeliveries()
 	c.queue.Collect(l.allowance)
 	l.collectWishes()

@@ -6,35 +6,91 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
+// A round's reads of the store are joined into jobs. A job takes one thread, and
+// its reads go to the disk together. It ends with the slowest, so only like ones share a job.
+type effort int
+
+const (
+	// oneHead is what a write waits for: one read of the disk.
+	oneHead effort = iota
+	// fewPacks is for pages of histories, completion records and follow-ups.
+	fewPacks
+	// scan may read megabytes in order. No call waits for it.
+	scan
+	efforts
+)
+
+var loadsPerJob = [efforts]int{oneHead: 64, fewPacks: 16, scan: 8}
+
+// maxScanJobs leaves most of the host's threads to the calls.
+const maxScanJobs = 8
+
 // load is an owner's read of the store.
 type load struct {
-	slot *slot
-	read func(state.Reader) error
-	done func()
+	slot   *slot
+	effort effort
+	read   func(state.Reader) error
+	done   func()
+}
+
+// loads are those of all lanes that are in no job yet.
+type loads struct {
+	waiting [efforts][]load
+	jobs    [efforts]int
+}
+
+func (l *lane) queueHead(shard uint32, read func(state.Reader) error, done func()) {
+	l.queue(load{l.slot(shard), oneHead, read, done})
 }
 
 func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
-	s := l.core.slots[shard]
-	s.loading++
-	l.loads = append(l.loads, load{slot: s, read: read, done: done})
+	l.queue(load{l.slot(shard), fewPacks, read, done})
 }
 
-// startLoads joins a few reads into each job. One each would cost more than most
-// reads do, and one for all would have them wait for the disk in turn.
-func (l *lane) startLoads() {
-	const loadsPerJob = 8
-	for loads := range slices.Chunk(l.loads, loadsPerJob) {
-		readAll := func() error {
-			for _, load := range loads {
-				if err := load.read(l.core.config.Store); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		l.core.host.Load(readAll, func() { l.loaded = append(l.loaded, loads...) })
+func (l *lane) queueScan(shard uint32, read func(state.Reader) error, done func()) {
+	l.queue(load{l.slot(shard), scan, read, done})
+}
+
+func (l *lane) queue(load load) {
+	load.slot.loading++
+	l.loads = append(l.loads, load)
+}
+
+// collectLoads runs between lanes' runs.
+func (l *lane) collectLoads() {
+	waiting := &l.core.loads.waiting
+	for _, load := range l.loads {
+		waiting[load.effort] = append(waiting[load.effort], load)
 	}
-	l.loads = nil
+	l.loads = emptied(l.loads)
+}
+
+func (c *Core) startLoads() {
+	for effort := range efforts {
+		waiting, started := c.loads.waiting[effort], 0
+		for job := range slices.Chunk(waiting, loadsPerJob[effort]) {
+			if effort == scan && c.loads.jobs[scan] == maxScanJobs {
+				break
+			}
+			c.startLoadJob(effort, slices.Clone(job))
+			started += len(job)
+		}
+		c.loads.waiting[effort] = slices.Delete(waiting, 0, started)
+	}
+}
+
+func (c *Core) startLoadJob(effort effort, job []load) {
+	c.loads.jobs[effort]++
+	read := func() error {
+		return c.config.Store.Together(len(job), func(i int, store state.Reader) error { return job[i].read(store) })
+	}
+	c.host.Load(read, func() {
+		c.loads.jobs[effort]--
+		for _, load := range job {
+			l := load.slot.lane
+			l.loaded = append(l.loaded, load)
+		}
+	})
 }
 
 // finishLoads gives the owners what has been read for them.

@@ -161,6 +161,7 @@ func (c *Core) runLanes() error {
 			return err
 		}
 	}
+	c.startLoads()
 	return nil
 }
 

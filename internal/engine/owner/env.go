@@ -24,8 +24,9 @@ type Env struct {
 	Records once.Records
 	WarmUp  WarmUp
 	Limits  *limit.Table
-	// Load runs read on another goroutine, and later done on this one.
-	Load func(shard uint32, read func(state.Reader) error, done func())
+	// Load runs read on another goroutine, and later done on this one. LoadHead is for a
+	// single head, and Scan for long reads that no call waits for. None waits for another kind.
+	Load, LoadHead, Scan func(shard uint32, read func(state.Reader) error, done func())
 	// Lacks is state.Store's.
 	Lacks func(shard uint32, key string) bool
 	// Route describes an owned shard.

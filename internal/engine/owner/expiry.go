@@ -57,7 +57,7 @@ func (o *Owner) patrolDeadlines() {
 		due, err = store.Due(o.shard, after, now, page)
 		return err
 	}
-	o.load(read, func() {
+	o.scan(read, func() {
 		if p.reading = false; o.env.Limits.Reached(limit.PatrolRecords, len(due)) {
 			p.after = due[page-1]
 		} else {

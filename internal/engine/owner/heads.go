@@ -206,7 +206,7 @@ func (o *Owner) loadHead(h *head, t *task) {
 		loaded.latest, err = store.Head(o.shard, key)
 		return err
 	}
-	o.load(read, func() { o.headLoaded(loaded) })
+	o.env.LoadHead(o.shard, read, o.unlessResigned(func() { o.headLoaded(loaded) }))
 	o.considerWarmUp()
 }
 

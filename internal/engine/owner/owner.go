@@ -235,9 +235,18 @@ func anyCall(*call.Call) bool { return true }
 
 // load reads the store off this goroutine. The result is dropped if the owner has resigned.
 func (o *Owner) load(read func(state.Reader) error, done func()) {
-	o.env.Load(o.shard, read, func() {
+	o.env.Load(o.shard, read, o.unlessResigned(done))
+}
+
+// scan is load for a long read.
+func (o *Owner) scan(read func(state.Reader) error, done func()) {
+	o.env.Scan(o.shard, read, o.unlessResigned(done))
+}
+
+func (o *Owner) unlessResigned(done func()) func() {
+	return func() {
 		if !o.resigned {
 			done()
 		}
-	})
+	}
 }

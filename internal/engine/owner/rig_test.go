@@ -64,6 +64,7 @@ func newRig(t testing.TB) *rig {
 			r.loads = append(r.loads, load{read, done})
 		},
 	}
+	r.env.LoadHead, r.env.Scan = r.env.Load, r.env.Load
 	r.owner = owner.New(r.env, 0, r.applied)
 	return r
 }

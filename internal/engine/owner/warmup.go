@@ -59,7 +59,7 @@ func (o *Owner) considerWarmUp() {
 		latest, err = store.Latest(o.shard, env.WarmUp.Size)
 		return err
 	}
-	env.Load(o.shard, read, func() {
+	env.Scan(o.shard, read, func() {
 		env.warmUps--
 		if !o.resigned {
 			o.warm(latest)

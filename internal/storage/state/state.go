@@ -115,6 +115,10 @@ type Checkpoint struct {
 type Store interface {
 	Reader
 
+	// Together runs reads 0 to n-1, whose waits for the disk then overlap. They take turns on one
+	// thread, so none may wait for another. Each gets a Reader that is good until it returns.
+	Together(n int, read func(i int, r Reader) error) error
+
 	// Apply adds a committed, well-formed log entry to a shard. It does not keep
 	// data, and is expected not to wait for the disk. Calls for different
 	// shards may be concurrent.

@@ -45,7 +45,7 @@ func (s *realStore) checkNotLost(shard uint32) {
 // Head implements state.Reader.
 func (s *realStore) Head(shard uint32, key string) ([]byte, error) {
 	s.checkNotLost(shard)
-	got, err := s.real.Head(shard, key)
+	got, err := s.reader.Head(shard, key)
 	if want, _ := s.model.Head(shard, key); err == nil && !reflect.DeepEqual(got, want) {
 		s.differs("the head of "+key, got, want)
 	}
@@ -65,7 +65,7 @@ func (s *realStore) Latest(shard uint32, limit int) ([]state.Head, error) {
 
 // Events implements state.Reader. Where the model lacks an event, the record was erased, and any answer is right.
 func (s *realStore) Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error) {
-	got, err := s.real.Events(shard, key, field, first, last)
+	got, err := s.reader.Events(shard, key, field, first, last)
 	want, erased := s.model.Events(shard, key, field, first, last)
 	if answered := err == nil || errors.Is(err, state.ErrNoEvent); answered && erased == nil && !slices.EqualFunc(got, want, (*api.Event).EqualVT) {
 		s.differs("the history of "+key, got, want)
@@ -75,7 +75,7 @@ func (s *realStore) Events(shard uint32, key, field string, first, last uint64) 
 
 // Find implements state.Reader.
 func (s *realStore) Find(shard uint32, query state.Query) (state.Found, error) {
-	got, err := s.real.Find(shard, query)
+	got, err := s.reader.Find(shard, query)
 	if err != nil || query.Seq < s.keptFrom[shard] {
 		return got, err
 	}

@@ -44,7 +44,9 @@ func (s *shape) useRealStore(d dice) {
 type realStore struct {
 	process *process
 	real    *store.Store
-	model   *state.Memory
+	// reader is real, or what that has given one of the reads that run together.
+	reader state.Reader
+	model  *state.Memory
 	// keptFrom is by shard. The model has no completion records below it, and the real store may have.
 	keptFrom map[uint32]uint64
 	lost     map[uint32]bool
@@ -70,7 +72,7 @@ func (p *process) openStore() (state.Store, state.Checkpoint, error) {
 	if err != nil {
 		return nil, found, err
 	}
-	s.real, p.store = real, s
+	s.real, s.reader, p.store = real, real, s
 	w.stores = append(w.stores, s)
 	// Closing writes, so it must wait until the crash has taken its image of the disk.
 	p.atEnd = append(p.atEnd, func() { w.after(0, s.close) })
