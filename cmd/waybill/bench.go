@@ -75,6 +75,7 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 			defer regions.Close()
+			b.load.Regions = &rig.Clients{Regions: regions, Routes: *b.routes}
 			b.cluster.Customize = func(index int, spec *devcluster.Spec) {
 				spec.MoveTo(regions.Enter(index%rig.RegionCount), rig.RegionAddr(index%rig.RegionCount))
 			}

@@ -36,6 +36,9 @@ func newDrillCommand() *cobra.Command {
 			if config.Regions, err = routes(); err != nil {
 				return usageError(cmd, err)
 			}
+			if config.Regions != nil && config.Scenario != "regions" {
+				config.Regions.Spread = false
+			}
 			if isolate && !rig.Isolated() {
 				code, err := rig.Isolate(cmd.Context())
 				if err == nil {

@@ -20,7 +20,7 @@ func addRegionFlags(flags *pflag.FlagSet) func() (*rig.Routes, error) {
 	flags.Float64Var(&routes.Loss, "loss", 0, "regions: share of the packets between them that are lost")
 	flags.IntVar(&routes.MTU, "mtu", routes.MTU, "regions: the largest packet between them")
 	flags.StringVar(&routes.Congestion, "congestion", routes.Congestion, "regions: TCP's congestion control between them")
-	home := flags.String("home", "a", "regions: where the clients are")
+	home := flags.String("home", "", "regions: where the clients are (default: in all three for bench and the scenario regions, else in a)")
 	return func() (*rig.Routes, error) {
 		if !flags.Changed("regions") {
 			for _, name := range []string{"loss", "mtu", "congestion", "home"} {
@@ -30,7 +30,8 @@ func addRegionFlags(flags *pflag.FlagSet) func() (*rig.Routes, error) {
 			}
 			return nil, nil
 		}
-		if routes.Home = strings.Index("abc", *home); len(*home) != 1 || routes.Home < 0 {
+		routes.Spread = *home == ""
+		if routes.Home = strings.Index("abc", *home); len(*home) > 1 || routes.Home < 0 {
 			return nil, errors.New("--home is a, b or c")
 		}
 		return &routes, routes.Check()

@@ -73,6 +73,8 @@ func (c *Config) check() error {
 		return errors.New("the fault upgrade and --old-program go together")
 	case c.OldBinary != "" && !filepath.IsAbs(c.OldBinary):
 		return errors.New("--old-program must be an absolute path")
+	case (c.Scenario == "regions") != (c.Regions != nil && c.Regions.Spread):
+		return errors.New("the scenario regions needs --regions, and takes no --home")
 	case c.Scenario != "" && len(c.Faults) > 0:
 		return errors.New("give a scenario or faults, not both")
 	}

@@ -76,6 +76,11 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 	if err := d.fleet.start(ctx); err != nil {
 		return nil, err
 	}
+	if d.scenario.prepare != nil {
+		if err := d.scenario.prepare(&strike{drill: d, ctx: ctx}); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.lookForRoom(ctx); err != nil {
 		return nil, err
 	}
@@ -117,6 +122,9 @@ func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
 	config.Scanners = d.Clients - config.Hubs
 	config.Nodes, config.FollowUps = d.usageSources(), d.FollowUps
+	if d.Regions != nil && d.Regions.Spread {
+		config.Regions = d.clients
+	}
 	return config
 }
 

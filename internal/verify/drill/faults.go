@@ -73,6 +73,11 @@ var namedKinds = []*kind{
 	{"region-cut", "with --regions: cut a region off from the others, and from the clients", 10 * second, needsRegions, (*strike).regionCut},
 	{"region-death", "the same, and kill -9 its nodes", 10 * second, needsRegions, (*strike).regionDeath},
 	{"region-detour", "with --regions: make a region's routes 60 ms longer", 10 * second, needsRegions, (*strike).regionDetour},
+	{"region-outage", "with --regions: cut a region off for 25 s, and wait until it has its shards again", 45 * second, needsRegions, (*strike).regionOutage},
+	{"region-blackout", "the same, and it loses power", 50 * second, needsRegions | needsVolume, (*strike).regionBlackout},
+	{"regions-lossy", "with --regions: lose 0.1% of the packets between them for 15 s", 15 * second, needsRegions, (*strike).regionsLossy},
+	{"regions-calm", "with --regions: do no harm for as long", 15 * second, needsRegions, (*strike).regionsCalm},
+	{"replicas", "go to 5 replicas and back, with kills or cuts in the middle", 60 * second, 0, (*strike).changeReplicas},
 }
 
 // Help lists the faults and the scenarios.

@@ -43,6 +43,7 @@ type fleet struct {
 	cluster  *devcluster.Cluster
 	firewall *rig.Firewall
 	regions  *rig.Regions
+	clients  *rig.Clients
 	// using is what the chosen faults need and this machine has. lacking says why the rest is missing.
 	using   means
 	lacking map[means]error
@@ -75,6 +76,7 @@ func newFleet(config *Config, kinds []*kind, find func(string, ...any)) *fleet {
 	} else {
 		f.regions, f.lacking[needsRegions] = rig.NewRegions(*config.Regions)
 		f.lacking[needsFirewall] = errInRegions
+		f.clients = &rig.Clients{Regions: f.regions, Routes: *config.Regions}
 	}
 	if wanted&needsGate != 0 {
 		f.lacking[needsGate] = f.tryGate()

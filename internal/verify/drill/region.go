@@ -16,7 +16,11 @@ var (
 // farRegion draws a region that the clients are not in, and returns it and its nodes.
 func (s *strike) farRegion() (region int, nodes []*node) {
 	region = (s.Regions.Home + 1 + s.random.IntN(rig.RegionCount-1)) % rig.RegionCount
-	return region, slices.DeleteFunc(s.members(), func(n *node) bool { return ip(n) != rig.RegionAddr(region) })
+	return region, s.nodesIn(region)
+}
+
+func (f *fleet) nodesIn(region int) []*node {
+	return slices.DeleteFunc(f.members(), func(n *node) bool { return ip(n) != rig.RegionAddr(region) })
 }
 
 func (s *strike) regionCut() error {

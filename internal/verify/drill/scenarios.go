@@ -25,6 +25,8 @@ type scenario struct {
 	script []string
 	watch  func(ctx context.Context, d *drill, end time.Time)
 	shape  func(*load.Config)
+	// prepare runs before any load.
+	prepare func(*strike) error
 	// figures measures what the faults did not measure themselves.
 	figures func(*outcome) []figure
 }
@@ -89,6 +91,11 @@ var scenarios = []scenario{
 	{
 		name: "zone", about: "the longest wait after each way to lose a zone (give --nodes 6 or more)",
 		script: strings.Fields("zone-kill zone-death zone-cut"), figures: (*outcome).failoverFigures,
+	},
+	{
+		name: "regions", about: "clients in three regions and owners in two, through a region's loss and return (give --regions)",
+		script:  strings.Fields("regions-calm regions-lossy region-outage region-blackout replicas"),
+		prepare: (*strike).gatherOwners, figures: (*outcome).regionFigures,
 	},
 }
 

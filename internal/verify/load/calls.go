@@ -69,6 +69,7 @@ func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt
 		wait = meter.Never
 	}
 	r.meter.Record(s.group(a), a.due(), wait, err == nil)
+	s.recordRoute(a, w.Target, wait)
 
 	s.mu.Lock()
 	s.counts.count(s.bad, receipt.Attempts, err)
@@ -128,6 +129,6 @@ func (s *seat) record(a arrival, call span, attempts int, request *api.Request, 
 	zero := s.run.zero
 	s.run.trace.Record(trace.Exchange{
 		Kind: trace.Call, Due: zero.Add(a.due()), Sent: zero.Add(call.began), Received: zero.Add(call.ended),
-		BadLink: s.bad, Attempts: attempts, Request: request, Response: response,
+		BadLink: s.onBadLink(a), Attempts: attempts, Request: request, Response: response,
 	})
 }

@@ -28,6 +28,8 @@ type Config struct {
 	TLS     *tls.Config
 	// Token is shared by all the clients, so it must be issued for that many.
 	Token string
+	// Regions, if set, are where the clients dial from.
+	Regions Regions
 
 	// Part, from 0 to Parts-1, is the share of the run that this process takes.
 	Part int

@@ -147,7 +147,7 @@ func (s *seat) dial(ctx context.Context, seed uint64) (*member, error) {
 	r := s.run
 	tap := link.New(link.Config{Bad: s.bad, Crude: s.crude, Seed: seed, Findings: r.findings, Trace: r.trace})
 	conn, err := r.dial(ctx, client.Config{
-		Name: fmt.Sprintf("%s-%d", s.crowd.name, s.number), Direct: s.crowd.direct, Tap: tap,
+		Name: fmt.Sprintf("%s-%d", s.crowd.name, s.number), Direct: s.crowd.direct, Tap: tap, Dialer: s.dialer(),
 		MaxInFlight: s.crowd.inFlight, MaxQueued: max(4096, 2*s.crowd.inFlight),
 	})
 	if err != nil {
@@ -164,7 +164,7 @@ func (r *run) dial(ctx context.Context, config client.Config) (*client.Client, e
 	config.Name, config.ReportExpired = r.clientName(config.Name), true // The window is one of the things to check.
 	config.Addrs, config.TLS, config.Token = r.addresses(), r.TLS, r.Token
 	if r.TLS != nil {
-		config.Dialer = r.turns.dial
+		config.Dialer = r.turns.before(config.Dialer)
 	}
 	return client.Dial(ctx, config)
 }

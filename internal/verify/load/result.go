@@ -37,6 +37,7 @@ type Result struct {
 	Retried Retried       `json:"retried"`
 	Final   Final         `json:"final_check"`
 	Aging   *Aging        `json:"aging,omitempty"`
+	Routes  []Route       `json:"routes,omitempty"`
 
 	Nodes      []usage.Report `json:"nodes"`
 	Generators []usage.Report `json:"generators"`

@@ -38,6 +38,7 @@ type run struct {
 	landings landings
 	doubts   doubts
 	turns    turns
+	routes   routes
 	// These belong to an aged run. disk has the first and the last sample, or none.
 	filledIn time.Duration
 	disk     []usage.DiskSample
@@ -105,6 +106,9 @@ func (r *run) prepare() (err error) {
 // play returns once every client is closed, with all but the final check in the result.
 func (r *run) play(ctx context.Context) (*Result, error) {
 	err := r.connect(ctx)
+	if err == nil && r.Regions != nil {
+		err = r.findOwners(ctx)
+	}
 	if err == nil && r.FollowUps {
 		err = r.landings.start(ctx, r)
 	}
@@ -151,9 +155,9 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	r.landings.stop()
 	result.Counts, result.Retried = r.counts(), r.retries.answered()
 
-	r.meter.Collect(r.now())
+	r.collect()
 	result.Series = r.meter.Series()
-	return result, ctx.Err()
+	return result, errors.Join(r.sumUpRoutes(result), ctx.Err())
 }
 
 func (r *run) agreeOnStart(ctx context.Context) error {

@@ -142,7 +142,7 @@ func (s *seat) group(a arrival) meter.Group {
 	} else if s.crowd.hot {
 		clean, bad = meter.HotWrites, meter.BadHotWrites
 	}
-	if s.bad {
+	if s.onBadLink(a) {
 		return bad
 	}
 	return clean

@@ -20,6 +20,7 @@ const (
 // WriteSummary writes r for people to read.
 func (r *Result) WriteSummary(out io.Writer) {
 	r.writeHeadline(out)
+	r.writeRoutes(out)
 	r.writeWaits(out)
 	r.writeAging(out)
 	r.writeUsage(out)

@@ -23,8 +23,20 @@ type turns chan struct{}
 
 func newTurns() turns { return make(turns, turnsPerCore*runtime.GOMAXPROCS(0)) }
 
-// dial is a client's dialer. The library calls a dial off, and so gives up its place, once it has no need of it.
-func (ts turns) dial(ctx context.Context, addr string) (net.Conn, error) {
+type dialer = func(ctx context.Context, addr string) (net.Conn, error)
+
+// before returns a dialer that waits for its turn, and then calls connect, or dials plainly if that is nil.
+func (ts turns) before(connect dialer) dialer {
+	if connect == nil {
+		connect = func(ctx context.Context, addr string) (net.Conn, error) {
+			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+		}
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) { return ts.dial(ctx, connect, addr) }
+}
+
+// dial takes a turn. The library calls a dial off, and so gives up its place, once it has no need of it.
+func (ts turns) dial(ctx context.Context, connect dialer, addr string) (net.Conn, error) {
 	select {
 	case ts <- struct{}{}:
 	case <-ctx.Done():
@@ -32,7 +44,7 @@ func (ts turns) dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	end := sync.OnceFunc(func() { <-ts })
 	time.AfterFunc(longestTurn, end)
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	conn, err := connect(ctx, addr)
 	if err != nil {
 		end()
 		return nil, err

@@ -17,11 +17,11 @@ func TestADialWaitsForATurnUntilItIsCalledOff(t *testing.T) {
 	ts <- struct{}{}
 	calledOff, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = ts.dial(calledOff, addr)
+	_, err = ts.before(nil)(calledOff, addr)
 	require.ErrorIs(t, err, context.Canceled)
 	<-ts
 
-	conn, err := ts.dial(t.Context(), addr)
+	conn, err := ts.before(nil)(t.Context(), addr)
 	require.NoError(t, err)
 	defer conn.Close()
 	for range 2 {

@@ -30,7 +30,7 @@ func (r *run) watch(ctx context.Context) int {
 	seconds := int(r.Duration.Seconds())
 	for second := -int(r.Warmup.Seconds()); second < seconds; second++ {
 		start := time.Duration(second) * time.Second
-		for end := start + time.Second; r.now() < end; r.meter.Collect(r.now()) {
+		for end := start + time.Second; r.now() < end; r.collect() {
 			if !r.sleepUntil(ctx, min(end, r.now()+collectGap)) {
 				return max(0, second)
 			}
@@ -81,7 +81,7 @@ func (r *run) drain(ctx context.Context) {
 		if paced && waiting == 0 || !r.sleepUntil(ctx, r.now()+collectGap) {
 			return
 		}
-		r.meter.Collect(r.now())
+		r.collect()
 		if tick%10 == 0 {
 			r.say("waiting for the last %d answers", waiting)
 		}

@@ -2,9 +2,11 @@ package rig
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -157,6 +160,23 @@ func (r *Regions) In(region int, f func()) error {
 		}
 		return err
 	})
+}
+
+// Dial connects from within a region. Only the socket is made there, so that no thread waits for the connection.
+func (r *Regions) Dial(ctx context.Context, region int, addr string) (net.Conn, error) {
+	replace := func(fd uintptr) error {
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Dup3(socket, int(fd), unix.O_CLOEXEC), unix.Close(socket))
+	}
+	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		var entering, replacing error
+		err := raw.Control(func(fd uintptr) { entering = r.In(region, func() { replacing = replace(fd) }) })
+		return errors.Join(err, entering, replacing)
+	}}
+	return dialer.DialContext(ctx, "tcp4", addr)
 }
 
 // Close takes the line down.

@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 )
 
@@ -47,3 +48,5 @@ func (*Regions) CutOff(int, bool)                       {}
 func (*Regions) Enter(int) []string                     { return nil }
 func (*Regions) In(int, func()) error                   { return errNotLinux }
 func (*Regions) Close()                                 {}
+
+func (*Regions) Dial(context.Context, int, string) (net.Conn, error) { return nil, errNotLinux }

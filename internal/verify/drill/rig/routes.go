@@ -20,8 +20,9 @@ type Routes struct {
 	MTU int
 	// Congestion is TCP's congestion control, such as cubic or bbr.
 	Congestion string
-	// Home is the region of this process, and so of its load.
-	Home int
+	// Home is the region of this process. Its load's clients are all there too, unless they are Spread over all regions.
+	Home   int
+	Spread bool
 }
 
 // StockRoutes are those of a stock Linux on the Internet, less the round trips and the loss.
