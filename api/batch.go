@@ -69,6 +69,9 @@ func (r *RecordsRequest) Check() *Answer {
 	if r.Last > MaxPageEvents {
 		c.refuse(Cause_TOO_LARGE, "last is %d, and the limit is %d", r.Last, MaxPageEvents)
 	}
+	if _, err := r.StaleMillis(); err != nil {
+		c.refuse(Cause_MALFORMED, "%v", err)
+	}
 	for _, key := range r.Keys {
 		c.name("key", key, MaxKeySize)
 	}

@@ -8,7 +8,8 @@ const (
 	requestOutcome = 4
 	requestRecord  = 5
 
-	keyRequestKey = 1
+	keyRequestKey      = 1
+	keyRequestMaxStale = 2
 
 	writeClient  = 1
 	writeSeq     = 2

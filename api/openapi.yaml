@@ -107,9 +107,10 @@ paths:
   /v1/record:
     get:
       operationId: getRecord
-      summary: Read a record. It reflects every acknowledged write.
+      summary: Read a record. Without `max_stale`, it reflects every acknowledged write.
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/MaxStale"
       responses:
         "200":
           description: The record.
@@ -125,6 +126,8 @@ paths:
     post:
       operationId: getRecords
       summary: Read up to 1,000 records, with their newest events. The answer has up to 3 MiB of them.
+      parameters:
+        - $ref: "#/components/parameters/MaxStale"
       requestBody:
         required: true
         content:
@@ -146,6 +149,7 @@ paths:
       summary: Read one page of a history.
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/MaxStale"
         - {name: field, in: query, required: true, schema: {$ref: "#/components/schemas/Field"}}
         - name: from
           in: query
@@ -246,6 +250,13 @@ components:
       description: Needed unless the cluster runs without TLS.
   parameters:
     Key: {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    MaxStale:
+      name: max_stale
+      in: query
+      description: >-
+        Such as `10s`. A near replica may then answer, and the read reflects every write that was acknowledged
+        over that long before it was sent. A read with a `cursor` or a `wait` is strong all the same.
+      schema: {type: string}
   responses:
     Applied:
       description: "`APPLIED`: once, and synced on a majority. Every retry gets the same `results`."
@@ -465,6 +476,8 @@ components:
         partial:
           description: If set, a record that can't be read now, or does not fit into the answer, gets a `refusal`. If not, the whole call does.
           type: boolean
+        maxStale: {description: In place of the query's `max_stale`., type: string}
+        maxStaleMillis: {description: The same as a number., type: integer, minimum: 0}
     RecordBatch:
       description: A record for each key, in the same order.
       type: object
@@ -484,12 +497,13 @@ components:
         events: {type: object, additionalProperties: {$ref: "#/components/schemas/HistoryPage"}}
         refusal: {$ref: "#/components/schemas/Answer"}
     HistoryPage:
-      description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one."
+      description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one, and `now` if it had `max_stale`."
       type: object
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {$ref: "#/components/schemas/Uint64"}
         cursor: {type: string}
+        now: {$ref: "#/components/schemas/Uint64"}
     Event:
       description: An event, with the id of the write that appended it.
       type: object

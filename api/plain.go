@@ -22,6 +22,8 @@ type Plain struct {
 	Tag     uint64
 	IsWrite bool
 	Key     []byte
+	// MaxStaleMillis is a read's.
+	MaxStaleMillis uint32
 	// These are a write's.
 	Client     []byte
 	Seq, After uint64
@@ -66,7 +68,7 @@ func (p *Plain) Begin(message []byte) bool {
 		return false
 	}
 	if !p.IsWrite {
-		p.Key = r.bytes(keyRequestKey)
+		p.Key, p.MaxStaleMillis = r.bytes(keyRequestKey), uint32(r.number(keyRequestMaxStale))
 		return isName(p.Key, MaxKeySize) && r.at == r.end
 	}
 	p.Client, p.Seq, p.After, p.Key = r.bytes(writeClient), r.number(writeSeq), r.number(writeAfter), r.bytes(writeKey)

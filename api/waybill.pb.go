@@ -1436,10 +1436,12 @@ func (x *WriteID) GetSeal() uint32 {
 }
 
 type KeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For a record. If set, a near replica may answer. The read then reflects every write that was acknowledged over this long before it was sent.
+	MaxStaleMillis uint32 `protobuf:"varint,2,opt,name=max_stale_millis,json=maxStaleMillis,proto3" json:"max_stale_millis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyRequest) Reset() {
@@ -1477,6 +1479,13 @@ func (x *KeyRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *KeyRequest) GetMaxStaleMillis() uint32 {
+	if x != nil {
+		return x.MaxStaleMillis
+	}
+	return 0
 }
 
 // Record is a record's fields. A history appears as its length.
@@ -1549,14 +1558,18 @@ func (x *Record) GetExpiresAt() uint64 {
 	return 0
 }
 
-// RecordsRequest reads up to 1,000 records. Each is a strong read of its own.
+// RecordsRequest reads up to 1,000 records. Each is a read of its own.
 type RecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// How many of the newest events to give of each history.
 	Last uint32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// If set, a record that can't be read now, or does not fit into the answer, gets a refusal. If not, the whole call does.
-	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// As in KeyRequest.
+	MaxStaleMillis uint32 `protobuf:"varint,4,opt,name=max_stale_millis,json=maxStaleMillis,proto3" json:"max_stale_millis,omitempty"`
+	// In its place: the same as in a URL, such as "10s".
+	MaxStale      string `protobuf:"bytes,5,opt,name=max_stale,json=maxStale,proto3" json:"max_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1623,20 @@ func (x *RecordsRequest) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *RecordsRequest) GetMaxStaleMillis() uint32 {
+	if x != nil {
+		return x.MaxStaleMillis
+	}
+	return 0
+}
+
+func (x *RecordsRequest) GetMaxStale() string {
+	if x != nil {
+		return x.MaxStale
+	}
+	return ""
 }
 
 // KeyedRecord is a Record with its key.
@@ -1773,9 +1800,11 @@ type HistoryRequest struct {
 	// a node may answer with none after 2 s, and the client asks again.
 	WaitMillis uint32 `protobuf:"varint,6,opt,name=wait_millis,json=waitMillis,proto3" json:"wait_millis,omitempty"`
 	// In place of from: the cursor of an earlier page. Or, with or without from or last, "new" to get one.
-	Cursor        string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in KeyRequest. A read with a cursor or a wait is strong all the same.
+	MaxStaleMillis uint32 `protobuf:"varint,8,opt,name=max_stale_millis,json=maxStaleMillis,proto3" json:"max_stale_millis,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1857,6 +1886,13 @@ func (x *HistoryRequest) GetCursor() string {
 	return ""
 }
 
+func (x *HistoryRequest) GetMaxStaleMillis() uint32 {
+	if x != nil {
+		return x.MaxStaleMillis
+	}
+	return 0
+}
+
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1933,7 +1969,9 @@ type HistoryPage struct {
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// If the request had a cursor: one for what follows this page. Unlike a position, it
 	// cannot be taken for a place in another history of the same name.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Cluster time, if a request over HTTP had max_stale. It tells an empty page from a gateway's `{}`.
+	Now           uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1987,6 +2025,13 @@ func (x *HistoryPage) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *HistoryPage) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
 }
 
 // Route says where a key lives, in the words of its owner.
@@ -3697,10 +3742,11 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\alineage\x18\x04 \x01(\tR\alineage\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\rR\x04seal\"\x1e\n" +
+	"\x04seal\x18\x05 \x01(\rR\x04seal\"H\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x94\x03\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x10max_stale_millis\x18\x02 \x01(\rR\x0emaxStaleMillis\"\x94\x03\n" +
 	"\x06Record\x12<\n" +
 	"\bcounters\x18\x01 \x03(\v2 .waybill.v1.Record.CountersEntryR\bcounters\x126\n" +
 	"\x06states\x18\x02 \x03(\v2\x1e.waybill.v1.Record.StatesEntryR\x06states\x12?\n" +
@@ -3715,11 +3761,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x01\n" +
 	"\x0eRecordsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\x8f\x05\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12(\n" +
+	"\x10max_stale_millis\x18\x04 \x01(\rR\x0emaxStaleMillis\x12\x1b\n" +
+	"\tmax_stale\x18\x05 \x01(\tR\bmaxStale\"\x8f\x05\n" +
 	"\vKeyedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12A\n" +
@@ -3743,7 +3791,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.waybill.v1.HistoryPageR\x05value:\x028\x01\"@\n" +
 	"\vRecordBatch\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\"\xaf\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\"\xd9\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x12\n" +
@@ -3752,16 +3800,18 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\rR\x04last\x12\x1f\n" +
 	"\vwait_millis\x18\x06 \x01(\rR\n" +
 	"waitMillis\x12\x16\n" +
-	"\x06cursor\x18\a \x01(\tR\x06cursor\"c\n" +
+	"\x06cursor\x18\a \x01(\tR\x06cursor\x12(\n" +
+	"\x10max_stale_millis\x18\b \x01(\rR\x0emaxStaleMillis\"c\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\tR\x05event\x12\x16\n" +
 	"\x06client\x18\x03 \x01(\tR\x06client\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"d\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"v\n" +
 	"\vHistoryPage\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.waybill.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"c\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03now\x18\x04 \x01(\x04R\x03now\"c\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +

@@ -499,6 +499,7 @@ func (m *KeyRequest) CloneVT() *KeyRequest {
 	}
 	r := new(KeyRequest)
 	r.Key = m.Key
+	r.MaxStaleMillis = m.MaxStaleMillis
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,6 +556,8 @@ func (m *RecordsRequest) CloneVT() *RecordsRequest {
 	r := new(RecordsRequest)
 	r.Last = m.Last
 	r.Partial = m.Partial
+	r.MaxStaleMillis = m.MaxStaleMillis
+	r.MaxStale = m.MaxStale
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -654,6 +657,7 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.Last = m.Last
 	r.WaitMillis = m.WaitMillis
 	r.Cursor = m.Cursor
+	r.MaxStaleMillis = m.MaxStaleMillis
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -692,6 +696,7 @@ func (m *HistoryPage) CloneVT() *HistoryPage {
 	r := new(HistoryPage)
 	r.Next = m.Next
 	r.Cursor = m.Cursor
+	r.Now = m.Now
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
 		for k, v := range rhs {
@@ -2109,6 +2114,9 @@ func (this *KeyRequest) EqualVT(that *KeyRequest) bool {
 	if this.Key != that.Key {
 		return false
 	}
+	if this.MaxStaleMillis != that.MaxStaleMillis {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2193,6 +2201,12 @@ func (this *RecordsRequest) EqualVT(that *RecordsRequest) bool {
 		return false
 	}
 	if this.Partial != that.Partial {
+		return false
+	}
+	if this.MaxStaleMillis != that.MaxStaleMillis {
+		return false
+	}
+	if this.MaxStale != that.MaxStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2349,6 +2363,9 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 	if this.Cursor != that.Cursor {
 		return false
 	}
+	if this.MaxStaleMillis != that.MaxStaleMillis {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2414,6 +2431,9 @@ func (this *HistoryPage) EqualVT(that *HistoryPage) bool {
 		return false
 	}
 	if this.Cursor != that.Cursor {
+		return false
+	}
+	if this.Now != that.Now {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4684,6 +4704,11 @@ func (m *KeyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxStaleMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStaleMillis))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Key) > 0 {
 		i -= len(m.Key)
 		copy(dAtA[i:], m.Key)
@@ -4814,6 +4839,18 @@ func (m *RecordsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MaxStale) > 0 {
+		i -= len(m.MaxStale)
+		copy(dAtA[i:], m.MaxStale)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MaxStale)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.MaxStaleMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStaleMillis))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Partial {
 		i--
@@ -5057,6 +5094,11 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxStaleMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStaleMillis))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
 		copy(dAtA[i:], m.Cursor)
@@ -5187,6 +5229,11 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Now != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Now))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -7370,6 +7417,9 @@ func (m *KeyRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxStaleMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStaleMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7428,6 +7478,13 @@ func (m *RecordsRequest) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
+	}
+	if m.MaxStaleMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStaleMillis))
+	}
+	l = len(m.MaxStale)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7540,6 +7597,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxStaleMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStaleMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7586,6 +7646,9 @@ func (m *HistoryPage) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Now != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Now))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10895,6 +10958,25 @@ func (m *KeyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Key = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStaleMillis", wireType)
+			}
+			m.MaxStaleMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStaleMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11440,6 +11522,57 @@ func (m *RecordsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStaleMillis", wireType)
+			}
+			m.MaxStaleMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStaleMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStale", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxStale = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12388,6 +12521,25 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Cursor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStaleMillis", wireType)
+			}
+			m.MaxStaleMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStaleMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12677,6 +12829,25 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Cursor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Now |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

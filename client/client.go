@@ -17,7 +17,11 @@ import (
 //
 // It drives a [session.Session] under one lock, from calls, from responses and from
 // one timer. Each connection has a goroutine that reads, and a request has none.
-type Client struct{ driver *driver }
+type Client struct {
+	driver *driver
+	// maxStaleMillis is 0 but in a client from MaxStale.
+	maxStaleMillis uint32
+}
 
 // New returns a client at once, and connects in the background. It is for devices that may
 // start offline: their calls wait, in order, until a node answers or their contexts end.

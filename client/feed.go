@@ -10,7 +10,7 @@ import (
 
 // Last reads the newest events of a history, up to count of them and 1,000 at most, oldest first.
 func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
-	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents))}
+	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents)), MaxStaleMillis: c.maxStaleMillis}
 	page, err := c.readPage(ctx, request)
 	if count <= 0 && page != nil {
 		return new(api.HistoryPage), err
@@ -35,7 +35,7 @@ func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.H
 // AwaitHistory is History, but waits for an event at from. If none comes in time, the page is empty.
 // The record need not exist yet. A read that waits is not counted against Config.MaxInFlight.
 func (c *Client) AwaitHistory(ctx context.Context, key, field string, from uint64, limit int, wait time.Duration) (*api.HistoryPage, error) {
-	request := newHistory(key, field, from, limit).call.Request.GetHistory()
+	request := c.newHistory(key, field, from, limit).call.Request.GetHistory()
 	request.SetWait(min(wait, api.MaxWait))
 	for end := time.Now().Add(wait); ; {
 		page, err := c.readPage(ctx, request)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
@@ -91,16 +92,23 @@ func (c *Client) Outcome(ctx context.Context, id ID) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Outcome, SavedWrite{ID: id}))
 }
 
-// Get reads a record. It reflects every write acknowledged before the call.
+// MaxStale returns the same client, but a near replica may answer its Get, History, Last and Records. Such a read reflects
+// every write that was acknowledged over maxStale before the call, and may show less than an earlier one did.
+// All else is as with c, and to close either closes both.
+func (c *Client) MaxStale(maxStale time.Duration) *Client {
+	return &Client{driver: c.driver, maxStaleMillis: api.StaleMillis(maxStale)}
+}
+
+// Get reads a record. It reflects every write acknowledged before the call, but see MaxStale.
 func (c *Client) Get(ctx context.Context, key string) (*api.Record, error) {
-	r := newGet(key)
+	r := c.newGet(key)
 	err := c.driver.await(ctx, r)
 	return r.record, err
 }
 
 // GetAsync is Get without the wait, under the rules of WriteAsync.
 func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record, error)) error {
-	r := newGet(key)
+	r := c.newGet(key)
 	r.got = done
 	return c.driver.submit(ctx, r)
 }
@@ -108,14 +116,14 @@ func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record
 // History reads one page of a history: up to limit events (0 for the default),
 // starting at position from (0 for the first that is kept). The page's Next is the next page's from, or 0.
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
-	r := newHistory(key, field, from, limit)
+	r := c.newHistory(key, field, from, limit)
 	err := c.driver.await(ctx, r)
 	return r.page, err
 }
 
 // HistoryAsync is History without the wait, under the rules of WriteAsync.
 func (c *Client) HistoryAsync(ctx context.Context, key, field string, from uint64, limit int, done func(*api.HistoryPage, error)) error {
-	r := newHistory(key, field, from, limit)
+	r := c.newHistory(key, field, from, limit)
 	r.paged = done
 	return c.driver.submit(ctx, r)
 }
@@ -128,16 +136,16 @@ func (c *Client) Route(ctx context.Context, key string) (*api.Route, error) {
 	return r.route, err
 }
 
-func newGet(key string) *request {
+func (c *Client) newGet(key string) *request {
 	r := spareRequests.Get().(*request)
-	r.call.Request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key}}
+	r.call.Request.Request = &api.Request_Record{Record: &api.KeyRequest{Key: key, MaxStaleMillis: c.maxStaleMillis}}
 	return r
 }
 
-func newHistory(key, field string, from uint64, limit int) *request {
+func (c *Client) newHistory(key, field string, from uint64, limit int) *request {
 	r := spareRequests.Get().(*request)
 	r.call.Request.Request = &api.Request_History{History: &api.HistoryRequest{
-		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)),
+		Key: key, Field: field, From: from, Limit: uint32(min(max(limit, 0), api.MaxPageEvents)), MaxStaleMillis: c.maxStaleMillis,
 	}}
 	return r
 }

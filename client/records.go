@@ -11,7 +11,7 @@ import (
 )
 
 // Records reads up to 1,000 records, each with the last so many events of each of its histories, and returns them in
-// the order of keys. A key that was never written has Found unset. Each record is a strong read of its own, and its events may be newer.
+// the order of keys. A key that was never written has Found unset. Each record is a read of its own, and its events may be newer.
 //
 // The records take one round trip for each Config.MaxInFlight of them, and the events as many again.
 func (c *Client) Records(ctx context.Context, keys []string, last int) ([]*api.KeyedRecord, error) {

@@ -117,6 +117,8 @@ func (w *Call) awaitsEvent() bool {
 	return w.Kind == Read && w.Request.GetHistory().GetWaitMillis() != 0
 }
 
+func (w *Call) mayBeStale() bool { return w.Kind == Read && w.Request.MaxStaleMillis() != 0 }
+
 func (w *Call) unstamped() bool { return w.Kind == Write && w.Write.Seq == 0 }
 
 // resting reports whether nothing will send w, which is so only if it is abandoned.

@@ -148,7 +148,7 @@ func (s *Session) isNext(w *Call) bool {
 
 // pick returns the connection for w's next attempt, or nil if w must wait for one.
 func (s *Session) pick(w *Call) *Link {
-	if owner := s.cluster.owner(w.shard); owner != nil && owner != w.avoid && w.Kind != Map {
+	if owner := s.cluster.owner(w.shard); owner != nil && owner != w.avoid && w.Kind != Map && !w.mayBeStale() {
 		if owner.link != nil {
 			return owner.link
 		}

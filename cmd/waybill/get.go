@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,15 +19,16 @@ import (
 
 func newGetCommand() *cobra.Command {
 	var flags clientFlags
+	var maxStale staleness
 	cmd := &cobra.Command{
 		Use:     "get KEY",
 		Short:   "Read a record",
-		Long:    "Get prints the fields of a record. It reflects every write that was acknowledged before it.",
+		Long:    "Get prints the fields of a record. It reflects every write that was acknowledged before it,\nor over --max-stale before it.",
 		Example: "  waybill get parcel/1Z9",
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.once(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				record, err := c.Get(ctx, args[0])
+				record, err := c.MaxStale(time.Duration(maxStale)).Get(ctx, args[0])
 				if err != nil {
 					return readFailure(args[0], err)
 				}
@@ -38,6 +40,7 @@ func newGetCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	maxStale.register(cmd)
 	return cmd
 }
 

@@ -127,6 +127,8 @@ func collectReplicas(m metricSink, stats *core.Stats) {
 
 func collectRouting(m metricSink, stats *core.Stats) {
 	m.counter("forwards", "Requests forwarded to an owner.", stats.Forwards)
+	m.counter("stale_reads", "Reads with max_stale that replicas here answered by themselves.", stats.StaleServed)
+	m.counter("stale_reads_declined", "Reads with max_stale that replicas here left to be read strongly.", stats.StaleDeclined)
 	m.counter("bounces", "Forwarded requests sent back because the owner is elsewhere.", stats.Bounces)
 	m.counter("parks", "Requests that waited for their shard to have an owner.", stats.Parks)
 	m.gauge("parked_requests", "Requests that now wait for their shard to have an owner.", stats.Parked)

@@ -48,6 +48,7 @@ func (n *Node) runRounds() {
 		}
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.clocks.read()
+		in.Boot = sinceBoot()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		in.ReadWait = n.disk.reads.wait(in.Mono)
 		if err := n.core.Round(&in); err != nil {

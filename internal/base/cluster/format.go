@@ -36,6 +36,7 @@ var revisions = [...]string{
 	"the map has owner zones, keep-log, copy-rate and erase-within",
 	"a change logs its operations",
 	"the map says what replicas was raised from",
+	"replicas ask their owners for proofs, and reads may be stale",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -108,6 +108,7 @@ func (l *lane) takeConditions() {
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.Legacy = c.legacy()
 	l.shards.Caution = c.standing.caution
+	l.shards.ProofTime, l.shards.Demand = c.proofClock.Now, c.demand
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
 	l.shards.Owners.CheckpointDue = c.standing.checkpointDue
 	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
@@ -117,7 +118,11 @@ func (l *lane) submit(arrivals []arrival) {
 	for calls := range slices.Chunk(arrivals, prefetchBatch) {
 		l.prefetchCalls(calls)
 		for _, a := range calls {
-			a.slot.router.Submit(a.call)
+			if a.call.MaxStale() == 0 {
+				a.slot.router.Submit(a.call)
+			} else {
+				a.slot.submitStale(a.call)
+			}
 			a.slot.touch()
 		}
 	}
@@ -142,6 +147,7 @@ func (l *lane) flush(cold int) {
 // from a pause gives up its shards before it looks at what was queued for it.
 func (l *lane) poll() {
 	r := &l.core.round
+	l.shards.Stale.Poll()
 	due := l.restless
 	if r.changed {
 		due = l.slots
@@ -183,6 +189,7 @@ func (l *lane) collect() error {
 	}
 	l.routes.Suspects = l.routes.Suspects[:0]
 	c.clock.Logged(l.shards.Time)
+	c.demand.Merge(l.shards.Demand, c.proofClock.Now)
 	c.snapshots.add(l.shards.Wishes)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
 	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false

@@ -74,6 +74,7 @@ type Stats struct {
 	SnapshotsSent, LogBytes                                       uint64
 
 	FollowUpsQueued, FollowUpsApplied uint64
+	StaleServed, StaleDeclined        uint64
 
 	// These are as of now.
 	FollowUps                                                                    cluster.FollowUps
@@ -106,6 +107,8 @@ func (c *Core) Stats() Stats {
 		stats.Fallbacks += l.shards.Raft.Fallbacks
 		stats.Suspensions += shards.Suspensions
 		stats.Ownerships += shards.Ownerships
+		stats.StaleServed += l.shards.Stale.Served
+		stats.StaleDeclined += l.shards.Stale.Declined
 		stats.Forwards += routes.Forwards
 		stats.Bounces += routes.Bounces
 		stats.Parks += routes.Parks

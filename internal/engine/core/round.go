@@ -14,6 +14,8 @@ type Input struct {
 	// Mono is above 0, and never goes back. Wall is in microseconds since 1970.
 	Mono time.Duration
 	Wall uint64
+	// Boot is the machine's boot clock, or 0 if it has none. All three are read after the calls have arrived.
+	Boot time.Duration
 	// Took is how long the last round ran.
 	Took time.Duration
 	// Taken is the percentage of the processors that has lately gone to others than this process.
@@ -57,6 +59,7 @@ func (c *Core) Round(in *Input) error {
 	// A process that is kept from running between its rounds has short ones, but misses its beats.
 	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
 	c.clock.Tick(in.Mono, in.Wall)
+	c.proofClock.Tick(in.Mono, in.Boot, in.Wall)
 	c.now.Mono = in.Mono
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {

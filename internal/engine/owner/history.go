@@ -59,16 +59,12 @@ func (o *Owner) readHistory(t *task, request *api.HistoryRequest, h *head) {
 // serveHistory is for a read whose start has been checked.
 func (o *Owner) serveHistory(t *task, start api.Cursor, history sight) {
 	request := t.call.History()
-	first := cmp.Or(start.Position, history.First)
-	count := uint64(min(cmp.Or(request.Last, request.Limit, api.DefaultPageEvents), api.MaxPageEvents))
-	if request.Last != 0 {
-		first = max(first, history.Length+1-min(count, history.Length))
-	}
+	first, last := history.Span(start.Position, request)
 	switch {
 	case first <= history.Length && t.call.LacksPage():
 		o.readmit(o.tasks.finish(t))
 	case first <= history.Length:
-		o.readPage(t, history, first, min(history.Length, first+count-1))
+		o.readPage(t, history, first, last)
 	case request.Cursor == api.NewCursor && (history.Incarnation != 0 || history.emptyAt != 0):
 		// It waits only with a cursor of this history, which notices if that goes meanwhile. Whoever asks again has one.
 		o.reply(t, o.page(request, history, first, nil))

@@ -19,6 +19,8 @@ type flight struct {
 	call   *call.Call
 	to     cluster.NodeID
 	kind   wire.Kind
+	// near is set if it went to a replica for being near, and not for being the owner.
+	near bool
 	// Each resend doubles the wait for the next. The replies to many copies could overflow a packet, which is one more loss.
 	resends uint8
 	// due is when an answer could first be expected.
@@ -50,13 +52,18 @@ func (fs *flights) trim() {
 }
 
 func (r *Router) forward(c *call.Call, to cluster.NodeID, kind wire.Kind) {
+	r.launch(flight{call: c, to: to, kind: kind})
+}
+
+func (r *Router) launch(f flight) {
 	fs := &r.flights
 	if r.env.Limits.Reached(limit.RoutedCalls, fs.open) {
-		r.refuse(c, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
+		r.refuse(f.call, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
 		return
 	}
 	r.env.Stats.Forwards++
-	fs.list = append(fs.list, flight{number: fs.started, call: c, to: to, kind: kind})
+	f.number = fs.started
+	fs.list = append(fs.list, f)
 	fs.open++
 	fs.started++
 	r.sendFlight(&fs.list[len(fs.list)-1])
@@ -97,6 +104,10 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 			return // It is as good as lost.
 		}
 		learnt = r.learn(Hint{Node: cluster.NodeID(response.Hint.GetNode()), Term: response.Hint.GetTerm()})
+		if f := &r.flights.list[i]; f.near && response.GetAnswer().GetOutcome() == api.Outcome_UNKNOWN {
+			r.recall(func(other *flight) bool { return other == f || learnt && r.isAstray(other) })
+			return
+		}
 		if response.GetAnswer().GetCause() == api.Cause_NO_OWNER {
 			if r.flights.list[i].kind == wire.Relay {
 				r.relay = 0
@@ -115,9 +126,9 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 }
 
 // recallFlights takes back the calls that went to anyone but the hinted owner.
-func (r *Router) recallFlights() {
-	r.recall(func(f *flight) bool { return f.to != r.hint.Node })
-}
+func (r *Router) recallFlights() { r.recall(r.isAstray) }
+
+func (r *Router) isAstray(f *flight) bool { return f.to != r.hint.Node && !f.near }
 
 // recall parks forwarded calls again, ahead of those that came after them. If a
 // copy did reach an owner, the next copy finds its completion record.
@@ -136,6 +147,10 @@ func (r *Router) recall(lost func(*flight) bool) {
 // forward to are not watched, so that is how their deaths and lost packets show.
 func (r *Router) pollFlights() (overdue bool) {
 	r.recall(func(f *flight) bool {
+		if f.near && r.now()-f.due >= timeout.Overdue {
+			r.env.Suspects = append(r.env.Suspects, f.to)
+			return true
+		}
 		return r.outOfReach(f.to) || r.env.Peers.Remote() && r.now()-f.due >= timeout.Contact && r.othersDoBetter(f.to)
 	})
 	for i := range r.flights.list {

@@ -41,6 +41,7 @@ func (h host) applyWrites(data []byte) error {
 	}
 	env.Time = max(env.Time, state.Times.Time)
 	env.Store.Apply(state.Shard, data)
+	env.Stale.Applied(state.Shard, data)
 	if h.raft.Leads() {
 		h.leader.ownership.applied()
 	}

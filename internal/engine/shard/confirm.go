@@ -18,6 +18,8 @@ type confirmations struct {
 	asked, confirmed uint64
 	// heard has the highest number that each member has sent back.
 	heard []confirmation
+	// questions are those of proof.go.
+	questions []question
 }
 
 type confirmation struct {
@@ -37,9 +39,10 @@ func (c *confirmations) of(id membership.ReplicaID) *confirmation {
 // askToConfirm sends heartbeats for the reads that have arrived since it last did.
 func (o *ownership) askToConfirm() {
 	c := &o.confirmations
-	if !o.owner.HasNewReads() || !o.roomForReads() {
+	if !o.owner.HasNewReads() && !o.urged || !o.roomForReads() {
 		return
 	}
+	o.urged = false
 	c.asked++
 	o.owner.AskToConfirm(c.asked)
 	for _, m := range o.state.Group.Members {
@@ -62,5 +65,6 @@ func (o *ownership) confirm(from membership.ReplicaID, number uint64) (told bool
 	}
 	c.confirmed = number
 	o.owner.Confirmed(number)
+	o.answerQuestions(false)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/engine/stale"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -20,11 +21,14 @@ type ownership struct {
 	suspended bool
 	// fresh is set if a call was submitted since the last Flush.
 	fresh bool
+	// urged is set while a replica's question waits for heartbeats to be sent.
+	urged bool
 	// returned has the calls that an owner gave back when it resigned.
 	returned []*call.Call
 
-	// got is the replica's.
-	got *uint64
+	// These are the replica's.
+	got    *uint64
+	proofs *stale.Proofs
 
 	// The rest lasts for one term.
 
@@ -142,6 +146,7 @@ func (o *ownership) tick() {
 	o.requests = 0
 	if o.owns() {
 		o.owner.Tick()
+		o.answerQuestions(true)
 		o.logTimeForReturned()
 		o.openIfRestored()
 	}

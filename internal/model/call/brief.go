@@ -51,8 +51,10 @@ type Brief struct {
 	Lineage cluster.LineageName
 
 	text []byte
+	// maxStaleMillis is for the kinds from Read on.
+	maxStaleMillis uint32
 	// space holds the text of an ordinary write.
-	space [216]byte
+	space [212]byte
 }
 
 // KeyID stands for a key. It must never be stored or sent.
@@ -82,6 +84,7 @@ func (c *Call) Prepare() {
 	key := request.Key()
 	b.Kind, b.KeyID, b.text = Other, IDOf(key), b.space[:0]
 	b.Lineage, _ = lineageOf(request) // It has passed Check.
+	b.maxStaleMillis = request.MaxStaleMillis()
 	switch body := request.Request.(type) {
 	case *api.Request_Write:
 		if size := requestSize(c.Charge()); size > 2*len(b.space) {

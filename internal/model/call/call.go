@@ -152,3 +152,12 @@ func (c *Call) Waits() bool { return c.History().GetWaitMillis() != 0 }
 func (c *Call) WaitsUntil() time.Duration {
 	return c.Deadline - timeout.Call + min(c.History().Wait(), timeout.Wait)
 }
+
+// MaxStale is 0 unless any replica may answer the call. Only an owner can wait or make a cursor, and a claim must never be stale.
+func (c *Call) MaxStale() time.Duration {
+	b := c.Brief()
+	if b.Kind < Read || b.maxStaleMillis == 0 || c.Waits() || c.History().GetCursor() != "" || api.IsClaim(b.Key()) {
+		return 0
+	}
+	return time.Duration(b.maxStaleMillis) * time.Millisecond
+}

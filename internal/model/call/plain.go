@@ -53,6 +53,8 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 		}
 		b.ClientID, b.Seq, b.After, b.Fingerprint = digest.Bytes(p.Client), p.Seq, p.After, fingerprint(text[b.keyAt:])
 		s.charge = writeCharge(len(message), 1)
+	} else {
+		b.maxStaleMillis = p.MaxStaleMillis
 	}
 	b.text = text
 	s.Replier, s.Forwarded, s.Sender, s.Deadline = replier, false, 0, 0

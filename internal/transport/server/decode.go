@@ -125,8 +125,18 @@ func decodeAnyWrite(text []byte) (*api.Request, error) {
 	return &api.Request{Request: &api.Request_Write{Write: write}}, err
 }
 
-func decodeRecords(body []byte, into *api.RecordsRequest) error {
-	return asLongBatch(decodeJSON(body, into, `{"keys":[…],"last":…}`))
+// decodeRecords also takes max_stale from the query, where the other reads have it.
+func decodeRecords(query url.Values, body []byte, into *api.RecordsRequest) error {
+	if err := decodeJSON(body, into, `{"keys":[…],"last":…}`); err != nil {
+		return asLongBatch(err)
+	}
+	for _, maxStale := range query["max_stale"] {
+		if into.MaxStale != "" {
+			return errors.New("the request has max_stale more than once")
+		}
+		into.MaxStale = maxStale
+	}
+	return nil
 }
 
 // asLongBatch is for a request whose parts are keys.
@@ -187,8 +197,9 @@ func decodeOutcome(raw []byte) (*api.Request, error) {
 }
 
 func decodeRecord(raw []byte) (*api.Request, error) {
-	q := parseQuery(raw, "key")
-	return &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: q.Get("key")}}}, q.err
+	q := parseQuery(raw, "key", "max_stale")
+	record := &api.KeyRequest{Key: q.Get("key"), MaxStaleMillis: api.StaleMillis(q.duration("max_stale"))}
+	return &api.Request{Request: &api.Request_Record{Record: record}}, q.err
 }
 
 func decodeRoute(raw []byte) (*api.Request, error) {
@@ -197,7 +208,7 @@ func decodeRoute(raw []byte) (*api.Request, error) {
 }
 
 func decodeHistory(raw []byte) (*api.Request, error) {
-	q := parseQuery(raw, "key", "field", "from", "limit", "last", "wait", "cursor")
+	q := parseQuery(raw, "key", "field", "from", "limit", "last", "wait", "cursor", "max_stale")
 	history := &api.HistoryRequest{
 		Key:    q.Get("key"),
 		Field:  q.Get("field"),
@@ -205,6 +216,8 @@ func decodeHistory(raw []byte) (*api.Request, error) {
 		Limit:  uint32(min(q.number("limit"), math.MaxUint32)),
 		Last:   uint32(min(q.number("last"), math.MaxUint32)),
 		Cursor: q.Get("cursor"),
+
+		MaxStaleMillis: api.StaleMillis(q.duration("max_stale")),
 	}
 	history.SetWait(q.duration("wait"))
 	return &api.Request{Request: &api.Request_History{History: history}}, q.err

@@ -44,9 +44,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 			return v.batch(f, splitJSON)
 		})))
 	}
-	mux.HandleFunc("/v1/records", s.forThisCluster(s.serveMany(kindRead, func(v *visit) (proto.Message, *api.Response) {
-		return v.records(decodeRecords)
-	})))
+	mux.HandleFunc("/v1/records", s.forThisCluster(s.serveRecords))
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
 	mux.HandleFunc("GET /v1/time", s.forThisCluster(s.serveTime))
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
@@ -104,14 +102,19 @@ func (s *Server) visitBy(w http.ResponseWriter, r *http.Request, method string, 
 func (s *Server) serveLone(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		v, response := s.visitBy(w, r, e.method, e.kind, bodyLimit(e.kind))
+		var mayBeStale bool
 		if v != nil {
 			response = s.conclude(e.kind, v.lead(func(input []byte) (*api.Request, *api.Answer) {
 				request, refusal := checked(e.decode(input))
 				if refusal == nil {
 					s.nameShard(w, request.Key())
+					mayBeStale = request.MaxStaleMillis() != 0
 				}
 				return request, refusal
 			}))
+		}
+		if page := response.GetHistory(); page != nil && mayBeStale {
+			page.Now = response.Now
 		}
 		writeResponse(w, response)
 	}
@@ -139,6 +142,12 @@ func (s *Server) serveMany(k kind, serve func(*visit) (proto.Message, *api.Respo
 			writeResponse(w, v.refuse(overloaded(tooManyAnswers)))
 		}
 	}
+}
+
+func (s *Server) serveRecords(w http.ResponseWriter, r *http.Request) {
+	s.serveMany(kindRead, func(v *visit) (proto.Message, *api.Response) {
+		return v.records(func(body []byte, into *api.RecordsRequest) error { return decodeRecords(r.URL.Query(), body, into) })
+	})(w, r)
 }
 
 func (s *Server) nameShard(w http.ResponseWriter, key string) {

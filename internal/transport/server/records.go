@@ -99,10 +99,11 @@ func (g *gathering) run() {
 
 // read names no field if it wants events, and so gets those of all histories.
 func (g *gathering) read(key string) *api.Request {
+	maxStale, _ := g.request.StaleMillis() // It has passed Check.
 	if g.request.Last == 0 {
-		return &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: key}}}
+		return &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: key, MaxStaleMillis: maxStale}}}
 	}
-	return &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: key, Last: g.request.Last}}}
+	return &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: key, Last: g.request.Last, MaxStaleMillis: maxStale}}}
 }
 
 // submit makes the reads that there is room for. The rest wait for an open one to end, if there is any.

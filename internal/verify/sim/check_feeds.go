@@ -183,13 +183,16 @@ func (w *world) checkFeedRead(a *attempt, response *api.Response) {
 			fitting = append(fitting, v)
 		}
 	}
+	if len(fitting) > 0 && a.promise() == StaleReads {
+		return
+	}
 	if len(fitting) > 0 {
 		l.shown = max(l.shown, fitting[0].position)
 		w.reachByFeedRead(a, fitting[0], response)
 		w.noteFirstCursor(a, response.GetHistory(), fitting)
 		return
 	}
-	w.violate(StrongReads, "the %v of %v gets %v, which fits no version since the %d changes that clients knew of", a, a.request.Request, response.Response, a.floor)
+	w.violate(a.promise(), "the %v of %v gets %v, which fits no version since the %d changes that clients knew of", a, a.request.Request, response.Response, a.floor)
 }
 
 func (w *world) reachByFeedRead(a *attempt, v version, response *api.Response) {

@@ -17,7 +17,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 	switch body := response.Response.(type) {
 	case *api.Response_Answer:
 		if body.Answer.Outcome != api.Outcome_UNKNOWN {
-			w.violate(StrongReads, "the %v gets %v", a, body.Answer)
+			w.violate(a.promise(), "the %v gets %v", a, body.Answer)
 		}
 		return
 	case *api.Response_Route:
@@ -26,7 +26,7 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 		}
 		return
 	}
-	broken := StrongReads
+	broken := a.promise()
 	for _, model := range l.record(a.request.Key()).lives(a.floor) {
 		least := len(model.events)
 		for least > 0 && model.events[least-1].write.recorded.position > a.floor {
@@ -39,6 +39,9 @@ func (w *world) checkRead(a *attempt, response *api.Response) {
 			} else if w.endedBefore(a, d) {
 				broken = OnTime
 				continue
+			}
+			if a.promise() == StaleReads {
+				return // It may show a write that the owner has yet to apply and acknowledge, so it binds no other read.
 			}
 			w.reach(ReadServed)
 			l.shown = max(l.shown, model.began)

@@ -40,6 +40,9 @@ func (w *world) startClients() {
 	if w.shape.followUps > 0 {
 		w.every(time.Second/2, w.tendRefused)
 	}
+	if w.shape.staleReads {
+		w.startStaleReaders()
+	}
 	if w.shape.feeds > 0 {
 		w.startConsumers()
 	}
@@ -92,8 +95,12 @@ func (c *client) sample(response *api.Response, asked time.Duration) {
 }
 
 func (c *client) read() {
-	w := c.world
-	key, asked := pick(w.dice, w.keys...), w.now
+	w, asked := c.world, c.world.now
+	w.transmit(w.anyRead(), nil, func(response *api.Response) { c.sample(response, asked) })
+}
+
+func (w *world) anyRead() *api.Request {
+	key := pick(w.dice, w.keys...)
 	request := recordRequest(key)
 	switch w.dice.IntN(8) {
 	case 0:
@@ -106,7 +113,7 @@ func (c *client) read() {
 	if w.usesFeed() {
 		request = w.readFeed()
 	}
-	w.transmit(request, nil, func(response *api.Response) { c.sample(response, asked) })
+	return request
 }
 
 // draft makes the client's next write. Every write counts itself and appends

@@ -25,6 +25,8 @@ const (
 type crystal struct {
 	showed, at time.Duration
 	rate       float64
+	// slept is how long it had stood still by then.
+	slept time.Duration
 }
 
 func (m *machine) elapsed() time.Duration {
@@ -32,7 +34,17 @@ func (m *machine) elapsed() time.Duration {
 	return c.showed + time.Duration(float64(m.world.now-c.at)*c.rate)
 }
 
-func (m *machine) runAt(rate float64) { m.crystal = crystal{m.elapsed(), m.world.now, rate} }
+func (m *machine) runAt(rate float64) {
+	m.crystal = crystal{showed: m.elapsed(), at: m.world.now, rate: rate, slept: m.slept()}
+}
+
+// slept is what only the boot clock has counted.
+func (m *machine) slept() time.Duration {
+	if m.crystal.rate == 0 {
+		return m.crystal.slept + m.world.now - m.crystal.at
+	}
+	return m.crystal.slept
+}
 
 func (m *machine) wall() uint64 {
 	return uint64(epoch + (m.elapsed() + m.corrected + m.step).Microseconds())

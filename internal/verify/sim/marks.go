@@ -52,6 +52,8 @@ var (
 	Parked            = mark("a call was parked")
 	Merged            = mark("parked copies were merged")
 	Found             = mark("an owner asked the store for a record")
+	StaleServed       = mark("a replica answered a stale read")
+	StaleDeclined     = mark("a replica left a stale read to the owner")
 	Replayed          = mark("a retry was answered from its record")
 )
 
@@ -115,6 +117,8 @@ func (w *world) reachByStats(s core.Stats) {
 	w.reached[Bounced] += int(s.Bounces)
 	w.reached[Parked] += int(s.Parks)
 	w.reached[Merged] += int(s.Merges)
+	w.reached[StaleServed] += int(s.StaleServed)
+	w.reached[StaleDeclined] += int(s.StaleDeclined)
 	w.reached[Found] += int(s.Finds)
 	w.reached[Replayed] += int(s.Duplicates)
 }

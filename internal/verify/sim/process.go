@@ -114,6 +114,7 @@ func (p *process) round() {
 	}
 	w.beginRound(p)
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
+	in.Boot = in.Mono + p.machine.slept()
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return

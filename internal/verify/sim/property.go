@@ -18,6 +18,7 @@ const (
 	FullWindow       Property = "an id lasts for its window, and little longer"
 	IssueOrder       Property = "a client's writes apply in issue order"
 	StrongReads      Property = "a strong read reflects every acknowledged write"
+	StaleReads       Property = "a stale read reflects every write that was acknowledged over max_stale before"
 	SyncedOnMajority Property = "an acknowledged write is synced on a majority"
 	OnTime           Property = "a record lasts until its deadline, and is then erased"
 	TrueTime         Property = "a node tells the time of half of the nodes, while it hears them"

@@ -65,6 +65,8 @@ type shape struct {
 	followUps float64
 	// feeds is the chance that a call is for one, and deletes that an operation on one is a delete.
 	feeds, deletes float64
+	// staleReads adds readers that give a max_stale.
+	staleReads bool
 	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
 	clusterID string
 	lineages  bool
@@ -106,6 +108,7 @@ func drawShape(d dice) shape {
 		// Only so many shards make some share a section of a packet.
 		s.shards = wire.Sections + 3
 	}
+	s.staleReads = s.faultTime%3 == 0
 	s.lameMinority = s.nodes > 1 && d.chance(0.25)
 	s.keepOutcomes = s.window * pick[time.Duration](d, 1, 2, 100)
 	s.think = time.Duration(s.clients) * pick(d, 100*ms, 200*ms, 500*ms)
