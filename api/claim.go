@@ -16,17 +16,18 @@ func IsClaim[Text string | []byte](key Text) bool {
 
 // claim lets only a name's own clients add to its claims, and nobody take from them. As a token
 // covers the clients of its name and no others, it needs no rule of its own for these keys.
+// The cause is not FORBIDDEN, as no token could mend such a write, and an outbox would wait for one.
 func (c *checker) claim(w *WriteRequest) {
 	owner, _, _ := strings.Cut(w.Key[len(ClaimPrefix):], "/")
 	if name, _, _ := strings.Cut(w.Client, "/"); name != owner {
-		c.refuse(Cause_FORBIDDEN, "the key is that of the claims of an outbox of %.128q, which no other may change", owner)
+		c.refuse(Cause_MALFORMED, "the key is that of the claims of an outbox of %.128q, which no other may change", owner)
 	}
 	for _, op := range w.Ops {
 		if op.GetMove() == nil && op.GetAppend() == nil {
-			c.refuse(Cause_FORBIDDEN, "the key is that of an outbox's claims, which take only move and append")
+			c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take only move and append")
 		}
 	}
 	if len(w.Then) > 0 {
-		c.refuse(Cause_FORBIDDEN, "the key is that of an outbox's claims, which take no follow-ups")
+		c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take no follow-ups")
 	}
 }

@@ -18,6 +18,7 @@ const (
 	writeOps     = 5
 	writeThen    = 6
 	writeLineage = 7
+	writeStrict  = 9
 
 	batchList = 1
 

@@ -312,6 +312,7 @@ components:
         then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
         lineage: {$ref: "#/components/schemas/Lineage"}
         seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
+        strict: {description: "Refuse this write with `AFTER_FAILED` if the one in `after` was cancelled, shut out or never arrived.", type: boolean}
     WriteBatch:
       type: object
       additionalProperties: false
@@ -421,6 +422,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         lineage: {$ref: "#/components/schemas/Lineage"}
         seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
+        trace: {description: "In a look-up with a lineage: say `NEVER_ARRIVED`, and not `LOST`, if a forced recovery has left no trace of the write in any shard.", type: boolean}
     Answer:
       type: object
       properties:
@@ -444,7 +446,7 @@ components:
       enum: [APPLIED, NOT_APPLIED, UNKNOWN, EXPIRED, INVALID]
     Cause:
       type: string
-      enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED,
+      enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED, AFTER_FAILED,
         CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL,
         MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, TRIMMED, REPLACED, REWOUND, LOST]
     Result:

@@ -27,8 +27,9 @@ type Plain struct {
 	// These are a write's.
 	Client     []byte
 	Seq, After uint64
-	// Lineage follows the follow-ups, and so is known only once NextFollowUp has passed the last.
+	// These follow the follow-ups, and so are known only once NextFollowUp has passed the last.
 	Lineage []byte
+	Strict  bool
 
 	rest fields
 	// opsField is the number of the operations in the message that is being read.

@@ -8,7 +8,7 @@ func (p *Plain) NextFollowUp() (key []byte, good bool) {
 	r := &p.rest
 	r.end = len(r.data)
 	if !r.enter(writeThen) {
-		p.Lineage = r.bytes(writeLineage)
+		p.Lineage, p.Strict = r.bytes(writeLineage), r.number(writeStrict) != 0
 		return nil, r.at == r.end
 	}
 	if p.followUps++; p.followUps > MaxFollowUps {

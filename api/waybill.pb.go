@@ -98,6 +98,8 @@ const (
 	Cause_SUPERSEDED Cause = 3
 	// The window closed before any copy arrived, or the cluster was restored to before one did.
 	Cause_NEVER_ARRIVED Cause = 4
+	// The write is strict, and the one in its `after` neither applied nor failed a condition.
+	Cause_AFTER_FAILED Cause = 5
 	// With UNKNOWN.
 	Cause_CLOCK_AHEAD Cause = 10
 	// The write named in `after` has not arrived.
@@ -140,6 +142,7 @@ var (
 		2:  "CANCELLED",
 		3:  "SUPERSEDED",
 		4:  "NEVER_ARRIVED",
+		5:  "AFTER_FAILED",
 		10: "CLOCK_AHEAD",
 		11: "WAITING",
 		12: "NO_OWNER",
@@ -165,6 +168,7 @@ var (
 		"CANCELLED":         2,
 		"SUPERSEDED":        3,
 		"NEVER_ARRIVED":     4,
+		"AFTER_FAILED":      5,
 		"CLOCK_AHEAD":       10,
 		"WAITING":           11,
 		"NO_OWNER":          12,
@@ -232,7 +236,10 @@ type WriteRequest struct {
 	// a part of the id: every copy, cancel and look-up has it unchanged.
 	Lineage string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The libraries' own check that the key of a saved write is unchanged. Nodes ignore it.
-	Seal          uint32 `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint32 `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	// If the write in `after` was cancelled, shut out or never arrived, refuse this one with AFTER_FAILED.
+	// So a chain of strict writes never has a gap, and what is left of it can be issued again in order.
+	Strict        bool `protobuf:"varint,9,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +328,13 @@ func (x *WriteRequest) GetSeal() uint32 {
 		return x.Seal
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
 }
 
 // WriteBatch has up to 1,000 writes. It is not atomic: each has its own id and its own answer.
@@ -1365,7 +1379,10 @@ type WriteID struct {
 	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Lineage string                 `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// As in WriteRequest.
-	Seal          uint32 `protobuf:"varint,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint32 `protobuf:"varint,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	// In a look-up with a lineage: if a forced recovery has left no trace of the write in any shard, say NEVER_ARRIVED and not LOST.
+	// It is for a client that has had no answer to the write, and would issue it again. It gets RESTORING until all shards have been asked.
+	Trace         bool `protobuf:"varint,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1450,13 @@ func (x *WriteID) GetSeal() uint32 {
 		return x.Seal
 	}
 	return 0
+}
+
+func (x *WriteID) GetTrace() bool {
+	if x != nil {
+		return x.Trace
+	}
+	return false
 }
 
 type KeyRequest struct {
@@ -3659,7 +3683,7 @@ var File_waybill_proto protoreflect.FileDescriptor
 const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"\rwaybill.proto\x12\n" +
-	"waybill.v1\"\xda\x01\n" +
+	"waybill.v1\"\xf2\x01\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -3668,7 +3692,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03ops\x18\x05 \x03(\v2\x0e.waybill.v1.OpR\x03ops\x12(\n" +
 	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\x12\x18\n" +
 	"\alineage\x18\a \x01(\tR\alineage\x12\x12\n" +
-	"\x04seal\x18\b \x01(\rR\x04seal\">\n" +
+	"\x04seal\x18\b \x01(\rR\x04seal\x12\x16\n" +
+	"\x06strict\x18\t \x01(\bR\x06strict\">\n" +
 	"\n" +
 	"WriteBatch\x120\n" +
 	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"0\n" +
@@ -3736,13 +3761,14 @@ const file_waybill_proto_rawDesc = "" +
 	"\boriginal\x18\b \x01(\v2\x12.waybill.v1.AnswerR\boriginal\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\tR\bchecksum\x12\x14\n" +
 	"\x05stuck\x18\n" +
-	" \x01(\bR\x05stuck\"s\n" +
+	" \x01(\bR\x05stuck\"\x89\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\alineage\x18\x04 \x01(\tR\alineage\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\rR\x04seal\"H\n" +
+	"\x04seal\x18\x05 \x01(\rR\x04seal\x12\x14\n" +
+	"\x05trace\x18\x06 \x01(\bR\x05trace\"H\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
@@ -3935,14 +3961,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_APPLIED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*\xf4\x02\n" +
+	"\aINVALID\x10\x05*\x86\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\r\n" +
 	"\tCANCELLED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x03\x12\x11\n" +
-	"\rNEVER_ARRIVED\x10\x04\x12\x0f\n" +
+	"\rNEVER_ARRIVED\x10\x04\x12\x10\n" +
+	"\fAFTER_FAILED\x10\x05\x12\x0f\n" +
 	"\vCLOCK_AHEAD\x10\n" +
 	"\x12\v\n" +
 	"\aWAITING\x10\v\x12\f\n" +

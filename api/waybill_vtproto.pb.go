@@ -31,6 +31,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.Key = m.Key
 	r.Lineage = m.Lineage
 	r.Seal = m.Seal
+	r.Strict = m.Strict
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*Op, len(rhs))
 		for k, v := range rhs {
@@ -482,6 +483,7 @@ func (m *WriteID) CloneVT() *WriteID {
 	r.Key = m.Key
 	r.Lineage = m.Lineage
 	r.Seal = m.Seal
+	r.Trace = m.Trace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1374,6 +1376,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.Seal != that.Seal {
 		return false
 	}
+	if this.Strict != that.Strict {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2093,6 +2098,9 @@ func (this *WriteID) EqualVT(that *WriteID) bool {
 		return false
 	}
 	if this.Seal != that.Seal {
+		return false
+	}
+	if this.Trace != that.Trace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3587,6 +3595,16 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Strict {
+		i--
+		if m.Strict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Seal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seal))
 		i--
@@ -4639,6 +4657,16 @@ func (m *WriteID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trace {
+		i--
+		if m.Trace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Seal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seal))
@@ -6946,6 +6974,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Seal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seal))
 	}
+	if m.Strict {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7402,6 +7433,9 @@ func (m *WriteID) SizeVT() (n int) {
 	}
 	if m.Seal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seal))
+	}
+	if m.Trace {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8639,6 +8673,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10875,6 +10929,26 @@ func (m *WriteID) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Trace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,6 +77,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Libraries for other languages](other-languages.md) | Small ones over HTTP, and one suite for all |
 | [The outbox](outbox.md) | When a queued write gets its id |
 | [An outbox claims its ids](outbox-claims.md) | Batches, and files that are restored or copied |
+| [Three gaps in an outbox's batches](outbox-gaps.md) | Strict chains, traced ids, and giving up by a claim |
 | [Batches from the smaller libraries](libraries.md) | Asynchronous writes are an outbox with no file |
 | [Feeds](feeds.md) | Reads that wait without a new path, and cursors that cost writes nothing |
 

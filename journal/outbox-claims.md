@@ -23,15 +23,15 @@ The claim moves a random value, and not a counter, since a restore repeats a cou
 
 We had [refused to chain writes](outbox.md#one-write-to-a-shard-at-a-time) by `after`, because an owner stops waiting for a predecessor that has expired. Three rules now make that gap rare:
 a shard's unanswered ids lie within half the grace, an id is not sent in its last grace, and `NEVER_ARRIVED` counts only once all its companions have expired too.
-A copy that is minutes late can still pass a write. That write then ends as not applied, since a new id would put it out of order.
+A copy that was minutes late could still pass a write, until [chains became strict](outbox-gaps.md).
 
 ## What the machine changed in the design
 
 - **A dead id is void at once.** The design read the record first. But `NEVER_ARRIVED` already says that the stream has no later record there, and a claim fails by itself if the record has moved.
-- **A `SUPERSEDED` that the file can't explain is unknown.** To call it "not applied" is wrong if a lost claim gave the write another id. We first planned to record each giving-up in the claims, so that copies would agree. "Unknown" needs no agreement.
+- **A `SUPERSEDED` that the file can't explain is unknown.** To call it "not applied" is wrong if a lost claim gave the write another id. We first planned to record each giving-up in the claims, so that copies would agree. We thought that "unknown" needs no agreement, and [were wrong](bugs/copy-sends-an-expired-write.md).
 - **Each write has a floor.** The search for a write with a lost claim sees any record of its stream. Without a floor above the file's own earlier writes, one recovery would have expired a whole backlog.
 - **The greeting.** A token that may only read is "accepted" too, so a node says whether it may write. It also lists dead shards. Without that, each scanner gave an id to a shard that had been dead for hours, and lost that write at its recovery.
-  [A remnant stays](bugs/recovery-drops-outbox-write.md). To ask the shard itself would cost a put a round trip for each new shard.
+  To ask the shard itself would cost a put a round trip for each new shard. [A later rule](outbox-gaps.md) mended the remnant.
 - **A put waits for a claim of its shard**, for up to 0.25 s. Otherwise a busy key that needed one claim would need one each round trip, for ever.
 - **Go keeps its stream.** A batch is so many requests, made by `Client.Attempt`, which stops resending after half the grace.
 

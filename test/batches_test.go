@@ -115,7 +115,7 @@ func TestABatchGivesEveryKindOfAnswerAndSharesItsIDsWithLoneWrites(t *testing.T)
 		got = append(got, answer.Outcome+" "+answer.Cause)
 	}
 	require.Equal(t, []string{
-		"APPLIED ", "INVALID ID_REUSED", "NOT_APPLIED CONDITION_FAILED", "INVALID MALFORMED", "EXPIRED ", "INVALID FORBIDDEN", "APPLIED ",
+		"APPLIED ", "INVALID ID_REUSED", "NOT_APPLIED CONDITION_FAILED", "INVALID MALFORMED", "EXPIRED ", "INVALID MALFORMED", "APPLIED ",
 	}, got)
 	require.Equal(t, original.Results, answers[0].Results)
 

@@ -24,7 +24,7 @@ func TestOnlyItsOwnNameAddsToAClaimAndNoExportShowsIt(t *testing.T) {
 		{Client: "scanner-17", Ops: []op{{"expire": {"ttlSeconds": 1}}}},
 	} {
 		w.Seq, w.Key = first.Seq+1, key
-		require.Equal(t, "FORBIDDEN", c.write(node, w).Cause, "%+v", w)
+		require.Equal(t, "MALFORMED", c.write(node, w).Cause, "%+v", w)
 	}
 	then := []map[string]any{{"key": key, "ops": []op{event("mine")}}}
 	require.Equal(t, "INVALID", try(node, "/v1/write", map[string]any{"client": "x", "seq": first.Seq, "key": "k", "ops": []op{add(1)}, "then": then}).Outcome)

@@ -70,14 +70,15 @@ func (d *driver) requestsOf(call machine.Call) (requests []*api.Request) {
 	}
 	for _, item := range call.Items {
 		e, _, _ := d.file.queue.byNumber[uint64(item.Number)].decode() // It was decoded at Open, or encoded since.
-		id := &api.WriteID{Client: item.Client, Seq: uint64(item.Seq), Lineage: item.Lineage, Key: e.Write.ID.Key}
+		id := &api.WriteID{Client: item.Client, Seq: uint64(item.Seq), Lineage: item.Lineage, Key: e.Write.ID.Key, Trace: call.Kind == machine.Look}
 		request := &api.Request{Request: &api.Request_Outcome{Outcome: id}}
 		switch call.Kind {
 		case machine.Cancel:
 			request.Request = &api.Request_Cancel{Cancel: id}
 		case machine.Send:
 			request.Request = &api.Request_Write{Write: &api.WriteRequest{
-				Client: id.Client, Seq: id.Seq, Lineage: id.Lineage, After: uint64(item.After), Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then,
+				Client: id.Client, Seq: id.Seq, Lineage: id.Lineage, After: uint64(item.After), Strict: item.After != 0,
+				Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then,
 			}}
 		}
 		requests = append(requests, request)

@@ -27,6 +27,7 @@ var claimCases = []testCase{
 	{"outbox-garbled", time.Hour, outboxGarbled},
 	{"outbox-garbled-then-recovered", time.Minute, outboxGarbledThenRecovered},
 	{"outbox-cancelled-by-a-person", time.Hour, outboxCancelledByAPerson},
+	{"outbox-cancelled-in-the-middle", time.Hour, outboxCancelledInTheMiddle},
 	{"outbox-answers-lost", time.Hour, outboxAnswersLost},
 	{"outbox-write-swallowed", window, outboxWriteSwallowed},
 	{"outbox-full-queues", time.Hour, outboxFullQueues},
@@ -180,7 +181,7 @@ func outboxGarbled(t *testing.T, r *rig) {
 	r.requireStored(parcel, events...)
 }
 
-// outboxGarbledThenRecovered recovers all shards by force. The write that was unanswered then is lost, and one that had its result keeps it in a backup.
+// outboxGarbledThenRecovered recovers all shards by force. The write that was unanswered then has left no trace and gets a new id, and one that had its result keeps it in a backup.
 func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	sent, path := withOutbox(t)
 	events := queueOffline(r, sent, 1)
@@ -220,9 +221,9 @@ func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	again := r.start(backup).wait(1)
 	requireApplied(t, again, collected(1)...)
 	require.Equal(t, original.ID, again.ID)
-	requireOutcome(t, r.start(garbled).wait(1), "EXPIRED", "LOST")
-	requireApplied(t, r.start(waiting).wait(1), collected(2)...)
-	r.requireStored(parcel, append(events, "1")...)
+	requireApplied(t, r.start(garbled).wait(1), collected(2)...)
+	requireApplied(t, r.start(waiting).wait(1), collected(3)...)
+	r.requireStored(parcel, append(events, "1", "1")...)
 }
 
 // outboxCancelledByAPerson garbles every copy of a write that a person has cancelled. That cancel shuts out the write before it, which is still wanted.
@@ -245,6 +246,33 @@ func outboxCancelledByAPerson(t *testing.T, r *rig) {
 	requireOutcome(t, d.wait(2), "NOT_APPLIED", "CANCELLED")
 	requireApplied(t, d.wait(1), collected(1)...)
 	r.requireStored(parcel, "1")
+}
+
+// outboxCancelledInTheMiddle has the third write of a batch arrive first, after a person has cancelled the second. It must not pass the first.
+// Nor may a write that no token could make, to another name's claims, hold its shard up.
+func outboxCancelledInTheMiddle(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	queueOffline(r, settings, 3)
+	var arrived atomic.Bool
+	r.network.decideFates(func(i item) fate {
+		if i.isWrite() && i.Ops[1].GetAppend().GetEvent() == "3" && !arrived.Load() {
+			second := item{i.kind, i.CloneVT()}
+			second.Seq = i.After
+			r.postAside(t, "/v1/cancel", second.body(false))
+			r.postAside(t, "/v1/write", i.body(true))
+			arrived.Store(true)
+		}
+		return fate{lost: i.isWrite() && !arrived.Load()}
+	})
+	r.network.setOnline(true)
+	d := r.start(settings)
+	requireApplied(t, d.wait(1), collected(1)...)
+	requireOutcome(t, d.wait(2), "NOT_APPLIED", "CANCELLED")
+	requireApplied(t, d.wait(3), collected(2)...)
+	r.requireStored(parcel, "1", "3")
+	if r.language != "go" { // That refuses the put itself.
+		requireOutcome(t, d.wait(d.put(api.ClaimKey("another/stream"), "forged")), "INVALID", "MALFORMED")
+	}
 }
 
 // outboxAnswersLost has a gateway pass each write on, and lose every answer to it. Look-ups must end them.

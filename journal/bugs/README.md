@@ -6,14 +6,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
-- [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
-- [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
-- [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
@@ -44,7 +41,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
-- [recovery-drops-outbox-write](recovery-drops-outbox-write.md). Fixed, but for writes that are put before their node has found the shard dead.
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
 - [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
@@ -93,6 +89,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
+- [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
@@ -201,11 +198,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [late-node](late-node.md)
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
+- [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [leap-ends-an-early-writes-wait](leap-ends-an-early-writes-wait.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
@@ -330,6 +329,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
+- [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)

@@ -1,6 +1,6 @@
 # later-write-passes-a-queued-one
 
-**State.** Open, as a price of batches. The outboxes of 1.1.0 did not have it.
+**State.** Fixed. No release had it.
 
 **Found by** the author of the outbox's state machine. An independent test wrote the script.
 
@@ -17,4 +17,6 @@ To give the passed write a new id would apply it after the later one, which brea
 **What was weighed.** An owner could go on waiting for an expired id that is within half the grace of its successor, which then expires too. That mends only the second way, and changes what `after` means for every client.
 An outbox could send a passed write again if no later one has its key. That gives up the order within a shard, and leaves the case of one key. Neither was tried.
 
-**Test.** `test/known/later-write-passes-a-queued-one`, which is expected to fail, and the transcript `passed`.
+**Fix.** An outbox's writes are [strict](../outbox-gaps.md#a-chain-must-break-whole), so the owner refuses all that follow a failed one.
+
+**Test.** `TestAChainOfStrictWritesHasNoGap` in `engine/owner`, the conformance case `outbox-cancelled-in-the-middle`, and the transcript `late-copy`.

@@ -9,6 +9,6 @@
 **Cause.** The outbox cancels `seq` + 1, so the id itself has no record. Below a recovery's fence such an id is `LOST`, and not `SUPERSEDED`, and that allows no new one.
 
 **Fix.** [The outbox sends no such cancel](restored-outbox-drops-a-write.md). It goes on sending the garbled write.
-If that is still unanswered at a forced recovery, it ends as `LOST`, as any write does: either no sound copy arrived, or one applied on the disks that were lost.
+If that is still unanswered at a forced recovery, it gets a new id once [it is known to have left no trace](../outbox-gaps.md#a-lost-id-may-have-left-no-trace).
 
 **Test.** `outbox-garbled-then-recovered` in `clients/conformance`.

@@ -83,13 +83,13 @@ def stored_content(write: dict[str, Any]) -> Content:
     return Content(write["key"], data.decode(), len(data), len(write["ops"]))
 
 
-def key_alone(key: str) -> str:
-    return json.dumps({"key": key})
+def key_alone(key: str, trace: bool = False) -> str:
+    return json.dumps({"key": key, "trace": True} if trace else {"key": key})
 
 
 def with_id(client: str, seq: int, lineage: str, write: str, after: int = 0) -> str:
     """Adds an id to the JSON of a write, or of a key alone."""
-    more = (f'"lineage":{json_of(lineage)},' if lineage else "") + (f'"after":"{after}",' if after else "")
+    more = (f'"lineage":{json_of(lineage)},' if lineage else "") + (f'"after":"{after}","strict":true,' if after else "")
     return f'{{"client":{json_of(client)},"seq":"{seq}",{more}{write[1:]}'
 
 

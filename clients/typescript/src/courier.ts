@@ -8,7 +8,8 @@ import type { Response } from "./response.js";
 const claimsPerPage = "100";
 
 const recordOf = (stream: string): string => `\uFDD0outbox/${stream}`;
-const idOf = ({ client, seq, lineage, after }: Omit<Item, "number">): Body => ({ client, seq, lineage: lineage || undefined, after: after || undefined });
+const idOf = ({ client, seq, lineage, after }: Omit<Item, "number">): Body =>
+  ({ client, seq, lineage: lineage || undefined, after: after || undefined, strict: after ? true : undefined });
 
 /** The writes are those of the call's items. */
 export function requestOf(call: Call, writes: readonly Content[]): [path: string, body?: Body] {
@@ -24,7 +25,7 @@ export function requestOf(call: Call, writes: readonly Content[]): [path: string
     case "cancel":
       return ["/v1/cancel", { ...idOf(call.items[0]), key: writes[0].key }];
     case "look":
-      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), { key: writes[i].key })) }];
+      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), { key: writes[i].key, trace: true })) }];
     case "send":
       return ["/v1/writes", { writes: call.items.map((item, i) => Object.assign(idOf(item), writes[i])) }];
   }

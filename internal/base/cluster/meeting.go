@@ -72,7 +72,12 @@ func (m *Map) Greet(to NodeID) Greeting {
 func (m *Map) Hears(g Greeting, from NodeID, theirs, ours RunID) bool {
 	return g.Last == m.recoveryID(1) ||
 		g.Last == m.recoveryID(2) && m.Answered[from] == theirs ||
-		g.Welcome == uint64(ours)^m.recoveryID(1)
+		m.Precedes(g, ours)
+}
+
+// Precedes reports whether a packet's sender has the next recovery, which our run has answered.
+func (m *Map) Precedes(g Greeting, ours RunID) bool {
+	return g.Welcome == uint64(ours)^m.recoveryID(1)
 }
 
 // recoveryID counts from the last, which is 1. Before the first it is 0.

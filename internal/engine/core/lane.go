@@ -105,6 +105,7 @@ func (l *lane) takeConditions() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Policy.KeepOutcomes = c.layout.KeepOutcomes
 	l.shards.Owners.Origins.Use(c.layout)
+	l.shards.Owners.Origins.Coming = c.comingRecovery
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.Legacy = c.legacy()
 	l.shards.Caution = c.standing.caution

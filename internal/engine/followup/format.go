@@ -77,14 +77,19 @@ type State struct {
 	// Spill is the first position that found the ring full, or 0. It and all later ones have places beyond
 	// the ring, until the list is empty again.
 	Spill uint64
+	// Orphaned is the highest number of a follow-up that was done, and whose write a recovery has lost.
+	Orphaned uint64
 }
 
 // Append appends the state's head to buf.
 func (s State) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Last)
 	buf = codec.AppendUint(codec.AppendUint(codec.AppendUint(buf, s.Slots), s.Cleared), s.Refused)
-	if s.Spill != 0 {
+	if s.Spill != 0 || s.Orphaned != 0 {
 		buf = codec.AppendUint(buf, s.Spill)
+	}
+	if s.Orphaned != 0 {
+		buf = codec.AppendUint(buf, s.Orphaned)
 	}
 	return buf
 }
@@ -98,6 +103,9 @@ func ReadState(head []byte) (State, error) {
 	s := State{Last: r.Fixed(), Slots: uint32(r.Uint()), Cleared: r.Uint(), Refused: r.Uint()}
 	if r.More() {
 		s.Spill = r.Uint()
+	}
+	if r.More() {
+		s.Orphaned = r.Uint()
 	}
 	return s, r.Err()
 }

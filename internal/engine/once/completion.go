@@ -11,6 +11,16 @@ func Cancelled() *api.Answer {
 	return api.Refusal(api.Cause_CANCELLED, "cancelled")
 }
 
+// AfterFailed is recorded for a strict write whose predecessor was not evaluated. As a cancel's, its record has no fingerprint.
+func AfterFailed() *api.Answer {
+	return api.Refusal(api.Cause_AFTER_FAILED, "the write named in `after` was cancelled, shut out or never arrived, and this one must not pass it")
+}
+
+// WasEvaluated reports whether a record, which may be nil, is of a write that applied or failed a condition.
+func WasEvaluated(record *entry.Completion) bool {
+	return record != nil && record.Fingerprint != call.AnyFingerprint
+}
+
 // IsRetry reports whether a request with a record's id and this fingerprint gets the record's answer.
 func IsRetry(record *entry.Completion, fingerprint uint64) bool {
 	return fingerprint == record.Fingerprint || fingerprint == call.AnyFingerprint || record.Fingerprint == call.AnyFingerprint

@@ -22,6 +22,8 @@ const (
 	BeforeRecovery
 	// UnknownRecovery: this node's map lacks the id's recovery, which may have given this very replica up.
 	UnknownRecovery
+	// ComingRecovery: the same, but peers have shown that it is real, and that its map is on its way.
+	ComingRecovery
 )
 
 // mayBeLost reports whether an unrecorded id may have applied in a history that this shard lacks.
@@ -33,6 +35,8 @@ func (a Attempt) mayBeLost(t entry.Times) bool {
 type Origins struct {
 	layout *cluster.Map
 	name   cluster.LineageName
+	// Coming is the id of the last recovery that a peer had before this node.
+	Coming uint64
 }
 
 // Use changes the map.
@@ -59,6 +63,8 @@ func (o *Origins) ofOther(lineage cluster.LineageName, shard uint32) Origin {
 	switch {
 	case lineage.Cluster != o.name.Cluster:
 		return OtherCluster
+	case last < 0 && lineage.Recovery != 0 && lineage.Recovery == o.Coming:
+		return ComingRecovery
 	case last < 0 && lineage.Recovery != 0:
 		return UnknownRecovery
 	case o.layout.IsRecovered(shard) && (last < 0 || steps[last].Generation < o.layout.Generation(shard)):

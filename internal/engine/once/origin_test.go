@@ -65,3 +65,12 @@ func TestIDOfAnUnknownRecoveryIsLostOncePastItsWindow(t *testing.T) {
 	times := entry.Times{Time: 500, Horizon: 100, KeptFrom: 50}
 	require.Equal(t, api.Cause_LOST, LookUp(Attempt{Seq: 99, Origin: UnknownRecovery}, state.Found{}, times, times.KeptFrom).Cause)
 }
+
+func TestIDOfARecoveryThatPeersHaveWaitsForItsMap(t *testing.T) {
+	layout, times := &cluster.Map{ID: "ours"}, entry.Times{Time: 500, Horizon: 100, KeptFrom: 50}
+	origins := Origins{Coming: 40}
+	origins.Use(layout)
+	origin := origins.Of(cluster.LineageName{Cluster: layout.LineageName().Cluster, Recovery: 40}, 0)
+	require.Equal(t, api.Cause_RESTORING, LookUp(Attempt{Seq: 99, Origin: origin}, state.Found{}, times, times.KeptFrom).Cause)
+	require.Equal(t, Elsewhere, Policy{Window: time.Minute}.Judge(Attempt{Seq: 150, Origin: origin}, times, state.Found{}))
+}

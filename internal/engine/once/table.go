@@ -81,7 +81,7 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Expired
 	case found.Record != nil:
 		return Recorded
-	case a.Origin == UnknownRecovery:
+	case a.Origin == UnknownRecovery, a.Origin == ComingRecovery:
 		return Elsewhere
 	case a.mayBeLost(t):
 		return Lost
@@ -130,7 +130,7 @@ func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.A
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
 		return call.DecodeAnswer(found.Record.Answer)
-	case a.Origin == UnknownRecovery && seq >= t.Horizon:
+	case a.Origin == UnknownRecovery && seq >= t.Horizon, a.Origin == ComingRecovery:
 		return Elsewhere.Answer()
 	case a.mayBeLost(t):
 		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.

@@ -12,7 +12,7 @@ import (
 func (o *Owner) evaluate(t *task) {
 	brief := t.call.Brief()
 	var then [][]byte
-	if brief.Kind == call.WriteThen {
+	if brief.Kind == call.WriteThen && t.predecessor != failed {
 		then = t.call.FollowUps(o.env.then[:0])
 		if !o.awaitFollowUps(t) || !o.followUps.source.mayQueue(t, then) {
 			return
@@ -26,6 +26,8 @@ func (o *Owner) evaluate(t *task) {
 	var emptied *record.Effect
 	if brief.Kind == call.Cancel {
 		decided.Answer = api.AppendMessage(nil, once.Cancelled())
+	} else if t.predecessor == failed {
+		decided.Fingerprint, decided.Answer = call.AnyFingerprint, api.AppendMessage(nil, once.AfterFailed())
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		o.eraseIfExpired(head)
 		written = head

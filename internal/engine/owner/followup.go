@@ -52,19 +52,26 @@ func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 
 func (f *followUps) state() followup.State {
 	queue := f.source.queue
-	return followup.State{Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last, Spill: f.refused.spill}
+	return followup.State{
+		Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last, Spill: f.refused.spill, Orphaned: f.source.orphaned,
+	}
 }
 
-// awaitFollowUps reports whether the private records are known. If not, t is decided again when they are.
-func (o *Owner) awaitFollowUps(t *task) (known bool) {
+// needFollowUps reports whether the private records are known.
+func (o *Owner) needFollowUps() (known bool) {
 	if o.followUps == nil {
 		// Had the shard any, the owner would have begun by reading them.
 		o.followUps = newFollowUps(o)
 		o.followUps.target.allMarks = true
 		o.startFollowUps(followup.State{}, nil)
 	}
-	if f := o.followUps; !f.known() {
-		f.waiting = append(f.waiting, t)
+	return o.followUps.known()
+}
+
+// awaitFollowUps is needFollowUps for a task, which is otherwise decided again when they are known.
+func (o *Owner) awaitFollowUps(t *task) (known bool) {
+	if !o.needFollowUps() {
+		o.followUps.waiting = append(o.followUps.waiting, t)
 		return false
 	}
 	return true
@@ -104,7 +111,7 @@ func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f.target.marks = map[uint32]followup.Mark{}
 	f.refused.cleared, f.refused.last, f.refused.spill = kept.Cleared, kept.Refused, kept.Spill
 	f.source.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, &f.source, kept, found, f.target.allMarks)
-	f.source.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
+	f.source.sweepAt, f.source.orphaned = o.env.Now.Mono+sweepSlotsPeriod, kept.Orphaned
 	f.source.send()
 	for _, t := range f.waiting {
 		o.decide(t)

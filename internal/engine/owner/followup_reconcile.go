@@ -42,6 +42,7 @@ func (s *source) listForeign(d *api.Delivery, foreign followup.Mark) {
 			s.listDoubtful(d.Target, d.FollowUps[:min(doubtful, len(d.FollowUps))])
 		} else {
 			gap := s.queue.Adopt(d, foreign)
+			s.orphaned = max(s.orphaned, foreign.Number)
 			s.refused.add(&api.RefusedFollowUp{Gap: gap, Reason: "these follow-ups were done, and this shard lost their writes in a forced recovery"})
 			s.LogReceipt(d.Target, s.queue.Receipt(d.Target))
 		}

@@ -26,6 +26,10 @@ type source struct {
 	reconciling []*task
 	// Nothing is sent again until the entry with this number is applied.
 	listedBy uint64
+	// orphaned is as in followup.State. The targets below agreed have been reconciled since tracing was set: see trace.go.
+	orphaned uint64
+	agreed   uint32
+	tracing  bool
 }
 
 // mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task is answered.

@@ -147,7 +147,9 @@ func (o *Owner) lookUp(t *task) {
 		open.reads = append(open.reads, t)
 	default:
 		o.query(t.query(applied), func(found state.Found) {
-			answer := func() { o.answer(t, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)) }
+			answer := func() {
+				o.answer(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
+			}
 			if found.Record != nil {
 				answer()
 			} else {

@@ -23,6 +23,8 @@ type task struct {
 	// heldUntil is set while a write waits for its predecessor, or for the time to reach its seq.
 	heldUntil time.Duration
 
+	// predecessor is what became of the one that a strict write names.
+	predecessor fate
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
 	notFollowedUp bool
 	// loggedTime and emptyAt are for a read with a cursor from before the first event: see history_empty.go.

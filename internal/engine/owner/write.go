@@ -70,6 +70,7 @@ func (o *Owner) judge(t *task) {
 		switch {
 		case o.isEarly(t):
 			o.holdEarly(t)
+		case !o.knowsPredecessor(t):
 		case o.HasRoom():
 			o.evaluate(t)
 		default:

@@ -38,6 +38,8 @@ const (
 // port makes the brief, and the engine seldom looks at anything else.
 type Brief struct {
 	Kind Kind
+	// Strict is a write's: it must not pass the one in After.
+	Strict bool
 	// The parts of text are the client's name, the key, the operations, and the follow-ups.
 	keyAt, opsAt, opsEnd uint32
 
@@ -82,7 +84,7 @@ func (c *Call) Brief() *Brief {
 func (c *Call) Prepare() {
 	b, request := &c.brief, c.request
 	key := request.Key()
-	b.Kind, b.KeyID, b.text = Other, IDOf(key), b.space[:0]
+	b.Kind, b.Strict, b.KeyID, b.text = Other, false, IDOf(key), b.space[:0]
 	b.Lineage, _ = lineageOf(request) // It has passed Check.
 	b.maxStaleMillis = request.MaxStaleMillis()
 	switch body := request.Request.(type) {
@@ -118,7 +120,7 @@ func (b *Brief) takeKey(key string) {
 
 func (b *Brief) takeWrite(write *api.WriteRequest) {
 	b.takeID(write.GetClient(), write.GetSeq(), write.GetKey())
-	b.Kind, b.After = Write, write.GetAfter()
+	b.Kind, b.After, b.Strict = Write, write.GetAfter(), write.GetStrict()
 	b.text = operation.Pack(b.text, write.GetOps()...)
 	b.opsEnd = uint32(len(b.text))
 	for _, followUp := range write.GetThen() {

@@ -119,7 +119,8 @@ func (cs *copies) Reply(response *api.Response) {
 func (c *Call) IsCopy(other *Call) bool {
 	a, b := c.Brief(), other.Brief()
 	sameID := a.Seq != 0 && a.Seq == b.Seq && a.keyAt == b.keyAt
-	return sameID && c.Forwarded == other.Forwarded && a.Kind == b.Kind && a.After == b.After && a.Lineage == b.Lineage && bytes.Equal(a.text, b.text)
+	return sameID && c.Forwarded == other.Forwarded && a.Kind == b.Kind && a.After == b.After && a.Strict == b.Strict &&
+		a.Lineage == b.Lineage && bytes.Equal(a.text, b.text)
 }
 
 // Copies counts the calls that have joined c.

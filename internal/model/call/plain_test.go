@@ -50,7 +50,7 @@ func edges() (messages [][]byte) {
 	}
 	for _, lineage := range []string{"AAAAAAAAAAE", "AAAAAAAAAAEAAAAAAAAAAI", "AAAAAAAAAAA", "x"} {
 		messages = append(messages, encode(func(w *api.WriteRequest) { w.Lineage = lineage }, add),
-			encode(func(w *api.WriteRequest) { then(2, "k", add)(w); w.Lineage = lineage }, add))
+			encode(func(w *api.WriteRequest) { then(2, "k", add)(w); w.Lineage, w.Strict = lineage, true }, add))
 	}
 	messages = append(messages, encode(func(w *api.WriteRequest) { w.Key = api.ClaimKey("other") }, move), encode(then(1, api.ClaimKey("hub-17"), add), add))
 	return append(messages, read, encode(nil), encode(nil, &api.Op{}), encode(nil, boundedAdd, move, event), encode(nil, bounded(1, 0)),

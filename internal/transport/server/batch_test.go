@@ -345,7 +345,7 @@ func TestEachWriteOfABatchIsChargedAndJudgedByItself(t *testing.T) {
 					applyAsOwner(c)
 				}}
 				r := start(h.submit).as(i, "a")
-				require.Equal(t, []string{"1 after 0", "FORBIDDEN", "FORBIDDEN"},
+				require.Equal(t, []string{"1 after 0", "FORBIDDEN", "MALFORMED"},
 					summary(send.writes(r, by("a/1", "k", 1, 0), by("b", "k", 2, 0), by("a", api.ClaimKey("b/1"), 3, 0))))
 
 				// The name's other calls leave room for two more.

@@ -127,6 +127,10 @@ func (t *transcoder) field(f *shapeField) bool {
 }
 
 func (t *transcoder) value(f *shapeField) (good bool) {
+	if f.kind == protoreflect.BoolKind {
+		t.out = append(protowire.AppendTag(t.out, f.number, protowire.VarintType), 1)
+		return t.pass('t')
+	}
 	if f.kind != protoreflect.MessageKind && f.kind != protoreflect.StringKind {
 		return t.number(f)
 	}

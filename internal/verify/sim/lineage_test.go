@@ -253,4 +253,9 @@ var plantedLineageBugs = []plantedBug{
 		file: "engine/once/origin.go",
 		old:  "return UnknownRecovery", new: "return Here",
 	},
+	{
+		name: "late-map-calls-an-id-lost", breaks: AnswersAgree, script: "TestOwnerWithALateMapCallsNoIDLost",
+		file: "engine/core/receive.go",
+		old:  "c.comingRecovery = g.Last", new: "c.comingRecovery = 0",
+	},
 }

@@ -50,13 +50,23 @@ func (m *Machine) claim(lanes []*lane) {
 			// The page starts with the last claim that is known, to show that it is still there.
 			s.stale = false
 			m.launch(Call{Kind: Read, Stream: s.name, Position: max(s.claims, 1)}, &flight{stream: s})
+		} else if writes := givingUp(lanesOf[s]); len(writes) > 0 {
+			m.claimIDs(s, writes, noMoreIDs)
 		} else if writes := m.unclaimed(lanesOf[s]); len(writes) > 0 {
-			m.claimIDs(s, writes)
+			m.claimIDs(s, writes, m.lineage)
 		}
 		if s.busy {
 			calls++
 		}
 	}
+}
+
+func givingUp(lanes []*lane) (writes []*entry) {
+	for _, l := range lanes {
+		writes = append(writes, l.givingUp...)
+	}
+	slices.SortFunc(writes, byNumber)
+	return writes[:min(len(writes), maxItems)]
 }
 
 // unclaimed returns the oldest writes of these lanes that may get ids now, as far as there is room.
@@ -71,7 +81,7 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 			continue
 		}
 		for _, e := range l.writes[count:min(count+int(room), len(l.writes))] {
-			if e.stream != l.writes[0].stream || e.hasID() || e.isListed() || !m.cleared(l, e) {
+			if e.stream != l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !m.cleared(l, e) {
 				break
 			}
 			writes = append(writes, e)
@@ -86,7 +96,7 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 }
 
 // claimIDs sends the claim under an identity of its own, as it would shut out the stream's writes to the record's shard.
-func (m *Machine) claimIDs(s *stream, writes []*entry) {
+func (m *Machine) claimIDs(s *stream, writes []*entry, lineage string) {
 	seq, numbers := m.nextSeq(), make([]int64, len(writes))
 	for i, e := range writes {
 		seq, numbers[i] = m.above(m.above(seq, e.Floor), e.Seq), e.Number
@@ -98,7 +108,7 @@ func (m *Machine) claimIDs(s *stream, writes []*entry) {
 	tag, name := m.config.Tag(), s.name[:strings.LastIndex(s.name, "/")+1]
 	m.launch(Call{
 		Kind: Claim, Stream: s.name, Client: name + tag, Seq: seq, Lineage: m.lineage,
-		From: s.last, To: tag, Event: claim{tag: tag, seq: seq, lineage: m.lineage, numbers: numbers}.String(),
+		From: s.last, To: tag, Event: claim{tag: tag, seq: seq, lineage: lineage, numbers: numbers}.String(),
 	}, &flight{stream: s, entries: writes})
 }
 
@@ -148,7 +158,11 @@ func (m *Machine) learn(s *stream, event string) {
 	s.claims, s.last = s.claims+1, c.tag
 	s.failures, s.retryAt, s.trouble = 0, 0, nil
 	for i, number := range c.numbers {
-		if e := m.entries[number]; e != nil && e.stream == s {
+		switch e := m.entries[number]; {
+		case e == nil || e.stream != s:
+		case c.lineage == noMoreIDs:
+			e.givenUp = true
+		default:
 			e.listedSeq, e.listedLineage = c.seq+int64(i), c.lineage
 		}
 	}

@@ -13,6 +13,7 @@ type scan struct {
 	size              int64
 	// Nodes refuse one that is malformed, and a gateway swallows one that is poison. One that fails has a condition that does not hold.
 	malformed, poison, fails bool
+	followedUp               bool
 	// earlier has those that were unsettled in its file when it was put.
 	earlier []*scan
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
@@ -38,6 +39,8 @@ type shard struct {
 	// It has no owner until downUntil. Ids from before recovery number recovered are lost, as are those without a lineage below fence.
 	downUntil, fullUntil, fence int64
 	recovered                   int
+	// orphaned is the time of the last follow-up that has outlived its write.
+	orphaned int64
 }
 
 // cluster judges ids as internal/engine/once does.
@@ -64,6 +67,11 @@ func (s *shard) add(r record) Answer {
 	return r.answer
 }
 
+func (s *shard) evaluated(client string, seq int64) bool {
+	place, recorded := s.byID[Item{Client: client, Seq: seq}]
+	return recorded && s.log[place].answer.Cause != "CANCELLED" && s.log[place].answer.Cause != "AFTER_FAILED"
+}
+
 // cut keeps the log up to a time, and reports whether that has dropped a claim.
 func (s *shard) cut(at int64) (claims bool) {
 	log := s.log
@@ -73,6 +81,8 @@ func (s *shard) cut(at int64) (claims bool) {
 			s.add(r)
 		} else if r.event != "" {
 			claims = true
+		} else if r.scan != nil && r.scan.followedUp {
+			s.orphaned = max(s.orphaned, r.at, r.seq)
 		}
 	}
 	return claims
@@ -89,7 +99,7 @@ func (c *cluster) restore(at int64) {
 	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
 	for _, s := range c.shards {
 		s.cut(at)
-		s.recovered, s.fence = 0, 0
+		s.recovered, s.fence, s.orphaned = 0, 0, 0
 	}
 }
 
@@ -147,6 +157,9 @@ func (c *cluster) write(id Item, w *scan) Answer {
 	switch r := (record{at: c.now, client: id.Client, seq: id.Seq}); {
 	case !fresh:
 		return a
+	case id.After != 0 && !s.evaluated(id.Client, id.After):
+		r.answer = refusal(api.Cause_AFTER_FAILED)
+		return s.add(r)
 	case c.now < s.fullUntil:
 		return refusal(api.Cause_QUEUE_FULL)
 	case w.fails:
@@ -222,6 +235,9 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 		case Look:
 			s := c.shardOf(scans[i].key)
 			a := c.lookUp(s, id)
+			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
+				a = refusal(api.Cause_NEVER_ARRIVED)
+			}
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Cause == "LOST" && a.Position == 0) {
 				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true
 			}

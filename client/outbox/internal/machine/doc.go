@@ -12,16 +12,17 @@
 //  2. A put is saved with its id if a node has just answered, and no earlier write of its shard lacks one (put.go).
 //  3. Any other write gets its id by a claim: a conditional write to its stream's record, which lists the new ids.
 //     Of two copies of a file only one can win. The other reads the record, and takes the winner's ids (claim.go).
-//  4. An id is sent while it is within the window, and then only looked up. Each names the one before it in `after` (send.go).
-//  5. An id is void once the cluster says that no copy arrived and none now can. Its write then needs another, unless a
-//     later write has passed it. Any other final answer is the result (settle.go).
+//  4. An id is sent while it is within the window, and then only looked up. Each names the one before it in `after`,
+//     and is strict: the owner refuses it if that one has failed. So no write passes another (send.go).
+//  5. An id is void once the cluster says that no copy has left a trace, and that none now can. Its write then needs another.
+//     Any other final answer is the result. If that is EXPIRED, a claim first forbids all copies of the file another id (settle.go).
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED (lookback.go).
 //
 // Nothing is saved before a claim or a cancel, so a crash needs no step of its own.
 //
 // A shard's unanswered ids share a stream and a lineage, and lie within half the grace. So they expire together, and are
-// fenced together. Otherwise a later one could apply once the owner had stopped waiting for the one before it.
+// fenced together, and the first need not wait long for the last before all get new ones.
 //
 // An id that stays unanswered for longer than outcomes are kept ends as EXPIRED. So ids are given out sparingly: 16 after a
 // silence, more only while batches are answered, and none to a shard that is in trouble.

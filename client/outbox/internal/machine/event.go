@@ -14,6 +14,9 @@ type claim struct {
 	numbers []int64
 }
 
+// noMoreIDs stands for the lineage in a claim that gives its writes up.
+const noMoreIDs = "expired"
+
 func (c claim) String() string {
 	var ranges []string
 	for i := 0; i < len(c.numbers); i++ {

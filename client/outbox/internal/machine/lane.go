@@ -21,6 +21,8 @@ type entry struct {
 	claimed       bool
 	listedSeq     int64
 	listedLineage string
+	// givenUp says that the record forbids it any further id.
+	givenUp bool
 
 	// These are about its present id. answer is the last word, and invalid a refusal of the write, which a cancel must bear out.
 	answer, invalid *Answer
@@ -61,6 +63,8 @@ type lane struct {
 	trouble *Answer
 
 	search search
+	// givingUp has the writes that end as EXPIRED once the record says so.
+	givingUp []*entry
 }
 
 // ids returns the writes at the front that have ids.

@@ -71,7 +71,7 @@ const (
 	Read = "read"
 )
 
-// Call is one request. The driver sends it once, and never again by itself: a late copy could pass an expired write.
+// Call is one request. The driver sends it once, as the machine does all retries.
 type Call struct {
 	ID       int64  `json:"id"`
 	Kind     string `json:"kind"`
@@ -86,7 +86,7 @@ type Call struct {
 	Position int64  `json:"position,omitempty"`
 }
 
-// Item is an id, for the key and the operations of a queued write.
+// Item is an id, for the key and the operations of a queued write. One with After is sent as `strict`, and each is looked up with `trace`.
 type Item struct {
 	Number  int64  `json:"number"`
 	Client  string `json:"client"`

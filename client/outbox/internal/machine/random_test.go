@@ -54,6 +54,7 @@ var randomKeys = []string{"a", "van/7", "parcel/1Z9", "Zürich/包裹/📦", "pa
 func (w *world) randomScan() *scan {
 	s := w.newScan(pick(w, randomKeys...))
 	s.size, s.malformed, s.fails = pick[int64](w, 200, 200, 200, 3000, 200_000), w.chance(4), w.chance(4)
+	s.followedUp = len(w.scans)%3 == 0
 	return s
 }
 
@@ -140,12 +141,12 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1 && w.missed[Item{Client: s.stream, Number: int64(slices.Index(w.shards, w.shardOf(s.key)))}]
 	}
 	w.check()
-	if has("late") || slices.ContainsFunc(w.scans, func(s *scan) bool { return s.cancelled || s.old }) {
-		return w
-	}
+	mayExpire := has("late") || slices.ContainsFunc(w.scans, func(s *scan) bool { return s.cancelled || s.old })
 	for _, s := range w.scans {
 		for _, result := range s.results {
-			if result.Outcome != "APPLIED" && !s.malformed && result.Cause != "CONDITION_FAILED" {
+			// A write is passed only by one that was decided in a history that is gone.
+			excused := result.Outcome == "EXPIRED" && mayExpire || result.Cause == "CANCELLED" || w.restores+w.recoveries > 0
+			if result.Outcome != "APPLIED" && !s.malformed && result.Cause != "CONDITION_FAILED" && !excused {
 				t.Fatalf("%s was given up: %+v", s.name, *result)
 			}
 		}

@@ -112,9 +112,12 @@ func (m *Machine) nextCall(l *lane) string {
 // addWrites returns the room that is left. A lane in trouble sends only its first.
 func (m *Machine) addWrites(b *batch, l *lane, room int64) int64 {
 	after := int64(0)
-	for _, e := range l.unanswered() {
+	for _, e := range l.ids() {
+		if e.answer != nil && isDecision(e.answer) {
+			continue
+		}
 		full := room <= 0 || len(b.items) == maxItems || b.bytes >= batchBytes || len(b.items) > 0 && e.Size >= batchBytes
-		if full || e.Seq <= after || e.invalid != nil || e.expired || e.Size > maxRequest || b.apart && after != 0 {
+		if full || e.answer != nil || e.Seq <= after || e.invalid != nil || e.expired || e.Size > maxRequest || b.apart && after != 0 {
 			break
 		}
 		b.add(l, e, e.item(after))

@@ -9,12 +9,12 @@ var sentElsewhere = &Answer{
 
 // isDecision reports whether a is a write's result, whatever else is known.
 func isDecision(a *Answer) bool {
-	return a.Outcome != "EXPIRED" && a.Cause != "NEVER_ARRIVED" && a.Cause != "SUPERSEDED"
+	return a.Outcome != "EXPIRED" && a.Cause != "NEVER_ARRIVED" && a.Cause != "SUPERSEDED" && a.Cause != "AFTER_FAILED"
 }
 
-// neverArrived reports whether e's id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too.
+// neverArrived reports whether e's id is dead, and hints at no other. The identities of 1.0.0 had other writes too.
 func neverArrived(e *entry) bool {
-	return e.answer.Cause == "NEVER_ARRIVED" || e.answer.Cause == "SUPERSEDED" && e.Client != ""
+	return e.answer.Cause == "NEVER_ARRIVED" || e.answer.Cause == "AFTER_FAILED" || e.answer.Cause == "SUPERSEDED" && e.Client != ""
 }
 
 // needsRecord reports whether e's answer may be outdated by an id that another copy of the file has claimed.
@@ -22,6 +22,7 @@ func needsRecord(e *entry) bool { return !isDecision(e.answer) && !neverArrived(
 
 // settle does all for l that needs no call.
 func (m *Machine) settle(l *lane) {
+	l.givingUp = nil
 	for len(l.writes) > 0 {
 		first := l.writes[0]
 		switch {
@@ -37,7 +38,7 @@ func (m *Machine) settle(l *lane) {
 			return
 		case first.isListed():
 			m.takeListed(l)
-		case m.wasFound(l):
+		case first.givenUp || m.wasFound(l):
 			m.finish(first, sentElsewhere)
 		default:
 			return
@@ -77,34 +78,20 @@ func (m *Machine) resolve(l *lane) bool {
 			floor = max(floor, e.Seq)
 		}
 	}
-	// passed says that a later write was decided, and doubted that one may have been.
-	// explained says that the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
-	passed, doubted, explained := false, false, false
-	for _, e := range ids {
-		explained = explained || e.listedSeq > e.Seq || e.Floor > e.Seq
+	fates := fatesOf(ids)
+	for i, e := range ids {
+		if result := fates[i].result; result != nil && result.Outcome == "EXPIRED" && !e.givenUp {
+			l.givingUp = append(l.givingUp, e)
+		}
 	}
-	for _, e := range slices.Backward(ids) {
-		a := e.answer
-		switch {
-		case a.Cause == "CANCELLED" || a.Outcome == "INVALID":
-			m.finish(e, a)
-			explained = true
-		case !isDecision(a) && e.listedSeq > e.Seq:
-			m.void(e, floor)
-		case a.Outcome == "EXPIRED":
-			m.finish(e, a)
-			doubted = true
-		case isDecision(a) || passed:
-			m.finish(e, a)
-			passed = true
-		case neverArrived(e):
-			m.void(e, floor)
-		case explained && !doubted:
-			m.void(e, floor)
-			e.Lineage = "" // It must be looked for above the floor.
-		default:
-			m.finish(e, sentElsewhere)
-			doubted = true
+	if len(l.givingUp) > 0 {
+		return false // Another copy of the file may have heard that these never arrived.
+	}
+	for i, e := range ids {
+		if fates[i].result != nil {
+			m.finish(e, fates[i].result)
+		} else if m.void(e, floor); fates[i].search {
+			e.Lineage = ""
 		}
 	}
 	if len(l.writes) > len(ids) && l.writes[len(ids)].stream == ids[0].stream {
@@ -115,6 +102,41 @@ func (m *Machine) resolve(l *lane) bool {
 	l.writes = slices.DeleteFunc(l.writes, func(e *entry) bool { return e.result != nil })
 	l.search = search{}
 	return true
+}
+
+// fate is a write's result, or none if its id is void. search says that it must then be looked for above the floor.
+type fate struct {
+	result *Answer
+	search bool
+}
+
+func fatesOf(ids []*entry) []fate {
+	// passed says that a later write was decided, and doubted that one may have been.
+	// explained says that the file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
+	passed, doubted, explained := false, false, false
+	for _, e := range ids {
+		explained = explained || e.listedSeq > e.Seq || e.Floor > e.Seq
+	}
+	fates := make([]fate, len(ids))
+	for i, e := range slices.Backward(ids) {
+		a, f := e.answer, &fates[i]
+		switch {
+		case a.Cause == "CANCELLED" || a.Outcome == "INVALID":
+			f.result, explained = a, true
+		case !isDecision(a) && e.listedSeq > e.Seq:
+		case a.Outcome == "EXPIRED":
+			f.result, doubted = a, true
+		case isDecision(a) || passed:
+			f.result, passed = a, true
+		case neverArrived(e):
+			explained = explained || a.Cause == "AFTER_FAILED"
+		case explained && !doubted:
+			f.search = true
+		default:
+			f.result, doubted = sentElsewhere, true
+		}
+	}
+	return fates
 }
 
 func (m *Machine) void(e *entry, floor int64) {

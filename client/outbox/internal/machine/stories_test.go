@@ -99,7 +99,7 @@ var stories = []story{
 		w.sleep(hour)
 		d.open()
 	}, "APPLIED APPLIED"},
-	{"passed", "A late copy of the second write applies once the first has expired. The first then gets no new id.", func(w *world, d *device) {
+	{"late-copy", "A late copy of the second write arrives once the first has expired, and is refused. Both get new ids.", func(w *world, d *device) {
 		d.scan(there)
 		w.run(second)
 		w.offline = true
@@ -113,7 +113,43 @@ var stories = []story{
 		d.open()
 		w.run(300 * millisecond)
 		w.write((&entry{Write: newer.Write}).item(older.Seq), newer.scan)
-	}, "APPLIED SUPERSEDED APPLIED"},
+	}, "APPLIED APPLIED APPLIED"},
+	{"passed", "A person sends the second write by hand, with no `after`. The first then gets no new id.", func(w *world, d *device) {
+		withIDs(d, here, here)
+		w.write((&entry{Write: d.rows[2].Write}).item(0), d.rows[2].scan)
+		d.open()
+	}, "SUPERSEDED APPLIED"},
+	{"cancelled-in-the-middle", "A person cancels the second write of three. The third does not pass the first.", func(w *world, d *device) {
+		withIDs(d, here, here, here)
+		d.rows[2].scan.cancelled = true
+		w.cancel((&entry{Write: d.rows[2].Write}).item(0), here)
+		d.open()
+		w.drain(5 * second)
+	}, "APPLIED CANCELLED APPLIED"},
+	{"given-up-by-a-copy", "One file hears that an id never arrived. Its copy asks too late, and gives the write up. Then neither sends it.", func(w *world, d *device) {
+		withIDs(d, here)
+		d.open().scanOffline(here)
+		backup := d.copy()
+		w.sleep(hour)
+		w.intercept = func(call Call) (*Reply, bool) { return nil, call.Kind == Claim }
+		if w.run(5 * second); !d.rows[1].Void {
+			w.t.Fatalf("the file has %v", d.rows)
+		}
+		d.close()
+		w.intercept = nil
+		w.sleep(day)
+		w.newDevice(backup).open()
+		w.drain(5 * second)
+		d.open()
+	}, "EXPIRED,EXPIRED APPLIED,APPLIED"},
+	{"recovered-shard", "A recovery loses two unanswered writes. The first has left a follow-up, and the second no trace, so that gets a new id.", func(w *world, d *device) {
+		withIDs(d, here)
+		d.rows[1].scan.followedUp = true
+		w.write((&entry{Write: d.rows[1].Write}).item(0), d.rows[1].scan)
+		d.queue(w.newScan(here), Write{Stream: d.rows[1].Stream, Seq: w.now + 1, Lineage: w.lineage()})
+		w.recover(w.shardOf(here), 0)
+		d.open()
+	}, "LOST APPLIED"},
 	{"cancelled", "A person cancels the second write. That shuts the first out, which gets a new id.", func(w *world, d *device) {
 		withIDs(d, here, here)
 		d.rows[2].scan.cancelled = true

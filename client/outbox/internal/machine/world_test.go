@@ -320,8 +320,8 @@ func (w *world) check() {
 				continue
 			}
 			for _, earlier := range r.scan.earlier {
-				// A copy of the file goes on once it has given a write up, or seen it applied in a history that is gone.
-				excused := len(w.devices) > 1 && (rewound || earlier.ended("EXPIRED"))
+				// A copy of the file goes on once it has seen a write applied in a history that is gone.
+				excused := len(w.devices) > 1 && rewound
 				if seen[earlier] && !earlier.mayDouble && !excused {
 					w.t.Fatalf("%s applied before %s", r.scan.name, earlier.name)
 				}
@@ -339,8 +339,4 @@ func (w *world) check() {
 			}
 		}
 	}
-}
-
-func (s *scan) ended(outcome string) bool {
-	return slices.ContainsFunc(s.results, func(a *Answer) bool { return a.Outcome == outcome })
 }

@@ -4,12 +4,12 @@ import heapq
 from itertools import islice
 from typing import Iterator
 
-from .event import Claim, parse_claim
+from .event import NO_MORE_IDS, Claim, parse_claim
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
 from .settle import take_id
-from .state import State
+from .state import MAX_ITEMS, State
 
 # It bounds the claims and reads under way. The files of older libraries have a stream for each write.
 _MAX_RECORD_CALLS = 8
@@ -27,8 +27,10 @@ def claim(m: State, lanes: list[Lane]) -> None:
         if record.stale:  # The page starts with the last claim that is known, to show that it is still there.
             record.stale = False
             m.launch(Flight(Call("read", stream=record.name, position=max(record.claims, 1)), record=record))
+        elif writes := sorted((e for lane in its for e in lane.giving_up), key=by_number):
+            _claim_ids(m, record, writes[:MAX_ITEMS], NO_MORE_IDS)
         elif writes := _unclaimed(m, its):
-            _claim_ids(m, record, writes)
+            _claim_ids(m, record, writes, m.lineage)
         calls += record.busy
 
 
@@ -50,12 +52,12 @@ def _claimable(m: State, lane: Lane) -> Iterator[Entry]:
     if len(ids) == len(lane.writes) or not ids and lane.busy or not m.takes_ids(lane, ids):
         return
     for e in islice(lane.writes, len(ids), None):
-        if e.record is not record or e.has_id() or e.is_listed() or not cleared(m, lane, e):
+        if e.record is not record or e.has_id() or e.is_listed() or e.given_up or not cleared(m, lane, e):
             return
         yield e
 
 
-def _claim_ids(m: State, record: Record, writes: list[Entry]) -> None:
+def _claim_ids(m: State, record: Record, writes: list[Entry], lineage: str) -> None:
     """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
     seq = m.next_seq()
     for e in writes:
@@ -64,7 +66,7 @@ def _claim_ids(m: State, record: Record, writes: list[Entry]) -> None:
     m.high = seq + len(writes) - 1
     m.used += weight_of(writes)
     record.claimed_at, tag = m.now, m.tag()
-    client, event = record.name[: record.name.rfind("/") + 1] + tag, str(Claim(tag, seq, m.lineage, [e.number for e in writes]))
+    client, event = record.name[: record.name.rfind("/") + 1] + tag, str(Claim(tag, seq, lineage, [e.number for e in writes]))
     call = Call("claim", stream=record.name, client=client, seq=seq, lineage=m.lineage, source=record.last, target=tag, event=event)
     m.launch(Flight(call, writes, record=record))
 
@@ -101,7 +103,11 @@ def _learn(m: State, record: Record, event: str) -> None:
     record.claims, record.last = record.claims + 1, made.tag
     record.failures, record.retry_at, record.trouble = 0, 0, None
     for seq, number in enumerate(made.numbers, made.seq):
-        if (e := m.entries.get(number)) and e.record is record:
+        if not (e := m.entries.get(number)) or e.record is not record:
+            continue
+        if made.lineage == NO_MORE_IDS:
+            e.given_up = True
+        else:
             e.listed_seq, e.listed_lineage = seq, made.lineage
 
 

@@ -5,6 +5,9 @@ from typing import NamedTuple
 
 from .state import MAX_ITEMS
 
+# It stands for the lineage in a claim that gives its writes up.
+NO_MORE_IDS = "expired"
+
 
 class Claim(NamedTuple):
     tag: str

@@ -34,7 +34,7 @@ class Record:
 class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
-    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "answer", "invalid", "expired")
+    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "answer", "invalid", "expired")
 
     def __init__(self, w: Write, record: Record) -> None:
         super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor)
@@ -43,6 +43,8 @@ class Entry(Save):
         self.is_new = self.claimed = False
         # The last id that its stream's record is known to have for it.
         self.listed_seq, self.listed_lineage = 0, ""
+        # The record forbids it any further id.
+        self.given_up = False
         # These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
         self.answer: Answer | None = None
         self.invalid: Answer | None = None
@@ -53,8 +55,8 @@ class Entry(Save):
         return self.listed_seq != 0 and self.listed_seq != self.seq
 
     def never_arrived(self, answer: Answer) -> bool:
-        """Whether its id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too."""
-        return answer.cause == "NEVER_ARRIVED" or answer.cause == "SUPERSEDED" and self.client != ""
+        """Whether its id is dead, and hints at no other. The identities of 1.0.0 had other writes too."""
+        return answer.cause in ("NEVER_ARRIVED", "AFTER_FAILED") or answer.cause == "SUPERSEDED" and self.client != ""
 
     def needs_record(self, answer: Answer) -> bool:
         """Whether the answer may be outdated by an id that another copy of the file has claimed."""
@@ -99,6 +101,8 @@ class Lane:
     stuck: bool = False
     trouble: Answer | None = None
     search: Search = field(default_factory=Search)
+    # The writes that end as EXPIRED once the record says so.
+    giving_up: list[Entry] = field(default_factory=list)
 
     def ids(self) -> list[Entry]:
         """The writes at the front that have ids."""

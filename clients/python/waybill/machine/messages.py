@@ -20,7 +20,7 @@ class Answer:
 
     def is_decision(self) -> bool:
         """Whether it is a write's result, whatever else is known."""
-        return self.outcome != "EXPIRED" and self.cause not in ("NEVER_ARRIVED", "SUPERSEDED")
+        return self.outcome != "EXPIRED" and self.cause not in ("NEVER_ARRIVED", "SUPERSEDED", "AFTER_FAILED")
 
 
 @dataclass(slots=True, eq=False)
@@ -65,7 +65,7 @@ class Item:
 
 @dataclass(slots=True)
 class Call:
-    """One request. The driver sends it once: a late copy could pass an expired write."""
+    """One request. The driver sends it once, as the machine does all retries."""
 
     kind: Kind
     id: int = 0

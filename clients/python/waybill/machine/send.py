@@ -63,9 +63,11 @@ def _next_call(m: State, lane: Lane) -> Kind | None:
 def _add_writes(batch: Flight, lane: Lane, room: int, size: int) -> tuple[int, int]:
     """Returns the room that is left, and the batch's size. A lane in trouble sends only its first."""
     after = 0
-    for e in lane.unanswered():
+    for e in lane.ids():
+        if e.answer and e.answer.is_decision():
+            continue
         full = room <= 0 or len(batch.entries) == MAX_ITEMS or size >= _BATCH_BYTES or batch.entries and e.size >= _BATCH_BYTES
-        if full or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after:
+        if full or e.answer or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after:
             break
         batch.add(lane, e, e.item(after))
         room, size, after = room - e.weight, size + e.size, e.seq

@@ -1,5 +1,7 @@
 """What ends a write, and what gives it another id."""
 
+from typing import Iterator
+
 from .lanes import Entry, Lane, Search
 from .lookback import was_found
 from .messages import Answer
@@ -10,6 +12,7 @@ _SENT_ELSEWHERE = Answer("EXPIRED", reason="another copy of the outbox's file ma
 
 def settle(m: State, lane: Lane) -> None:
     """Does all for a lane that needs no call."""
+    lane.giving_up.clear()
     while lane.writes:
         first = lane.writes[0]
         if first.result:
@@ -23,7 +26,7 @@ def settle(m: State, lane: Lane) -> None:
             return
         elif first.is_listed():
             _take_listed(m, lane)
-        elif was_found(m, lane):
+        elif first.given_up or was_found(m, lane):
             _finish(m, first, _SENT_ELSEWHERE)
         else:
             return
@@ -55,7 +58,15 @@ def _resolve(m: State, lane: Lane) -> bool:
             return False
         floor = max(floor, e.floor, m.earliest() if m.far_ahead(e.seq) else e.seq)
         answers.append((e, a))
-    _end_or_void(m, answers, floor)
+    fates = list(_fates_of(answers))
+    lane.giving_up = [e for e, result, _ in fates if result and result.outcome == "EXPIRED" and not e.given_up]
+    if lane.giving_up:  # Another copy of the file may have heard that these never arrived.
+        return False
+    for e, result, search in fates:
+        if result:
+            _finish(m, e, result)
+        else:
+            _void(m, e, floor, search)
     if len(lane.writes) > len(ids) and (following := lane.writes[len(ids)]).record is ids[0].record:
         following.floor = max(following.floor, floor)
         m.changed[following.number] = following
@@ -64,35 +75,33 @@ def _resolve(m: State, lane: Lane) -> bool:
     return True
 
 
-def _end_or_void(m: State, answers: list[tuple[Entry, Answer]], floor: int) -> None:
+def _fates_of(answers: list[tuple[Entry, Answer]]) -> Iterator[tuple[Entry, Answer | None, bool]]:
+    """Gives each write's result, or None if its id is void, and whether it must then be looked for above the floor."""
     # Whether a later write was decided, and whether one may have been.
     passed = doubted = False
-    # Whether the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+    # Whether the file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
     explained = any(e.listed_seq > e.seq or e.floor > e.seq for e, _ in answers)
     for e, answer in reversed(answers):
+        result, search = None, False
         if answer.cause == "CANCELLED" or answer.outcome == "INVALID":
-            _finish(m, e, answer)
-            explained = True
+            result, explained = answer, True
         elif not answer.is_decision() and e.listed_seq > e.seq:
-            _void(m, e, floor)
+            pass
         elif answer.outcome == "EXPIRED":
-            _finish(m, e, answer)
-            doubted = True
+            result, doubted = answer, True
         elif answer.is_decision() or passed:
-            _finish(m, e, answer)
-            passed = True
+            result, passed = answer, True
         elif e.never_arrived(answer):
-            _void(m, e, floor)
+            explained = explained or answer.cause == "AFTER_FAILED"
         elif explained and not doubted:
-            _void(m, e, floor)
-            e.lineage = ""  # It must be looked for above the floor.
+            search = True
         else:
-            _finish(m, e, _SENT_ELSEWHERE)
-            doubted = True
+            result, doubted = _SENT_ELSEWHERE, True
+        yield e, result, search
 
 
-def _void(m: State, e: Entry, floor: int) -> None:
-    e.void, e.client, e.floor = True, "", floor
+def _void(m: State, e: Entry, floor: int, search: bool) -> None:
+    e.void, e.client, e.floor, e.lineage = True, "", floor, "" if search else e.lineage
     e.answer, e.invalid, e.expired = None, None, False
     m.changed[e.number] = e
 

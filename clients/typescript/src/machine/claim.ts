@@ -6,10 +6,13 @@ import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.j
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
+import { maxItems } from "./send.js";
 import { takeID } from "./settle.js";
 
 /** It bounds the claims and reads under way. The files of older libraries have a stream for each write. */
 const maxRecordCalls = 8;
+/** It stands for the lineage in a claim that gives its writes up. */
+const noMoreIDs = "expired";
 
 /** Makes the calls for the streams at the lanes' fronts. */
 export function claim(m: Machine, lanes: Lane[]): void {
@@ -27,8 +30,10 @@ export function claim(m: Machine, lanes: Lane[]): void {
     if (s.stale) { // The page starts with the last claim that is known, to show that it is still there.
       s.stale = false;
       m.launch({ kind: "read", stream: s.name, position: Math.max(s.claims, 1) }, { stream: s });
+    } else if (its.some((l) => l.givingUp.length > 0)) {
+      claimIDs(m, s, its.flatMap((l) => l.givingUp).sort(byNumber).slice(0, maxItems), noMoreIDs);
     } else {
-      claimIDs(m, s, unclaimed(m, its));
+      claimIDs(m, s, unclaimed(m, its), m.lineage);
     }
     calls += s.busy ? 1 : 0;
   }
@@ -55,7 +60,7 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
       continue;
     }
     for (const e of l.writes.slice(count, count + room)) {
-      if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || !cleared(m, l, e)) {
+      if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !cleared(m, l, e)) {
         break;
       }
       writes.push(e);
@@ -70,7 +75,7 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
 }
 
 /** The claim has an identity of its own, as it would shut out the stream's writes to the record's shard. */
-function claimIDs(m: Machine, s: Stream, writes: Entry[]): void {
+function claimIDs(m: Machine, s: Stream, writes: Entry[], listed: string): void {
   if (writes.length === 0) {
     return;
   }
@@ -80,7 +85,7 @@ function claimIDs(m: Machine, s: Stream, writes: Entry[]): void {
   m.used += weightOf(writes);
   s.claimedAt = m.now;
   const [tag, name, lineage] = [m.config.tag(), s.name.slice(0, s.name.lastIndexOf("/") + 1), m.lineage];
-  const event = eventOf({ tag, seq, lineage, numbers: writes.map((e) => e.number) });
+  const event = eventOf({ tag, seq, lineage: listed, numbers: writes.map((e) => e.number) });
   m.launch({ kind: "claim", stream: s.name, client: name + tag, seq, lineage, from: s.last, to: tag, event }, { stream: s, entries: writes });
 }
 
@@ -125,7 +130,9 @@ function learn(m: Machine, s: Stream, event: string): void {
   [s.claims, s.last, s.failures, s.retryAt, s.trouble] = [s.claims + 1, tag, 0, 0, undefined];
   numbers.forEach((number, i) => {
     const e = m.entries.get(number);
-    if (e?.stream === s) {
+    if (e?.stream === s && lineage === noMoreIDs) {
+      e.givenUp = true;
+    } else if (e?.stream === s) {
       [e.listedSeq, e.listedLineage] = [seq + i, lineage];
     }
   });

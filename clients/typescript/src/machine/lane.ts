@@ -39,6 +39,8 @@ export class Entry implements Write {
   // The last id that its stream's record is known to have for it.
   listedSeq = 0;
   listedLineage = "";
+  /** The record forbids it any further id. */
+  givenUp = false;
   // These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
   answer?: Answer;
   invalid?: Answer;
@@ -91,6 +93,8 @@ export class Lane {
   stuck = false;
   trouble?: Answer;
   search: Search = {};
+  /** The writes that end as EXPIRED once the record says so. */
+  givingUp: Entry[] = [];
 
   constructor(readonly shard: number) {}
 

@@ -76,7 +76,7 @@ export type Request =
   | { kind: "claim"; stream: string; client: string; seq: number; lineage: string; from: string; to: string; event: string }
   | { kind: "read"; stream: string; position: number };
 
-/** It is sent once, and never again by the driver: a late copy could pass an expired write. */
+/** It is sent once, as the machine does all retries. */
 export type Call = Request & { id: number };
 
 /** What a node said to a call. Anything else is silence. */

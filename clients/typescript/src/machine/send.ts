@@ -8,7 +8,7 @@ import type { Item, ItemsKind } from "./messages.js";
 import { isDecision } from "./settle.js";
 
 // A node's limits on a batch, and ours, which only its last write may pass.
-const maxItems = 1000;
+export const maxItems = 1000;
 export const maxRequest = 2 << 20;
 const batchBytes = 128 << 10;
 /** It bounds the calls under way for sound lanes, and as many again for those in trouble. */
@@ -98,9 +98,12 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
 /** Returns the room that is left. A lane in trouble sends only its first. */
 function addWrites(b: Batch, l: Lane, room: number): number {
   let after = 0;
-  for (const e of l.unanswered()) {
+  for (const e of l.ids()) {
+    if (e.answer && isDecision(e.answer)) {
+      continue;
+    }
     const full = room <= 0 || b.items.length === maxItems || b.bytes >= batchBytes || (b.items.length > 0 && e.size >= batchBytes);
-    if (full || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== 0)) {
+    if (full || e.answer || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== 0)) {
       break;
     }
     b.add(l, e, e.item(after));

@@ -12,12 +12,12 @@ const sentElsewhere: Answer = {
 
 /** Whether a is a write's result, whatever else is known. */
 export function isDecision(a: Answer): boolean {
-  return a.outcome !== "EXPIRED" && a.cause !== "NEVER_ARRIVED" && a.cause !== "SUPERSEDED";
+  return a.outcome !== "EXPIRED" && a.cause !== "NEVER_ARRIVED" && a.cause !== "SUPERSEDED" && a.cause !== "AFTER_FAILED";
 }
 
-/** Whether e's id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too. */
+/** Whether e's id is dead, and hints at no other. The identities of 1.0.0 had other writes too. */
 function neverArrived(e: Entry, a: Answer): boolean {
-  return a.cause === "NEVER_ARRIVED" || (a.cause === "SUPERSEDED" && e.state.client !== "");
+  return a.cause === "NEVER_ARRIVED" || a.cause === "AFTER_FAILED" || (a.cause === "SUPERSEDED" && e.state.client !== "");
 }
 
 /** Whether e's answer may be outdated by an id that another copy of the file has claimed. */
@@ -27,6 +27,7 @@ export function needsRecord(e: Entry, a: Answer): boolean {
 
 /** Does all for l that needs no call. */
 export function settle(m: Machine, l: Lane): void {
+  l.givingUp = [];
   while (l.writes.length > 0) {
     const first = l.writes[0];
     if (first.result) {
@@ -41,7 +42,7 @@ export function settle(m: Machine, l: Lane): void {
       return;
     } else if (first.isListed()) {
       takeListed(m, l);
-    } else if (wasFound(m, l)) {
+    } else if (first.givenUp || wasFound(m, l)) {
       finish(m, first, sentElsewhere);
     } else {
       return;
@@ -82,31 +83,16 @@ function resolve(m: Machine, l: Lane): boolean {
     }
     floor = Math.max(floor, e.state.floor, m.farAhead(e.state.seq) ? m.earliest() : e.state.seq);
   }
-  // A later write was decided, or may have been.
-  let [passed, doubted] = [false, false];
-  // The file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
-  let explained = ids.some((e) => e.listedSeq > e.state.seq || e.state.floor > e.state.seq);
-  for (const e of [...ids].reverse()) {
-    const a = e.answer!;
-    if (a.cause === "CANCELLED" || a.outcome === "INVALID") {
-      finish(m, e, a);
-      explained = true;
-    } else if (!isDecision(a) && e.listedSeq > e.state.seq) {
-      makeVoid(m, e, floor);
-    } else if (a.outcome === "EXPIRED") {
-      finish(m, e, a);
-      doubted = true;
-    } else if (isDecision(a) || passed) {
-      finish(m, e, a);
-      passed = true;
-    } else if (neverArrived(e, a)) {
-      makeVoid(m, e, floor);
-    } else if (explained && !doubted) {
-      makeVoid(m, e, floor);
-      e.state.lineage = ""; // It must be looked for above the floor.
+  const fates = fatesOf(ids);
+  l.givingUp = fates.filter(({ e, result }) => result?.outcome === "EXPIRED" && !e.givenUp).map(({ e }) => e);
+  if (l.givingUp.length > 0) {
+    return false; // Another copy of the file may have heard that these never arrived.
+  }
+  for (const { e, result, search } of fates) {
+    if (result) {
+      finish(m, e, result);
     } else {
-      finish(m, e, sentElsewhere);
-      doubted = true;
+      makeVoid(m, e, floor, search);
     }
   }
   const next = l.writes.at(ids.length);
@@ -119,8 +105,42 @@ function resolve(m: Machine, l: Lane): boolean {
   return true;
 }
 
-function makeVoid(m: Machine, e: Entry, floor: number): void {
-  Object.assign(e.state, { void: true, client: "", floor });
+/** A write's result, or none if its id is void. It may then have to be looked for above the floor. */
+interface Fate {
+  e: Entry;
+  result?: Answer;
+  search: boolean;
+}
+
+function fatesOf(ids: Entry[]): Fate[] {
+  // A later write was decided, or may have been.
+  let [passed, doubted] = [false, false];
+  // The file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
+  let explained = ids.some((e) => e.listedSeq > e.state.seq || e.state.floor > e.state.seq);
+  return [...ids].reverse().map((e) => {
+    const a = e.answer!;
+    const fate: Fate = { e, search: false };
+    if (a.cause === "CANCELLED" || a.outcome === "INVALID") {
+      [fate.result, explained] = [a, true];
+    } else if (!isDecision(a) && e.listedSeq > e.state.seq) {
+      return fate;
+    } else if (a.outcome === "EXPIRED") {
+      [fate.result, doubted] = [a, true];
+    } else if (isDecision(a) || passed) {
+      [fate.result, passed] = [a, true];
+    } else if (neverArrived(e, a)) {
+      explained ||= a.cause === "AFTER_FAILED";
+    } else if (explained && !doubted) {
+      fate.search = true;
+    } else {
+      [fate.result, doubted] = [sentElsewhere, true];
+    }
+    return fate;
+  });
+}
+
+function makeVoid(m: Machine, e: Entry, floor: number, search: boolean): void {
+  Object.assign(e.state, { void: true, client: "", floor, lineage: search ? "" : e.state.lineage });
   [e.answer, e.invalid, e.expired] = [undefined, undefined, false];
   m.changed.add(e);
 }

@@ -76,6 +76,9 @@ final class Courier {
         for (int i = 0; i < writes.size(); i++) {
             Call.Item item = call.items.get(i);
             String content = call.kind == Call.Kind.SEND ? writes.get(i).json : Write.keyAlone(writes.get(i).key);
+            if (call.kind == Call.Kind.LOOK) {
+                content = "{\"trace\":true," + content.substring(1);
+            }
             list.append(i == 0 ? "" : ",").append(WriteId.body(item.client, item.seq, item.lineage, item.after, content));
         }
         return list.toString();

@@ -36,7 +36,7 @@ public final class WriteId {
 
     /** Returns the body of a request: the content, which is an object with a key, with an id added. */
     static String body(String client, long seq, String lineage, long after, String content) {
-        return "{\"client\":" + JSONObject.quote(client) + ",\"seq\":\"" + seq + (after == 0 ? "" : "\",\"after\":\"" + after)
+        return "{\"client\":" + JSONObject.quote(client) + (after == 0 ? "" : ",\"strict\":true,\"after\":\"" + after + "\"") + ",\"seq\":\"" + seq
                 + (lineage.isEmpty() ? "\"," : "\",\"lineage\":" + JSONObject.quote(lineage) + ",") + content.substring(1);
     }
 

@@ -35,6 +35,6 @@ public final class Answer {
 
     /** Whether it is a write's result, whatever else is known. */
     boolean isDecision() {
-        return !is("EXPIRED") && !because("NEVER_ARRIVED") && !because("SUPERSEDED");
+        return !is("EXPIRED") && !because("NEVER_ARRIVED") && !because("SUPERSEDED") && !because("AFTER_FAILED");
     }
 }

@@ -3,7 +3,7 @@ package com.parcelwise.waybill.internal;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One request. The driver sends it once, and never again by itself: a late copy could pass an expired write. */
+/** One request. The driver sends it once, as the machine does all retries. */
 public final class Call {
     public enum Kind {
         /** Asks for the time, and whether the token may write as client. */

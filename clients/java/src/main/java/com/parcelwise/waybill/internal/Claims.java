@@ -11,6 +11,8 @@ import java.util.Map;
 final class Claims {
     /** This bounds the claims and reads under way. The files of older libraries have a stream for each write. */
     private static final int MAX_RECORD_CALLS = 8;
+    /** This stands for the lineage in a claim that gives its writes up. */
+    private static final String NO_MORE_IDS = "expired";
 
     private final Machine machine;
     private final Contact contact;
@@ -37,13 +39,16 @@ final class Claims {
             if (stream.busy || calls == MAX_RECORD_CALLS || !machine.due(stream.retryAt)) {
                 continue;
             }
+            List<Pending> givingUp = givingUp(lanesOf.get(stream));
             if (stream.stale) {
                 stream.stale = false;
                 Flight read = new Flight(Kind.READ, stream);
                 read.call.position = Math.max(stream.claims, 1); // The page starts with the last claim that is known, to show that it is still there.
                 machine.launch(read);
+            } else if (!givingUp.isEmpty()) {
+                claimIds(stream, givingUp, NO_MORE_IDS);
             } else {
-                claimIds(stream, unclaimed(lanesOf.get(stream)));
+                claimIds(stream, unclaimed(lanesOf.get(stream)), contact.lineage);
             }
             calls += stream.busy ? 1 : 0;
         }
@@ -87,6 +92,15 @@ final class Claims {
         }
     }
 
+    private static List<Pending> givingUp(List<Lane> lanes) {
+        List<Pending> writes = new ArrayList<>();
+        for (Lane lane : lanes) {
+            writes.addAll(lane.givingUp);
+        }
+        Collections.sort(writes, Pending.BY_NUMBER);
+        return writes.subList(0, Math.min(writes.size(), Sending.MAX_ITEMS));
+    }
+
     /** Returns the oldest writes of these lanes that may get ids now, as far as there is room. */
     private List<Pending> unclaimed(List<Lane> lanes) {
         List<Pending> writes = new ArrayList<>();
@@ -100,7 +114,7 @@ final class Claims {
                 continue;
             }
             for (Pending write : lane.writes.subList(ids, (int) Math.min(ids + room, lane.writes.size()))) {
-                if (write.record != lane.first().record || write.hasId() || write.isListed() || !machine.lookback.isCleared(lane, write)) {
+                if (write.record != lane.first().record || write.hasId() || write.isListed() || write.givenUp || !machine.lookback.isCleared(lane, write)) {
                     break;
                 }
                 writes.add(write);
@@ -115,7 +129,7 @@ final class Claims {
     }
 
     /** The claim goes under an identity of its own, as it would shut out the stream's writes to the record's shard. */
-    private void claimIds(Stream stream, List<Pending> writes) {
+    private void claimIds(Stream stream, List<Pending> writes, String lineage) {
         if (writes.isEmpty()) {
             return;
         }
@@ -128,7 +142,7 @@ final class Claims {
         machine.used += Pending.weightOf(writes);
         stream.claimedAt = machine.now;
 
-        Claim claim = new Claim(machine.tags.next(), seq, contact.lineage);
+        Claim claim = new Claim(machine.tags.next(), seq, lineage);
         for (Pending write : writes) {
             claim.numbers.add(write.number);
         }
@@ -136,7 +150,7 @@ final class Claims {
         flight.writes.addAll(writes);
         flight.call.client = stream.name.substring(0, stream.name.lastIndexOf('/') + 1) + claim.tag;
         flight.call.seq = seq;
-        flight.call.lineage = claim.lineage;
+        flight.call.lineage = contact.lineage;
         flight.call.from = stream.last;
         flight.call.to = claim.tag;
         flight.call.event = claim.toString();
@@ -152,7 +166,12 @@ final class Claims {
         stream.trouble = null;
         for (int i = 0; i < claim.numbers.size(); i++) {
             Pending write = machine.pending.get(claim.numbers.get(i));
-            if (write != null && write.record == stream) {
+            if (write == null || write.record != stream) {
+                continue;
+            }
+            if (claim.lineage.equals(NO_MORE_IDS)) {
+                write.givenUp = true;
+            } else {
                 write.listedSeq = claim.seq + i;
                 write.listedLineage = claim.lineage;
             }

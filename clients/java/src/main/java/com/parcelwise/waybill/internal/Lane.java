@@ -17,6 +17,8 @@ final class Lane {
     boolean stuck;
     Answer trouble;
     Lookback.Search search = new Lookback.Search();
+    /** The writes that end as EXPIRED once the record says so. */
+    final List<Pending> givingUp = new ArrayList<>();
 
     Lane(long shard) {
         this.shard = shard;

@@ -18,6 +18,8 @@ final class Pending extends Queued {
     /** The last id that the record is known to have for it. */
     long listedSeq;
     String listedLineage = "";
+    /** The record forbids it any further id. */
+    boolean givenUp;
     /** These are about its present id. The first is the last word, and the second a refusal of the write, which a cancel must bear out. */
     Answer answer, invalid;
     boolean expired;
@@ -33,9 +35,9 @@ final class Pending extends Queued {
         return listedSeq != 0 && listedSeq != seq;
     }
 
-    /** Whether its id has left no record, and no later write of its stream has. The identities of 1.0.0 had other writes too. */
+    /** Whether its id is dead, and hints at no other. The identities of 1.0.0 had other writes too. */
     boolean neverArrived() {
-        return answer.because("NEVER_ARRIVED") || answer.because("SUPERSEDED") && !client.isEmpty();
+        return answer.because("NEVER_ARRIVED") || answer.because("AFTER_FAILED") || answer.because("SUPERSEDED") && !client.isEmpty();
     }
 
     /** Whether its answer may be outdated by an id that another copy of the file has claimed. */

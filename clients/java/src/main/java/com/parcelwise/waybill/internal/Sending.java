@@ -95,10 +95,14 @@ final class Sending {
     /** Returns the room that is left. A lane in trouble sends only its first. */
     private long addWrites(Flight batch, Lane lane, long room) {
         long after = 0;
-        for (Pending write : lane.unanswered()) {
+        for (Pending write : lane.ids()) {
+            if (write.answer != null && write.answer.isDecision()) {
+                continue;
+            }
             int count = batch.writes.size();
             boolean full = room <= 0 || count == MAX_ITEMS || batch.bytes >= BATCH_BYTES || count > 0 && write.size >= BATCH_BYTES;
-            if (full || write.seq <= after || write.invalid != null || write.expired || write.size > MAX_REQUEST || batch.apart && after != 0) {
+            boolean failed = write.answer != null || write.invalid != null || write.expired;
+            if (full || failed || write.seq <= after || write.size > MAX_REQUEST || batch.apart && after != 0) {
                 break;
             }
             batch.add(lane, write, write.item(after));

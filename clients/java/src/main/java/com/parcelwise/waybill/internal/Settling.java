@@ -15,6 +15,7 @@ final class Settling {
     }
 
     void settle(Lane lane) {
+        lane.givingUp.clear();
         while (!lane.writes.isEmpty()) {
             Pending first = lane.first();
             if (first.result != null) {
@@ -27,7 +28,7 @@ final class Settling {
                 }
             } else if (first.record.isKnown() && first.isListed()) {
                 takeListed(lane);
-            } else if (first.record.isKnown() && machine.lookback.wasFound(lane)) {
+            } else if (first.record.isKnown() && (first.givenUp || machine.lookback.wasFound(lane))) {
                 finish(first, SENT_ELSEWHERE);
             } else {
                 return;
@@ -74,7 +75,9 @@ final class Settling {
             }
             floor = Math.max(Math.max(floor, write.floor), machine.contact.farAhead(write.seq) ? machine.contact.earliest() : write.seq);
         }
-        endOrVoid(ids, floor);
+        if (!endOrVoid(lane, ids, floor)) {
+            return false;
+        }
         if (lane.writes.size() > ids.size() && lane.writes.get(ids.size()).record == lane.first().record) {
             Pending next = lane.writes.get(ids.size());
             next.floor = Math.max(next.floor, floor);
@@ -92,41 +95,58 @@ final class Settling {
         return true;
     }
 
-    private void endOrVoid(List<Pending> ids, long floor) {
+    private boolean endOrVoid(Lane lane, List<Pending> ids, long floor) {
         // The first says that a later write was decided, and the second that one may have been.
-        // The third says that the file knows of a later record which passes nothing: a cancel, or an earlier write's new id.
+        // The third says that the file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
         boolean passed = false, doubted = false, explained = false;
         for (Pending write : ids) {
             explained |= write.listedSeq > write.seq || write.floor > write.seq;
         }
+        // A write without a result has a void id, and may have to be looked for above the floor.
+        Answer[] results = new Answer[ids.size()];
+        boolean[] search = new boolean[ids.size()];
         for (int i = ids.size() - 1; i >= 0; i--) {
             Pending write = ids.get(i);
             Answer answer = write.answer;
             if (answer.because("CANCELLED") || answer.is("INVALID")) {
-                finish(write, answer);
+                results[i] = answer;
                 explained = true;
             } else if (!answer.isDecision() && write.listedSeq > write.seq) {
-                makeVoid(write, floor);
+                continue;
             } else if (answer.is("EXPIRED")) {
-                finish(write, answer);
+                results[i] = answer;
                 doubted = true;
             } else if (answer.isDecision() || passed) {
-                finish(write, answer);
+                results[i] = answer;
                 passed = true;
             } else if (write.neverArrived()) {
-                makeVoid(write, floor);
+                explained |= answer.because("AFTER_FAILED");
             } else if (explained && !doubted) {
-                makeVoid(write, floor);
-                write.lineage = ""; // It must be looked for above the floor.
+                search[i] = true;
             } else {
-                finish(write, SENT_ELSEWHERE);
+                results[i] = SENT_ELSEWHERE;
                 doubted = true;
             }
+            if (results[i] != null && results[i].is("EXPIRED") && !write.givenUp) {
+                lane.givingUp.add(write);
+            }
         }
+        if (!lane.givingUp.isEmpty()) {
+            return false; // Another copy of the file may have heard that these never arrived.
+        }
+        for (int i = 0; i < ids.size(); i++) {
+            if (results[i] != null) {
+                finish(ids.get(i), results[i]);
+            } else {
+                makeVoid(ids.get(i), floor, search[i]);
+            }
+        }
+        return true;
     }
 
-    private void makeVoid(Pending write, long floor) {
+    private void makeVoid(Pending write, long floor, boolean search) {
         write.isVoid = true;
+        write.lineage = search ? "" : write.lineage;
         write.client = "";
         write.floor = floor;
         write.answer = write.invalid = null;
