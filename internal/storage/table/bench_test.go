@@ -1,0 +1,39 @@
+package table
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// BenchmarkAbsentKey tries twenty filters, of more than the processor's caches hold.
+func BenchmarkAbsentKey(b *testing.B) {
+	const tables, layers = 200, 20
+	s, _ := newSet(1 << 30)
+	info := writeAndReopen(b, s, 1, Options{}, parcels(500_000), 32).Info
+	var all []*Table
+	for range tables {
+		all = append(all, s.Open(info))
+		require.NoError(b, all[len(all)-1].Load())
+	}
+	for b.Loop() {
+		hash := rand.Uint64()
+		for _, table := range all[hash%(tables-layers):][:layers] {
+			table.MayHave(hash)
+		}
+	}
+	b.ReportMetric(float64(s.Memory().Held)/tables/float64(info.Keys), "B/key")
+}
+
+func BenchmarkBuildFilter(b *testing.B) {
+	hashes := make([]uint64, 300_000)
+	for i := range hashes {
+		hashes[i] = rand.Uint64()
+	}
+	for b.Loop() {
+		_, err := appendFilter[uint16](nil, hashes)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(hashes)), "ns/key")
+}
