@@ -48,13 +48,14 @@ Halting needs a meeting. Machines that are given up may meet nobody, so two rule
 2. Old machines that are half could hear each other. So a process that was down for over a lease, by its machine's boot clock, first needs a peer that takes part now. Without one it starts as after a reboot, and waits for all the voters of its shards.
    A recovery takes longer than a lease, so machines that were stopped for it wait for the survivor, whose word never comes.
    Our first try gave up on that peer at once. A node that had only restarted in the same second had not taken part yet, and the two then waited for a third. It now gets 2 s.
+   A pause counts as a stop. What a peer said before it is no evidence, so the peer must acknowledge something that was sent after it.
 
 The first rule needed no new field: a fence already keeps a shard closed, so it is raised. Nor is the lease checked as each answer leaves, as was planned.
 A round reads its clock after it has taken its calls, so a call that an old machine serves began before the new shard opened. An answer that is held up after that is like one that is slow on the network.
 
 **The price.** A recovery takes at least 11 s. And a stop of all processes for over a lease counts as a loss of power: the shards then need all their voters.
 
-**What is left** can't be told apart: old machines that are half, one of which never stopped or was only paused, and that hear nobody else. The rest may be down, or may have recovered the shard.
+**What is left** can't be told apart: old machines that are half, one of which has run on, and that hear nobody else. The rest may be down, or may have recovered the shard.
 
 ## Ids
 

@@ -18,6 +18,7 @@ The old disk's start is then unproven, and its replicas take no part until all t
 
 **Second fix.** That left machines which others had replaced. [They now stop](../lineage.md#old-machines) if they are fewer than half of the nodes, and wait for the survivor if they were all down for over a cluster lease.
 We had rejected the latter, as an outage lasts longer than a recovery. We now pay that price: a long stop of all nodes counts as a loss of power.
+So does a long pause of all, if their clocks have counted it (`core/woken.go`).
 
 **What can't be fixed.** These two histories are the same to n2 and n3, in every byte of their disks and their machines' memory, and in every packet:
 
@@ -25,10 +26,9 @@ We had rejected the latter, as an outage lasts longer than a recovery. We now pa
 2. n2 and n3 are cut off together. Two other machines take their names, and the shard is recovered from n1 and acknowledges a write.
 
 In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1.
-Machines that were all paused for over a lease serve too. That could be mended, as they can see the pause, at the price of a long stop.
 A client whose ids carry the new lineage gets `UNKNOWN` from them, but a read carries none.
 
 So before a node is started on another machine for a recovery, its old machine must be switched off. It may then boot again.
 
-**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOldMachinesThatWereStoppedWaitForTheSurvivor` in `internal/verify/sim`.
+**Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOldMachinesThatWereStoppedWaitForTheSurvivor` and `TestMachinesThatWereAllPausedWaitForTheSurvivor` in `internal/verify/sim`.
 `test/known/old-disks-serve-after-recovery` plays the second history, and is expected to fail.

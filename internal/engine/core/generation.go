@@ -79,8 +79,8 @@ func (c *Core) mayBeGivenUp() bool {
 	return c.config.StoppedFor > clock.Lease(c.layout.Window) && !slices.ContainsFunc(c.standing.watched, takesPart)
 }
 
-// TakesPart reports whether this run has got past its start. The next one's StoppedFor counts from the last moment at which that held.
-func (c *Core) TakesPart() bool { return c.config.Identity.TakesPart() }
+// TakesPart reports whether this run has got past its start, and any long pause. The next one's StoppedFor counts from the last moment at which that held.
+func (c *Core) TakesPart() bool { return c.config.Identity.TakesPart() && c.standing.woken.at == 0 }
 
 func (c *Core) superseded(shard uint32, term uint64) bool {
 	return int(shard) >= c.layout.Shards || term < membership.FirstTerm(c.layout.Generation(shard))

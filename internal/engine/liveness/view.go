@@ -94,6 +94,9 @@ func (t *Table) Estranged(id cluster.NodeID) bool {
 // Answered reports whether a node has shown us, since we started, the mark that it remembers.
 func (t *Table) Answered(id cluster.NodeID) bool { return t.lookUp(id).answered }
 
+// AckedSince reports whether a node has acknowledged something that we sent at or after a time. Its Condition is then no older.
+func (t *Table) AckedSince(id cluster.NodeID, at time.Duration) bool { return t.lookUp(id).ack >= at }
+
 // Accepted reports whether a node has believed a packet of this run, or is retired, and may not until the catalog works.
 func (t *Table) Accepted(id cluster.NodeID) bool {
 	p := t.lookUp(id)

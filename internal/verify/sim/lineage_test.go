@@ -182,6 +182,35 @@ func TestRestartsDoNotHideALongStop(t *testing.T) {
 	})
 }
 
+// To the two that wake, this is the same as a recovery from the third while they were paused.
+func TestMachinesThatWereAllPausedWaitForTheSurvivor(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		s.apply(owner)
+		owner.process.pause(30 * time.Second)
+		first.process.pause(34 * time.Second)
+		second.stop(killed)
+		s.runFor(30 * time.Second)
+		for range 8 {
+			s.runFor(time.Second)
+			s.Nil(s.response(s.submit(owner, recordRequest(s.keys[0]), nil, nil)).GetRecord())
+		}
+		s.Equal(second.id, owner.process.core.Report().Waits[0].For)
+		second.start()
+	})
+}
+
+func TestLongPauseCostsNothingBesideAPeerThatTakesPart(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		first.process.pause(30 * time.Second)
+		second.stop(killed)
+		s.runFor(33 * time.Second)
+		s.apply(owner)
+		second.start()
+	})
+}
+
 func TestLongStopCostsNothingBesideAPeerThatTakesPart(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, second := s.cast()
