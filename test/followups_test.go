@@ -109,6 +109,12 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 	list.says("1 from shard 0 to shard 1")
 }
 
+func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Shards: 3, Replicas: 1})
+	c.Node("n3").Kill()
+	begin(t, nil, "refused", "list", "--addr", c.Node("n1").Listen).fails("leaves out shards")
+}
+
 func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 5, Shards: 2, Window: shortWindow})
 	survivor, n2, n3, n4 := c.Node("n1"), c.Node("n2"), c.Node("n3"), c.Node("n4")

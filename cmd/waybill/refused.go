@@ -14,9 +14,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
-	"github.com/parcelwise/waybill/internal/control/backup"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
@@ -35,7 +35,7 @@ func newRefusedCommand() *cobra.Command {
 		if err := show(cmd, args); err != nil || len(lost) == 0 {
 			return err
 		}
-		return fmt.Errorf("the list leaves out shards %v, which have lost most or all of their replicas: see `waybill shard recover`", lost)
+		return fmt.Errorf("the list leaves out shards %v, which have no owner: start their nodes, or see `waybill shard recover`", lost)
 	}
 	return noun("refused", "List and clear follow-ups that could not apply", list, newRefusedClearCommand())
 }
@@ -54,18 +54,21 @@ func (r refusedRow) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
 }
 
-// listRefused leaves out the shards that are lost, which would never answer.
+// listRefused leaves out the shards that have no owner, once a failover would have ended.
 func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, lost []int, _ error) {
+	ownerless := func(s admin.Shard) bool { return s.Owner == "" }
 	shards, err := client.Shards(ctx)
+	for end := time.Now().Add(timeout.Longest); err == nil && slices.ContainsFunc(shards, ownerless) && time.Now().Before(end); {
+		if err = sleep.For(ctx, timeout.Heartbeat); err == nil {
+			shards, err = client.Shards(ctx)
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if slices.ContainsFunc(shards, func(s admin.Shard) bool { return s.Owner == "" }) {
-		looking, cancel := context.WithTimeout(ctx, timeout.Longest)
-		defer cancel()
-		losses, _ := backup.Losses(looking, client, backup.Keep) // Without every node's word, any shard may yet come back.
-		for _, loss := range losses {
-			lost = append(lost, int(loss.Shard))
+	for number, s := range shards {
+		if ownerless(s) {
+			lost = append(lost, number)
 		}
 	}
 	lists, _, err := client.AllRefused(ctx, len(shards), lost...)

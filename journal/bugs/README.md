@@ -15,14 +15,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
-- [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 
@@ -340,6 +338,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
 - [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
+- [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
 - [refused-write-waits-for-its-followers](refused-write-waits-for-its-followers.md)
@@ -462,6 +461,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
 - [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
+- [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
 - [two-recoveries-both-serve](two-recoveries-both-serve.md)

@@ -9,8 +9,8 @@ to live is erased, and an id that is seconds old gets EXPIRED. Mending the clock
 
 **Cause**, by the lines of 1.0.0. A cluster that starts takes its time from most wall clocks, and a disk can't tell a long outage from a fast clock. Records and outcomes are then dropped on that word alone.
 
-**Fix.** Nodes log the time each second. What lies between that and the wall clocks drops no outcome for a window. It expires no id and erases no record for an eighth of its length, up to 10 minutes, and after that only as far as most wall clocks still insist. [The design](../wrong-clocks.md) has the rest.
+**Fix.** Only [time that surely passed](../time.md) erases a record or drops an outcome, and an outage is no such time.
 
-**Cost.** After every outage of all nodes, ids and records that may have expired answer `UNKNOWN` for that wait. It needs format 4.
+**Cost.** The id still gets `EXPIRED`, though with its original result, as the window must count a true outage and nothing tells the two apart. 1.1.0 answered `UNKNOWN` for up to 10 minutes after every outage instead.
 
 **Test.** `TestStartOnFastClocksDestroysNothing` and `TestOrdinaryOutageEndsByItself` in `internal/verify/sim`, and the seeds, whose check no longer excuses the jump.

@@ -1,6 +1,6 @@
 # refused-list-waits-in-silence
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/catalog.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** It [leaves out a shard that is lost](gone-shard-hides-lost-follow-ups.md) only on every node's word, which a dead node does not give. It then waits for that shard as for a failover, and `eachShard` turns off the lines that would say so.
 
-**Fix.** None yet. It could print the lists that it gets, and name the shards that gave none. Until then, start the dead nodes, on empty disks if need be, or read `GET /v1/admin/refused/SHARD`.
+**Fix.** It gives a failover 4 s, prints the lists of the shards that have owners, and fails with the numbers of the others.
 
-**Test.** `test/known/refused-list-waits-in-silence`, which is expected to fail.
+**Test.** `TestTheListOfRefusedFollowUpsPassesOverADeadShard` in `test`.

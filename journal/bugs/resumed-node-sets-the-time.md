@@ -12,8 +12,8 @@ It is resumed, and the two start again. Every wall clock is right, but both take
 **Cause**, by the lines of 1.0.0. internal/engine/clock/clock.go:163 adopts a single peer's time, though the bounds from a majority of wall clocks (low, high) are at hand and refute it.
 A node never notices its own suspension: core/round.go:57; node/rounds.go:27 uses the clock that stops, where the client library uses CLOCK_BOOTTIME.
 
-**Fix.** The sleeper notices, and says that it is unsure. A starting node takes a minority's time only if its own wall clock agrees, or as far as most clocks do. [The design](../wrong-clocks.md) has the rest.
+**Fix.** A node tells only a time that [half of the nodes have reached](../time.md).
 
-**Cost.** A starting node whose wall clock is wrong waits for a majority, for up to 4 s.
+**Cost.** An outage puts deadlines off by its length, so the record is still read, with its later deadline.
 
 **Test.** `TestOnlyRunningNodeIsSuspended` in `internal/verify/sim`, and `TestRestartTakesNoMinoritysTimeAgainstMostWallClocks` in `internal/engine/clock`.

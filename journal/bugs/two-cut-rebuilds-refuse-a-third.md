@@ -1,6 +1,6 @@
 # two-cut-rebuilds-refuse-a-third
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/catalog.md).
 
@@ -9,6 +9,6 @@ Once both were back, all three nodes refused a rebuild. Each of the two named th
 
 **Cause.** Each has saved a charter that the other's does not descend from. `basisAmong` takes a stranded node's map only if it includes the node's own, so `checkBasis` counts the other charter as an edit that would be lost.
 
-**Fix.** None yet. A stranded charter has no edits of its own, so it could be judged by the map that it was made from. Until then, stop one of the two, rebuild on the other, and start the first again.
+**Fix.** A stranded charter has no edits of its own, so it is judged by the map that it was made from. The new charter succeeds both.
 
-**Test.** `test/known/two-cut-rebuilds-refuse-a-third`, which is expected to fail. Its control takes that way out.
+**Test.** `TestARebuildFollowsTwoThatWereCutShort` in `internal/control/catalog`.

@@ -48,6 +48,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 		offers = append(offers, o)
 	}
 	basis := c.basisAmong(ctx, offers)
+	offers, givenUp := c.setAsideStranded(ctx, basis, offers)
 	if err := checkBasis(basis, offers); err != nil {
 		return err
 	}
@@ -57,7 +58,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.recharter(basis, []Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}})
+	return c.recharter(basis, []Founder{{Name: c.cfg.Name, Addr: c.cfg.Advertise}}, givenUp...)
 }
 
 // refresh considers the map of every node that the map or the flags name, or that has called. It returns the newest of each charter.
@@ -94,8 +95,8 @@ func (c *Catalog) refresh(ctx context.Context) ([]offer, error) {
 }
 
 // recharter makes this node the one member of a new etcd cluster, whose map has some nodes at new addresses.
-// That map is made from basis, or from the node's own if that has since caught up with it.
-func (c *Catalog) recharter(basis *State, moved []Founder) error {
+// That map is made from basis, or from the node's own if that has since caught up with it. It also succeeds the stranded charters that are given up.
+func (c *Catalog) recharter(basis *State, moved []Founder, givenUp ...*State) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if ours := c.State(); ours.includes(basis) {
@@ -110,6 +111,9 @@ func (c *Catalog) recharter(basis *State, moved []Founder) error {
 	}
 	earlier := map[string]uint64{s.Charter.ID: s.Revision}
 	maps.Copy(earlier, s.Charter.Earlier)
+	for _, other := range givenUp {
+		earlier[other.Charter.ID] = other.Revision
+	}
 	for i, n := range s.Nodes {
 		if at := slices.IndexFunc(moved, func(f Founder) bool { return f.Name == n.Name }); at >= 0 {
 			s.Nodes[i].ClientAddr, s.Nodes[i].PeerAddr = moved[at].Addr, withPort(moved[at].Addr, peerPort)

@@ -24,11 +24,32 @@ func (c *Catalog) basisAmong(ctx context.Context, offers []offer) *State {
 		if o.Charter.ID == basis.Charter.ID || !o.isKinOf(basis) || !o.includes(basis) || !o.hasNodesOf(basis) {
 			continue
 		}
-		if h, err := c.greet(ctx, o.addr); err == nil && h.Stranded && h.Charter == o.Charter.ID {
+		if c.saysStranded(ctx, o) {
 			basis = o.State
 		}
 	}
 	return basis
+}
+
+func (c *Catalog) saysStranded(ctx context.Context, o offer) bool {
+	h, err := c.greet(ctx, o.addr)
+	return err == nil && h.Stranded && h.Charter == o.Charter.ID
+}
+
+// setAsideStranded takes out the offers of other stranded nodes, if basis has all that their charters were made from.
+func (c *Catalog) setAsideStranded(ctx context.Context, basis *State, offers []offer) (rest []offer, givenUp []*State) {
+	for _, o := range offers {
+		covered := !basis.includes(o.State) && o.isKinOf(basis) && basis.hasNodesOf(o.State)
+		for id, revision := range o.Charter.Earlier {
+			covered = covered && (basis.Charter.Earlier[id] >= revision || basis.Charter.ID == id && basis.Revision >= revision)
+		}
+		if covered && c.saysStranded(ctx, o) {
+			givenUp = append(givenUp, o.State)
+		} else {
+			rest = append(rest, o)
+		}
+	}
+	return rest, givenUp
 }
 
 // resumeMove is for a node that has just started.

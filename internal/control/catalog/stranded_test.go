@@ -35,6 +35,23 @@ func TestAnyNodeRebuildsAfterARebuildThatWasCutShort(t *testing.T) {
 	require.Equal(t, nodes[0].State().Charter.ID, nodes[1].State().Charter.ID)
 }
 
+func TestARebuildFollowsTwoThatWereCutShort(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	nodes := found(t, 3)
+	awaitRevision(nodes[0].touch(), nodes...)
+	stop(nodes...)
+	for _, n := range nodes {
+		require.NoError(t, n.seat.discard())
+	}
+	nodes[0].strand()
+	nodes[1].strand()
+	start(nodes...)
+	require.NoError(t, nodes[0].Rebuild(t.Context()))
+	awaitRevision(nodes[0].touch(), nodes...)
+	require.Equal(t, nodes[0].State().Charter.ID, nodes[1].State().Charter.ID)
+}
+
 func TestFounderRepeatsAMoveThatWasCutShort(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
