@@ -13,4 +13,4 @@ to live is erased, and an id that is seconds old gets EXPIRED. Mending the clock
 
 **Cost.** The id still gets `EXPIRED`, though with its original result, as the window must count a true outage and nothing tells the two apart. 1.1.0 answered `UNKNOWN` for up to 10 minutes after every outage instead.
 
-**Test.** `TestStartOnFastClocksDestroysNothing` and `TestOrdinaryOutageEndsByItself` in `internal/verify/sim`, and the seeds, whose check no longer excuses the jump.
+**Test.** `TestNoStartOnWrongClocksCostsARecordItsLife` in `internal/verify/sim`, and the seeds.

@@ -16,4 +16,4 @@ A node never notices its own suspension: core/round.go:57; node/rounds.go:27 use
 
 **Cost.** An outage puts deadlines off by its length, so the record is still read, with its later deadline.
 
-**Test.** `TestOnlyRunningNodeIsSuspended` in `internal/verify/sim`, and `TestRestartTakesNoMinoritysTimeAgainstMostWallClocks` in `internal/engine/clock`.
+**Test.** `TestOnlyRunningNodeIsSuspended` in `internal/verify/sim`.

@@ -49,7 +49,7 @@ Each had 60 to 90 s of load, and 40,000 to 141,000 applied writes. Two ran at a 
 - **B.** With no outage, deadlines were put off by 0.03 to 1.8 s, and reads showed that. A checker that allows 2 s finds only A and C in those records. `once.Advance` skips what cluster time has gained on the stopwatch, once that passes a second.
   We did not find whether the faults or the starved cores cause the gain. Not mended: [retention](../../docs/clients/retention.md#how-late-a-record-can-expire) now says so.
 - **C.** Up to 1.2 s after an outage, a read gave a live record with a deadline that had passed, by as much as the outage. Reads go by the time that the log has skipped, and the owner's entry
-  with the skip had not committed. Not mended, and that page says so too. A read could wait for that entry, as a look-up does.
+  with the skip had not committed. Such a read now waits for that entry, as a look-up does.
 - **D.** The checker was wrong: it held records to their first deadline, which outages now put off on purpose. It now allows each outage's length and 3 s, and nothing for a minority's fault.
   It also wants no read after the deadline that the read shows, which is what found C. The three saved records were checked again, and not run again. Nobody else has checked this change.
 

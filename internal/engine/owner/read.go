@@ -23,7 +23,7 @@ func (o *Owner) readOnArrival(t *task) {
 	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		applied = o.appliedHead(head)
 	}
-	if len(applied) == 0 || o.hasExpired(applied) {
+	if len(applied) == 0 || o.looksExpired(applied) {
 		o.awaitConfirmation(t)
 	} else {
 		o.addAnswer(o.confirmer(), t, o.encodeRecord(applied))
@@ -33,6 +33,11 @@ func (o *Owner) readOnArrival(t *task) {
 func (o *Owner) encodeRecord(head []byte) []byte {
 	o.env.encodedRecord = record.AppendMessage(o.env.encodedRecord[:0], head, o.applied.Times.Skipped)
 	return o.env.encodedRecord
+}
+
+// looksExpired reports whether the deadline that a read would show has passed. It may be that an outage has put it off.
+func (o *Owner) looksExpired(head []byte) bool {
+	return record.Marked(head) && record.Expired(head, o.times().Time-o.applied.Times.Skipped)
 }
 
 // confirmer returns the batch that will confirm a read. The open entry does that at no cost.
@@ -117,8 +122,8 @@ func (o *Owner) readRecord(t *task) {
 		return
 	}
 	switch applied := o.appliedHead(head); {
-	case o.hasExpired(applied):
-		// Only this owner's clock says so, until the erasure has committed.
+	case o.looksExpired(applied):
+		// Either its erasure or a later deadline must commit first.
 		o.eraseIfExpired(head)
 		open := o.open()
 		open.reads = append(open.reads, t)

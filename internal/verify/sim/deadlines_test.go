@@ -113,6 +113,24 @@ func TestAnOutagePutsOffADeadlineByItsLength(t *testing.T) {
 	})
 }
 
+func TestNoReadAfterAnOutageShowsADeadlineThatHasPassed(t *testing.T) {
+	tell(t, 3, func(s script) {
+		m, _, _ := s.cast()
+		s.applyFor(m, 20*time.Second)
+		s.stopAll()
+		s.runFor(time.Minute)
+		for _, m := range s.machines {
+			m.start()
+		}
+		for end := s.now + 10*time.Second; s.now < end; s.runFor(time.Millisecond) {
+			if response := s.read(m); response.GetRecord() != nil {
+				s.Greater(response.GetRecord().ExpiresAt, response.Now)
+			}
+		}
+		s.clearDeadline(m)
+	})
+}
+
 func TestADeadlineSetAfterAnOutageDoesNotWaitForIt(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, follower, _ := s.cast()
