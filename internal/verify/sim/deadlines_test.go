@@ -54,6 +54,21 @@ func TestAFailoverPutsOffNoDeadline(t *testing.T) {
 	}
 }
 
+// What the changes of owner cost is added up unseen, until it passes a second.
+func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, follower, _ := s.cast()
+		s.applyFor(owner, time.Hour)
+		first := s.read(follower).GetRecord().ExpiresAt
+		for range 12 {
+			owner.restart(killed, 3*time.Second)
+			s.runFor(30 * time.Second)
+		}
+		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*200*time.Millisecond)
+		s.clearDeadline(follower)
+	})
+}
+
 func TestNoStartOnWrongClocksCostsARecordItsLife(t *testing.T) {
 	for name, steps := range map[string][3]time.Duration{
 		"most are fast": {2 * time.Minute, 2 * time.Minute, 0},
