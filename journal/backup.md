@@ -84,14 +84,14 @@ long, had applied one more change of members, and by that change there was no ma
 
 ## Figures
 
-The standard load at 100,000 writes a second, on 12 cores of an idle machine, in three alternating runs of 25 s (`DURING=25 bench/backup ./waybill waits`). The backup went to a directory, and its first copy, of 0.2 GB, fell into the measured time.
+The standard load at 100,000 writes a second, on 12 cores of an idle machine, in three alternating runs of 25 s (`DURING=25 bench/backup ./waybill`). The backup went to a directory, and its first copy, of 0.2 GB, fell into the measured time.
 
 | | p99, ms | CPU a write, µs | Longest between cuts | Lost when all nodes were killed |
 |---|---|---|---|---|
 | without | 14.8, 15.3, 16.2 | 76 to 80 | | |
 | with `--follow` | 19.1, 22.3, 41.0 | 71 to 83 | 2.0 s | 0.3 to 0.7 s |
 
-10 GB in 2,000 shards, with events of 2,500 bytes that do not compress, on three 8-core virtual machines and a fourth for the tool and its directory. `bench/backup ./waybill rates` takes the same steps on one machine.
+10 GB in 2,000 shards, with events of 2,500 bytes that do not compress, on three 8-core virtual machines and a fourth for the tool and its directory. `bench/backup-rates ./waybill` takes the same steps on one machine.
 
 | | Seconds | MB/s |
 |---|---|---|
@@ -108,7 +108,7 @@ Hence `--node-rate`, which `--follow` has by default. With it p99 was 27, 35 and
 
 ## What is left
 
-- One process does all the work, so a backup is bound by one machine's link. Shards could be shared among several.
-- A backup that is killed before its first cut starts again from nothing.
+[A later page](backup-workers.md) shares the work among processes.
+
 - A restore reads the images twice, so that a damaged one changes nothing.
 - An idle cluster that is followed still logs the time on every shard, every two seconds.

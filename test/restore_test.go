@@ -20,6 +20,7 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -275,7 +276,7 @@ func TestBackupPage(t *testing.T) {
 	require.NoError(t, err)
 	defer ports.Release()
 	var page []byte
-	for _, name := range []string{"backup", "restore", "recovery"} {
+	for _, name := range []string{"backup", "export", "restore", "recovery"} {
 		part, err := os.ReadFile("../docs/operators/" + name + ".md")
 		require.NoError(t, err)
 		page = append(page, part...)
@@ -328,4 +329,29 @@ func TestARestoreForgetsOutcomesOnlyIfItIsToldTo(t *testing.T) {
 			begin(t, nil, "restore", "--from", archive, "--forget-outcomes", fresh.addr()).succeeds()
 		}
 	}
+}
+
+func TestARestoreBringsBackTheSettingsOfItsCut(t *testing.T) {
+	old, f := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}), newFollower(t)
+	f.follow(old)
+	f.awaitSaved(old)
+	set := func(c cluster, name, value string) {
+		begin(t, nil, "config", "set", name, value, "--keep-less", c.addr()).succeeds()
+	}
+	set(old, "keep-outcomes", "200h")
+	set(old, "keep-log", "5h")
+	set(old, "erase-within", "300h")
+	set(old, "copy-rate", "5MB")
+	f.awaitSaved(old)
+	moment := archive.Describe(f.saved.Load())
+	set(old, "keep-log", "6h")
+	f.awaitSaved(old)
+
+	fresh := old.another(devcluster.Config{Shards: 1})
+	set(fresh, "copy-rate", "7MB")
+	begin(t, nil, "restore", "--from", f.dir, "--at", moment, fresh.addr()).succeeds()
+	got := fresh.whereabouts().Settings
+	require.Equal(t, []time.Duration{200 * time.Hour, 5 * time.Hour, 300 * time.Hour}, []time.Duration{got.KeepOutcomes, got.KeepLog, got.EraseWithin()})
+	require.EqualValues(t, 7e6, got.CopyRate)
+	require.Equal(t, 3, got.Replicas)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,15 +15,17 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --from DIR|s3://BUCKET/PREFIX [--at TIME]",
 		Short: "Fill an empty cluster from a backup",
 		Long: "Restore fills an empty cluster with as many shards as the backup, and returns when it serves.\n" +
-			"The old cluster must be stopped or retired, and stay so. If it is interrupted, run it again.\n\n" + s3Help,
+			"The old cluster must be stopped or retired, and stay so. If it is interrupted, run it again.\n" +
+			"Run it on several machines at once, and they share the shards.\n\n" + s3Help,
 		Args: exactArgs(0),
 	}
 	config := backup.RestoreConfig{Client: adminClient(cmd), Say: sayTo(cmd)}
 	flags := cmd.Flags()
 	from := flags.String("from", "", "a directory, or s3://BUCKET/PREFIX")
-	at := flags.String("at", "", "the `time` to go back to, such as 2027-01-05T17:30:00Z (default the latest cut)")
+	atFlag(cmd, &config.At)
+	keyFlag(cmd, &config.Key)
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to restore, if there are backups of several")
-	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the last full copy (default the system's)")
+	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the oldest image (default the system's)")
 	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
 	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
 	beside := flags.Bool("beside-old", false, "go on although the old cluster may run; safe if it does not, or if no client will write to the restored one")
@@ -36,13 +37,6 @@ func newRestoreCommand() *cobra.Command {
 		config.Replaces = !*beside
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
-		}
-		if *at != "" {
-			moment, err := time.Parse(time.RFC3339Nano, *at)
-			if err != nil || moment.UnixMicro() <= 0 {
-				return usageError(cmd, fmt.Errorf("--at is %q, and must be a time with its zone, such as 2027-01-05T17:30:00Z", *at))
-			}
-			config.At = uint64(moment.UnixMicro())
 		}
 		s, err := backup.Restore(cmd.Context(), config)
 		if err == nil {

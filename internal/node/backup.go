@@ -6,16 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/desk"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/core"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -53,6 +56,11 @@ func (t *transfer) sendImage() error {
 	if err != nil {
 		return err
 	}
+	if t.query(feed.Fresh) != "" {
+		if err := t.passBarrier(id); err != nil {
+			return err
+		}
+	}
 	t.patience = timeout.Destination
 	var last uint32
 	pick := func(c *core.Core) *shard.Replica {
@@ -80,6 +88,13 @@ func (t *transfer) sendImage() error {
 
 // dataFormat bounds the format of all that the node has. Every node knows that one is required before any uses it.
 func (n *Node) dataFormat() cluster.Format { return n.catalog.Map().Formats.AtLeastBase().Required }
+
+func (t *transfer) passBarrier(id uint32) error {
+	if passed, err := t.passBarriers([]uint32{id}, timeout.Call); !passed[id] {
+		return errors.Join(fmt.Errorf("this node does not serve shard %d", id), err)
+	}
+	return nil
+}
 
 // passBarriers has the shards that are owned here log the time, and returns those that soon have.
 func (t *transfer) passBarriers(shards []uint32, limit time.Duration) (map[uint32]bool, error) {
@@ -141,75 +156,78 @@ func (t *transfer) sendLog() error {
 	if err != nil {
 		return err
 	}
-	progress, extracts := make([]feed.Progress, len(cursors)), make([]*raftlog.Extract, len(cursors))
-	_, err = ask(t.ctx(), n, func(c *core.Core) bool {
-		room := extractSize(n.config.Memory)
-		for i, at := range cursors {
-			if extracts[i], progress[i] = planRun(c, at, passed[at.Shard], room); extracts[i] != nil {
-				room -= extracts[i].Size
+	// An earlier generation commits again, or a log is shorter than it was, if all disks were put back.
+	wentBack, err := ask(t.ctx(), n, func(c *core.Core) map[uint32]bool {
+		wentBack := map[uint32]bool{}
+		for _, at := range cursors {
+			if r := c.Source(at.Shard); r != nil && passed[at.Shard] && (r.Summary().Replica.Generation() != at.Generation || r.Log().Applied() < at.Next) {
+				wentBack[at.Shard] = true
 			}
 		}
-		return true
+		return wentBack
 	})
 	if err != nil {
 		return err
 	}
-	out := t.stream()
-	raftlog.ReadExtracts(n.core.Log(), slices.DeleteFunc(slices.Clone(extracts), func(e *raftlog.Extract) bool { return e == nil }))
-	runs := encodeRuns(cursors, extracts, progress)
+	from := make([]longlog.Cursor, len(cursors))
+	for i, c := range cursors {
+		from[i] = longlog.Cursor(c)
+	}
+	found, err := n.ReadLog(t.ctx(), from, extractSize(n.config.Memory))
+	if err != nil {
+		return err
+	}
+	out, layout, progress := t.stream(), n.catalog.Map(), make([]feed.Progress, len(cursors))
+	var runs []byte
+	for i, at := range cursors {
+		switch status := found[i].Status; {
+		case wentBack[at.Shard] || status == longlog.Gone || status == longlog.Rewound:
+			progress[i].Gone = true
+		case status == longlog.Elsewhere:
+			progress[i].Gone = layout.Generation(at.Shard) > at.Generation
+		default:
+			runs, progress[i] = appendRun(runs, at, found[i], passed[at.Shard])
+		}
+	}
 	if err := errors.Join(out.JSON(feed.LogHead{Format: n.dataFormat(), Progress: progress}), out.Message(runs)); err != nil {
 		return err
 	}
 	return out.End()
 }
 
-// planRun returns no extract if this node has nothing for the cursor. Passed says that its replica has passed a barrier.
-func planRun(c *core.Core, at feed.Cursor, passed bool, room int) (*raftlog.Extract, feed.Progress) {
-	replica := c.Source(at.Shard)
-	if replica == nil || replica.Summary().Replica.Generation() != at.Generation {
-		// An earlier generation commits again if all disks were put back to before a recovery.
-		return nil, feed.Progress{Gone: passed || c.Map().Generation(at.Shard) > at.Generation}
-	}
-	log := replica.Log()
-	before := log.Checksum(at.Next - 1)
-	wentBack := passed && log.Applied() < at.Next || before != 0 && at.Follows != 0 && before != at.Follows
-	extract := c.Extract(at.Shard, at.Next, room)
-	if extract == nil || wentBack {
-		return nil, feed.Progress{Gone: true}
-	}
-	last := at.Next + uint64(extract.Len()) - 1
-	// A busy owner nearly always has entries that are applied and not yet on its own disk. Those are for the next pass.
-	more := last < replica.Readable()
-	return extract, feed.Progress{More: more, Current: passed && !more}
-}
-
 // extractSize bounds the entries in one answer. Each byte is held three times for a moment.
 func extractSize(memory int64) int { return int(min(memory/64, 32<<20)) }
 
-// encodeRuns also completes progress with what was read.
-func encodeRuns(cursors []feed.Cursor, extracts []*raftlog.Extract, progress []feed.Progress) (runs []byte) {
-	var run feed.Run
-	for i, extract := range extracts {
-		if extract == nil || extract.Len() == 0 {
-			continue
+// appendRun encodes what was found from a cursor on. Passed says that its replica has passed a barrier.
+func appendRun(runs []byte, at feed.Cursor, found longlog.Run, passed bool) ([]byte, feed.Progress) {
+	more := at.Next+uint64(len(found.Entries)) <= found.Last
+	run, progress := feed.Run{Cursor: at}, feed.Progress{More: more, Current: passed && !more}
+	for number, stored := range found.Entries {
+		e := feed.Entry{Data: stored.Writes()}
+		if len(e.Data) > 0 {
+			e.Time = entry.Read(e.Data).Times.Time
+			progress.Count, progress.Time = number+1, e.Time
 		}
-		if extract.Failed {
-			progress[i] = feed.Progress{Gone: true}
-			continue
-		}
-		run.Cursor, run.Entries = cursors[i], run.Entries[:0]
-		for number, data := range extract.Data {
-			e := feed.Entry{Data: data}
-			if len(data) > 0 {
-				e.Time = entry.Read(data).Times.Time
-				progress[i].Count, progress[i].Time, progress[i].Last = number+1, e.Time, extract.Checksum(number)
-			}
-			run.Entries = append(run.Entries, e)
-		}
-		// A run ends with an entry that has a time. A new leader's empty one is the same in any history, so no cursor follows it.
-		if run.Entries = run.Entries[:progress[i].Count]; len(run.Entries) > 0 {
-			runs = run.Append(runs)
-		}
+		run.Entries = append(run.Entries, e)
 	}
-	return runs
+	if progress.Count == 0 {
+		return runs, progress
+	}
+	// A run ends with an entry that has a time. A new leader's empty one is the same in any history, so no cursor follows it.
+	run.Entries, progress.Last = run.Entries[:progress.Count], found.Entries[progress.Count-1].Checksum()
+	return run.Append(runs), progress
+}
+
+// serveDesk answers a worker of a backup or a restore.
+func (t *transfer) serveDesk(d *desk.Desk) error {
+	const maxRequestSize = 4 << 20
+	var req desk.Request
+	if err := json.NewDecoder(io.LimitReader(t, maxRequestSize)).Decode(&req); err != nil {
+		return err
+	}
+	answer, err := d.Serve(&req, time.Now())
+	if err != nil {
+		return &admin.Error{Status: http.StatusConflict, Message: err.Error()}
+	}
+	return json.NewEncoder(t).Encode(answer)
 }

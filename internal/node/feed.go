@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/desk"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -34,6 +35,8 @@ func (n *Node) Feed() http.Handler {
 	route("GET", feed.RecordsPath, (*transfer).sendRecords)
 	route("GET", feed.RemainsPath, (*transfer).sendRemains)
 	route("POST", feed.RevivePath, (*transfer).revive)
+	workers := new(desk.Desk)
+	route("POST", feed.DeskPath, func(t *transfer) error { return t.serveDesk(workers) })
 	return mux
 }
 

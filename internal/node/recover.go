@@ -14,7 +14,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -120,14 +119,7 @@ func (p pulse) Write(data []byte) (int, error) {
 
 // extend applies entries to staged data and its summary, or discards the data.
 func (n *Node) extend(summary *shard.Summary, staged state.Staged, next func() ([]byte, error)) error {
-	var scratch entry.Write
-	err := n.store.Extend(staged, func() ([]byte, error) {
-		data, err := next()
-		if err != nil {
-			return nil, err
-		}
-		return data, summary.Take(data, &scratch)
-	})
+	err := n.store.Extend(staged, summary.Taking(next))
 	if err != nil {
 		staged.Discard()
 	}

@@ -38,6 +38,7 @@ var revisions = [...]string{
 	"the map says what replicas was raised from",
 	"replicas ask their owners for proofs, and reads may be stale",
 	"a write may be strict, a look-up may trace, and a shard notes the last follow-up that outlived its write",
+	"a backup has workers, sections of runs, recaps and a key",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -12,31 +12,39 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
-// resume goes on from the series' last cut, so that a restart needs no new images.
-func (t *taker) resume(ctx context.Context) error {
-	cuts, err := t.series.Cuts(ctx)
-	if err != nil || len(cuts) == 0 {
-		return err
+// resume has this worker lead. One that follows goes on from the series' last cut, so that it needs no new images.
+func (t *taker) resume(ctx context.Context) (err error) {
+	var cuts []archive.Cut
+	var last archive.Cut
+	var plan *archive.Plan
+	if t.Follow {
+		cuts, err = t.series.Cuts(ctx)
 	}
-	last := cuts[len(cuts)-1]
-	// Stamps must not go back, whatever the cluster's clocks have done.
-	t.stamp, t.resumed = max(t.stamp, last.Time), true
-	plan, err := t.series.Plan(ctx, cuts, last.Time)
-	if err == nil {
-		t.dropping, t.next.KeptFrom = plan.Manifest.KeptFrom, plan.Manifest.KeptFrom
-		t.logSize, err = plan.LogSize(ctx)
+	if len(cuts) > 0 {
+		last = cuts[len(cuts)-1]
+		plan, err = t.series.Plan(ctx, cuts, last.Time)
 	}
-	switch {
-	case errors.Is(err, archive.ErrBroken):
+	if errors.Is(err, archive.ErrBroken) {
 		t.Say(fmt.Sprintf("starting again with new images, because %v", err))
-		return nil
-	case err != nil:
+	} else if err != nil {
 		return err
 	}
-	t.stamp, t.imagesAt, t.last, t.unchecked = last.Time, last.Needs, last, true
-	t.next.Format = plan.Manifest.Format
+	now := t.cluster.view().Now
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// Stamps must not go back, whatever the cluster's clocks have done.
+	t.stamp, t.latestCut = max(t.stamp, now, last.Time), last.Time
+	t.leads, t.mark, t.proven = true, "", t.proven || len(cuts) > 0
+	if plan == nil {
+		return nil
+	}
+	m := plan.Manifest
+	t.stamp, t.stamps, t.last, t.unchecked, t.dropping = last.Time, plan.Stamps(), last, true, m.KeptFrom
+	t.next.Format, t.next.KeptFrom, t.next.LogTotal = m.Format, m.KeptFrom, m.LogTotal
+	logged := make([]int64, len(t.shards))
+	copy(logged, m.Logged)
 	for i, image := range plan.Images {
-		t.shards[i] = shardState{following: true, cursor: plan.Manifest.Cursors[i], reached: last.Time + 1, image: image}
+		t.shards[i] = shardState{following: true, cursor: m.Cursors[i], reached: last.Time + 1, image: image, logged: logged[i]}
 	}
 	return nil
 }
@@ -85,7 +93,7 @@ func (t *taker) keepTelling(ctx context.Context) error {
 		cut := t.saved
 		t.mu.Unlock()
 		pause := retryPause
-		if t.Follow && cut > told {
+		if cut > told {
 			t.tell(ctx, cut)
 			told, pause = cut, every
 		}

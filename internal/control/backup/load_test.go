@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
@@ -29,13 +30,14 @@ func TestARestoreDoesNotTakeTheClusterBackFromALaterOne(t *testing.T) {
 		}
 		return admin.Issued{Generation: uint64(4 + issues)}
 	})
-	log, err := newSpool(t.TempDir(), 1)
-	require.NoError(t, err)
-	defer log.file.Close()
 	r := &restorer{
-		RestoreConfig: RestoreConfig{Say: func(string) {}}, cluster: target, meter: newMeter(), spool: log,
-		origin: admin.Origin{Cluster: "old", Cut: 1}, plan: &archive.Plan{Images: []*archive.Image{{}}},
+		RestoreConfig: RestoreConfig{Say: func(string) {}}, cluster: target, meter: newMeter(),
+		origin: admin.Origin{Cluster: "old", Cut: 1}, plan: &archive.Plan{Images: []*archive.Image{{ImageHead: feed.ImageHead{Time: 1}}}},
 	}
+	crew, leave := join(ctx, "restore", 1, ownDesk())
+	defer leave()
+	r.crew, r.shards = crew, newShardReader(r.plan, t.TempDir(), func(int) {})
+	defer r.shards.close()
 	require.ErrorContains(t, r.fill(ctx), "another restore")
 	require.Equal(t, uint64(7), target.view().Restore.First, "an earlier run's record stops nothing")
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
@@ -22,24 +23,30 @@ type pass struct {
 	*taker
 	patience time.Duration
 	stamp    uint64
+	// probes is set if it only finds out whether the nodes could go on from its cursors.
+	probes bool
 
 	mu sync.Mutex
-	// got has, for each shard, the answer that brought entries or else the owner's.
+	// got has, for each shard, the answer that has entries to give or else the owner's.
 	got map[uint32]feed.Progress
 	// strayed has the shards whose log has gone past their renewed image by another way.
 	strayed []uint32
 	// runs is not yet in objects.
-	runs    []byte
+	runs    *archive.Runs
 	objects []string
-	size    int
+	sizes   map[uint32]int
 	format  cluster.Format
 	// trouble is a node's, and failure the destination's.
 	trouble, failure error
 }
 
+func (t *taker) newPass(patience time.Duration) *pass {
+	return &pass{taker: t, patience: patience, got: map[uint32]feed.Progress{}, runs: new(archive.Runs), sizes: map[uint32]int{}}
+}
+
 // followLogs makes a pass, and reports whether the nodes have more.
 func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bool, err error) {
-	p := &pass{taker: t, patience: patience, got: map[uint32]feed.Progress{}}
+	p := t.newPass(patience)
 	var cursors []feed.Cursor
 	t.mu.Lock()
 	p.stamp = t.stamp
@@ -50,17 +57,7 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 	}
 	t.mu.Unlock()
 
-	view := t.cluster.view()
-	p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID { return view.Shards[shard].Owner })
-	// An owner that came by a snapshot lacks entries that the others may still have.
-	for i := range view.Settings.Replicas + 1 {
-		p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID {
-			if s := view.Shards[shard]; p.got[shard].Gone && i < len(s.Voters) && s.Voters[i] != s.Owner {
-				return s.Voters[i]
-			}
-			return 0
-		})
-	}
+	p.askReplicas(ctx, cursors)
 	if p.save(ctx, p.runs); p.failure != nil {
 		return false, destination(p.failure)
 	}
@@ -72,6 +69,20 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 		p.trouble = errors.Join(p.trouble, t.cluster.look(ctx))
 	}
 	return more, p.trouble
+}
+
+func (p *pass) askReplicas(ctx context.Context, cursors []feed.Cursor) {
+	view := p.cluster.view()
+	p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID { return view.Shards[shard].Owner })
+	// An owner that came by a snapshot lacks entries that the others may still have.
+	for i := range view.Settings.Replicas + 1 {
+		p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID {
+			if s := view.Shards[shard]; p.got[shard].Gone && i < len(s.Voters) && s.Voters[i] != s.Owner {
+				return s.Voters[i]
+			}
+			return 0
+		})
+	}
 }
 
 // askAll asks about each shard the node that source names, if any.
@@ -111,6 +122,9 @@ func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Curs
 		return err
 	}
 
+	if p.probes {
+		runs = nil
+	}
 	strays, err := p.strays(runs)
 	if err != nil {
 		return err
@@ -119,15 +133,19 @@ func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Curs
 	p.mu.Lock()
 	p.strayed = append(p.strayed, strays...)
 	for i, c := range cursors {
-		if _, asked := p.got[c.Shard]; !asked || head.Progress[i].Count > 0 {
+		if _, asked := p.got[c.Shard]; !asked || head.Progress[i].Count > 0 || head.Progress[i].More {
 			p.got[c.Shard] = head.Progress[i]
 		}
 	}
 	p.format = max(p.format, head.Format)
 	// Many nodes share an object, as each costs a request. A pass has one run a shard, so their order is free.
-	var full []byte
-	if p.runs = append(p.runs, runs...); len(p.runs) >= objectSize {
-		full, p.runs = p.runs, nil
+	_ = feed.EachRun(runs, func(run *feed.Run) error { // They have been read once.
+		p.sizes[run.Shard] += p.runs.Add(run, len(p.shards))
+		return nil
+	})
+	full := new(archive.Runs)
+	if p.runs.Size >= objectSize {
+		full, p.runs = p.runs, full
 	}
 	p.mu.Unlock()
 	p.save(ctx, full)
@@ -150,17 +168,17 @@ func (t *taker) strays(runs []byte) (shards []uint32, err error) {
 	return shards, err
 }
 
-func (p *pass) save(ctx context.Context, runs []byte) {
-	if len(runs) == 0 {
+func (p *pass) save(ctx context.Context, runs *archive.Runs) {
+	if runs.Size == 0 {
 		return
 	}
-	name, err := p.series.Put(ctx, p.stamp, runs)
+	name, err := p.series.PutRuns(ctx, p.stamp, runs)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
 		p.failure = err
 	}
-	p.objects, p.size = append(p.objects, name), p.size+len(runs)
+	p.objects = append(p.objects, name)
 }
 
 // advance moves the cursors over what was saved. Late shards may have more than any node was found to give.
@@ -168,9 +186,13 @@ func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
 	t := p.taker
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.next.Log, t.logSize = slices.Concat(t.next.Log, p.objects), t.logSize+int64(p.size)
+	t.next.Log = slices.Concat(t.next.Log, p.objects)
 	t.next.Format = max(t.next.Format, p.format)
-	t.meter.add(p.size)
+	for shard, size := range p.sizes {
+		t.meter.add(size)
+		t.shards[shard].logged += int64(size)
+		t.next.LogBytes, t.next.LogTotal = t.next.LogBytes+int64(size), t.next.LogTotal+int64(size)
+	}
 	for _, c := range cursors {
 		s, got := &t.shards[c.Shard], p.got[c.Shard]
 		if got.Gone || slices.Contains(p.strayed, c.Shard) {

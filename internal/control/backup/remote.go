@@ -4,6 +4,9 @@
 // It is a client with an admin token, so nodes need no way to the destination. It takes an image
 // of each shard (images.go) and follows its committed log from there (log.go). A cut is a shard
 // time that all shards' logs have passed (take.go). What images and entries hold is the engine's affair.
+//
+// Any number of workers share a backup or a restore (crew.go). In a backup, one of them makes the cuts
+// (lead.go), from images that the others offer it through the destination (offers.go).
 package backup
 
 import (
@@ -27,12 +30,14 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/desk"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // perNode is how many shards go to or from one node at once. A token may have 16 connections to it.
-const perNode = 8
+const perNode = desk.PerNode
 
 // remote is a cluster, and where its shards were last seen.
 type remote struct {
@@ -194,7 +199,7 @@ func (f final) Unwrap() error { return f.error }
 func isFinal(err error) bool {
 	refusal, refused := errors.AsType[*admin.Error](err)
 	return refused && refusal.Status != http.StatusServiceUnavailable ||
-		errors.As(err, new(final)) || errors.As(err, new(*tls.CertificateVerificationError))
+		errors.As(err, new(final)) || errors.Is(err, archive.ErrKey) || errors.As(err, new(*tls.CertificateVerificationError))
 }
 
 // retryPause is about the time between two tries of the cluster.

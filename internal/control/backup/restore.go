@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,8 @@ import (
 type RestoreConfig struct {
 	Client *admin.Client
 	From   bucket.Bucket
+	// Key is nil if the backup is not encrypted.
+	Key *archive.Key
 	// Cluster is needed only if the bucket has backups of several.
 	Cluster string
 	// At is a cluster time, or 0 for the latest cut.
@@ -51,36 +52,40 @@ type restorer struct {
 	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
 	lastCut  uint64
 	wasAhead time.Duration
-	// issued is the latest generation that this run has got, if any.
-	issued uint64
 	// fence is 0 until all shards are whole.
 	fence uint64
-	spool *spool
-	meter *meter
-	// fetching has a place for each part that is being read. They share a link, and each has only so long.
-	fetching chan struct{}
+	// crew and shards are for the plan, until quit is called.
+	crew   *crew
+	shards *shardReader
+	quit   func()
+	// meter counts what this worker has sent, and checked what it has read besides.
+	meter, checked *meter
 	// stage returns the present line of progress.
 	stage atomic.Pointer[func() string]
 }
 
 // Restore fills an empty cluster, and returns when it serves. It touches the cluster only once it has read all
 // that it needs. If it is interrupted, the cluster stays closed, and calling it again goes on from there.
+// Calls for the same cut share the work, from any machines.
 func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	cluster, err := connect(ctx, config.Client)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer cluster.close()
-	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter(), fetching: make(chan struct{}, archive.Readers)}
+	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter(), checked: newMeter(), quit: func() {}}
+	defer func() { r.quit() }()
 	r.show(func() string { return "finding the cut" })
 	defer showProgress(r.Say, func() string { return (*r.stage.Load())() })()
 	if err := r.prepare(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%w\nThe cluster was not changed", err)
 	}
-	defer r.spool.file.Close()
 
 	if err := r.revokeAgain(ctx); err != nil {
 		return Summary{}, fmt.Errorf("revoking the tokens that the old cluster had revoked: %w", err)
+	}
+	if err := r.restoreReplicas(ctx); err != nil {
+		return Summary{}, err
 	}
 	if err := r.fill(ctx); err != nil {
 		return Summary{}, err
@@ -92,6 +97,9 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	}
 	if err := r.checkOldIsGone(ctx); err != nil { // It may have come back meanwhile.
 		return summary, fmt.Errorf("%w\nThe cluster stays closed until a restore ends", err)
+	}
+	if err := r.restoreOtherSettings(ctx); err != nil {
+		return summary, err
 	}
 	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
 		return summary, err
@@ -122,7 +130,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	if err := checkClocks(r.cluster.view(), r.now()); err != nil {
 		return err
 	}
-	series, err := r.source(ctx)
+	series, err := seriesOf(ctx, r.From, r.Key, r.Cluster, r.Say)
 	if err != nil {
 		return err
 	}
@@ -149,7 +157,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 	return err
 }
 
-// check has the cluster agree to the plan, reads all of it, and sorts its log.
+// check has the cluster agree to the plan, and reads all of it.
 func (r *restorer) check(ctx context.Context) (err error) {
 	m := r.plan.Manifest
 	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings, Skip: m.Lag.Skip}
@@ -167,69 +175,9 @@ func (r *restorer) check(ctx context.Context) (err error) {
 	}
 	r.Say(fmt.Sprintf("restoring %v as of %s", r.plan.Series, archive.Describe(r.plan.Time)))
 
-	parts, checked := r.plan.Parts(), newMeter()
-	var objects atomic.Int64
-	read := func(size int) {
-		checked.add(size)
-		objects.Add(1)
-	}
-	r.show(func() string {
-		return fmt.Sprintf("checked %d of %d objects; %v", objects.Load(), len(parts)+len(r.plan.Log), checked)
-	})
-	if err := r.plan.Series.Check(ctx, parts, read); err != nil {
-		return err
-	}
-	if r.spool, err = newSpool(r.Scratch, len(r.plan.Images)); err != nil {
-		return err
-	}
-	if err := r.plan.Replay(ctx, read, r.spool.add); err != nil {
-		return errors.Join(err, r.spool.file.Close())
-	}
-	return nil
+	r.joinRestore(ctx)
+	return r.checkObjects(ctx)
 }
-
-// source returns the finished series of one cluster. It never guesses, as the newest may be a test's, or an empty replacement's.
-func (r *restorer) source(ctx context.Context) (series []archive.Series, err error) {
-	all, err := archive.AllSeries(ctx, r.From, r.Say)
-	if err != nil {
-		return nil, err
-	}
-	var clusters, latest []string
-	for _, s := range all {
-		id, err := s.ClusterID(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if r.Cluster != "" && id != "" && r.Cluster != id && r.Cluster != s.Cluster {
-			continue
-		}
-		cuts, err := s.Cuts(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if len(cuts) == 0 {
-			r.Say(fmt.Sprintf("passing over %v, which did not finish or has lost its manifest", s))
-			continue
-		}
-		if id == "" && r.Cluster != "" {
-			// Nothing can be restored from it, but if it is the latest it must stop the restore.
-			r.Say(fmt.Sprintf("%v has no sound manifest to tell whose it is, so it counts as this cluster's", s))
-		} else {
-			clusters = append(clusters, id)
-		}
-		series = append(series, s)
-		latest = append(latest, fmt.Sprintf("  %v, up to %s", s, archive.Describe(cuts[len(cuts)-1].Time)))
-	}
-	switch {
-	case len(series) == 0:
-		return nil, errNoBackup
-	case len(slices.Compact(clusters)) <= 1:
-		return series, nil
-	}
-	return nil, fmt.Errorf("there are backups of several clusters. Name one with --cluster:\n%s", strings.Join(latest, "\n"))
-}
-
-var errNoBackup = errors.New("there is no complete backup there: its manifest is missing, or it never finished")
 
 // clientsLag is how much longer than the shards a verb waits for a fence, since a client's idea of cluster time errs behind.
 const clientsLag = time.Second

@@ -26,8 +26,7 @@ func TestBackupsCountUnderAnyNameOfTheirFolder(t *testing.T) {
 	from, err := bucket.Open(dir)
 	require.NoError(t, err)
 	source := func(cluster string) (folders []string, err error) {
-		r := restorer{RestoreConfig: RestoreConfig{From: from, Cluster: cluster, Say: func(string) {}}}
-		series, err := r.source(t.Context())
+		series, err := seriesOf(t.Context(), from, nil, cluster, func(string) {})
 		for _, s := range series {
 			folders = append(folders, s.Cluster)
 		}

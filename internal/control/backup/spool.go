@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
 // spool sorts the log by shard, as feed's messages. The backup has it by time, and a node takes one shard at once.
@@ -21,10 +24,14 @@ type spool struct {
 
 type extent struct{ offset, size int64 }
 
+func noScratch(err error) error {
+	return final{fmt.Errorf("using temporary files, for which --scratch names another directory: %w", err)}
+}
+
 func newSpool(dir string, shards int) (*spool, error) {
 	file, err := os.CreateTemp(dir, "waybill-restore-")
 	if err != nil {
-		return nil, err
+		return nil, noScratch(err)
 	}
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -38,12 +45,16 @@ func (s *spool) add(shard uint32, entry []byte) error {
 	if s.buffered += len(entry); s.buffered < memory {
 		return nil
 	}
+	return s.flush()
+}
+
+func (s *spool) flush() error {
 	for shard, buffer := range s.buffers {
 		if len(buffer) == 0 {
 			continue
 		}
 		if _, err := s.file.Write(buffer); err != nil {
-			return fmt.Errorf("sorting the log, for which --scratch names another directory: %w", err)
+			return noScratch(err)
 		}
 		s.extents[shard] = append(s.extents[shard], extent{s.size, int64(len(buffer))})
 		s.size, s.buffers[shard] = s.size+int64(len(buffer)), nil
@@ -52,12 +63,25 @@ func (s *spool) add(shard uint32, entry []byte) error {
 	return nil
 }
 
-func (s *spool) writeTo(w io.Writer, shard uint32) error {
+func (s *spool) reader(shard uint32) io.Reader {
+	var pieces []io.Reader
 	for _, e := range s.extents[shard] {
-		if _, err := io.CopyN(w, io.NewSectionReader(s.file, e.offset, e.size), e.size); err != nil {
+		pieces = append(pieces, io.NewSectionReader(s.file, e.offset, e.size))
+	}
+	return io.MultiReader(append(pieces, bytes.NewReader(s.buffers[shard]))...)
+}
+
+// each visits what was added for a shard, in order.
+func (s *spool) each(shard uint32, visit func([]byte) error) error {
+	for in := (feed.Reader{Reader: bufio.NewReader(s.reader(shard))}); ; {
+		message, err := in.Message()
+		if err == io.EOF {
+			return nil
+		} else if err == nil {
+			err = visit(message)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	_, err := w.Write(s.buffers[shard])
-	return err
 }

@@ -48,7 +48,7 @@ func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
 	})
 	to, err := bucket.Open(t.TempDir())
 	require.NoError(t, err)
-	taker, err := newTaker(t.Context(), Config{To: to}, source)
+	taker, err := newTaker(Config{To: to}, source)
 	require.NoError(t, err)
 	taker.tokenless, taker.shards[0] = true, shardState{following: true, current: true, reached: 2e15, image: &archive.Image{Stamp: 1e15}}
 

@@ -11,8 +11,8 @@ import (
 )
 
 // Verify reads every backup in a bucket, and writes a line about each that is sound. It needs no cluster.
-func Verify(ctx context.Context, from bucket.Bucket, out io.Writer, say func(string)) (failures error) {
-	all, err := archive.AllSeries(ctx, from, say)
+func Verify(ctx context.Context, from bucket.Bucket, key *archive.Key, out io.Writer, say func(string)) (failures error) {
+	all, err := allSeries(ctx, from, key, say)
 	if err != nil {
 		return err
 	}

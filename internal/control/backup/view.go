@@ -18,8 +18,11 @@ func (r *remote) view() *admin.Whereabouts {
 }
 
 // look renews the view. Those who ask at the same time share one answer.
-func (r *remote) look(ctx context.Context) error {
-	wanted := time.Now()
+func (r *remote) look(ctx context.Context) error { return r.lookEvery(ctx, 0) }
+
+// lookEvery renews a view that is older than age.
+func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
+	wanted := time.Now().Add(-age)
 	r.looking.Lock()
 	defer r.looking.Unlock()
 	if r.lookedAt.After(wanted) {

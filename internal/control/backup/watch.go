@@ -10,8 +10,8 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
-// A cut of --follow rests on objects that were written up to a day before. Each cut confirms its own and its
-// parent (archive.Series.Commit), and these checks go over the rest. Whatever is found missing or damaged, the series starts again.
+// A cut of --follow rests on objects that were written up to a week before. Each cut confirms its own and its
+// parent (archive.Series.Commit), and these checks go over the rest. If an image is missing or damaged, its shard starts again, and otherwise the whole series.
 
 // A check runs again after least, or after rest times as long as it took, so that its share of the destination stays small.
 type check struct {
@@ -25,13 +25,18 @@ var (
 	reading = check{least: time.Minute, rest: 200, reads: true}
 )
 
+// longestReadBack is how long the reading after a restart keeps cuts from being called saved. For terabytes it would be a day, with an alarm that the backup has stopped.
+const longestReadBack = time.Minute
+
 func (t *taker) keepChecking(ctx context.Context, c check) error {
 	for {
 		began := time.Now()
 		err := t.check(ctx, c.reads)
 		pause := max(c.least, c.rest*time.Since(began))
 		if err != nil {
-			t.note(fmt.Errorf("checking the backup: %w", err))
+			if t.note(fmt.Errorf("checking the backup: %w", err)); errors.Is(err, archive.ErrKey) {
+				return err
+			}
 			pause = listing.least
 		}
 		if err := sleep.For(ctx, pause); err != nil {
@@ -49,10 +54,12 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 		return nil
 	}
 	plan, err := t.series.PlanOf(ctx, last)
-	if err == nil && reads {
-		err = plan.Check(ctx, func(int) {})
-	} else if err == nil {
-		_, err = plan.LogSize(ctx)
+	if err == nil {
+		err = plan.Audit(ctx, reads, func(image *archive.Image, cause error) {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.damaged = append(t.damaged, damagedImage{image, cause})
+		})
 	}
 
 	t.mu.Lock()
@@ -60,7 +67,9 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	switch {
 	case t.starts != starts:
 	case err == nil:
-		t.unchecked = t.unchecked && !reads
+		if t.unchecked = t.unchecked && !reads; t.listedAt.IsZero() {
+			t.listedAt = time.Now()
+		}
 	case t.dropping > last.Needs:
 		return errors.New("the cut was dropped while it was read")
 	case errors.Is(err, archive.ErrBroken):
@@ -71,6 +80,28 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	return nil
 }
 
+type damagedImage struct {
+	*archive.Image
+	cause error
+}
+
+// replaceDamaged has shards start again if their cuts still rest on a damaged image. It must run between passes.
+func (t *taker) replaceDamaged() {
+	var causes []error
+	t.mu.Lock()
+	for _, d := range t.damaged {
+		if s := &t.shards[d.Shard]; s.image != nil && s.image.Time == d.Time && s.image.Stamp == d.Stamp {
+			s.breakOff()
+			causes = append(causes, d.cause)
+		}
+	}
+	t.damaged = nil
+	t.mu.Unlock()
+	if len(causes) > 0 {
+		t.Say(fmt.Sprintf("starting again with new images of %d shards, because %v", len(causes), causes[0]))
+	}
+}
+
 // startAgainIfSpoilt gives up all that the series holds as a base for new cuts. It must run between passes.
 func (t *taker) startAgainIfSpoilt() {
 	t.mu.Lock()
@@ -78,7 +109,7 @@ func (t *taker) startAgainIfSpoilt() {
 	if cause != nil {
 		t.starts++
 		t.spoilt, t.unchecked, t.last, t.next.Log = nil, false, archive.Cut{}, nil
-		t.logSize, t.imagesAt = 0, t.stamp
+		t.next.LogBytes, t.stamps, t.mark = 0, nil, ""
 		for i := range t.shards {
 			t.shards[i].breakOff()
 		}

@@ -43,6 +43,9 @@ func keyOf(kind byte, index uint32) Key {
 
 func (k Key) String() string { return string(k[:]) }
 
+// Index is the slot, shard or place that the key was made from.
+func (k Key) Index() uint32 { return binary.BigEndian.Uint32(k[2:]) }
+
 // StateKey is where a shard's State is.
 func StateKey() Key { return keyOf(kindState, 0) }
 

@@ -3,10 +3,12 @@
 //	CLUSTER/SERIES/data/STAMP-HASH        a part of a shard's image, or runs of many shards' entries
 //	CLUSTER/SERIES/cuts/CUT-NEEDS-HASH    a manifest: a complete cut, and what it adds to its parent
 //	CLUSTER/SERIES/saved/CUT-NEEDS-HASH   an empty receipt for the last manifest, by which its loss shows
+//	CLUSTER/SERIES/offers/STAMP-HASH      an image that no manifest lists yet
+//	CLUSTER/SERIES/marks/NAME             an empty object, by which workers know that they share the destination
 //
 // A series stands alone. A single backup makes one with one cut, and --follow adds to the one
-// named "follow". Every object is compressed with zstd, is named after its SHA-256, and never
-// changes. A manifest is written after all that it lists, so whatever is interrupted spoils nothing.
+// named "follow". Every object is compressed with zstd, then encrypted with age if there is a key, is named after its
+// SHA-256, and never changes. A manifest is written after all that it lists, so whatever is interrupted spoils nothing.
 //
 // An object's stamp is the series' last cut when the object was begun. A cut needs no object
 // with a stamp before its NEEDS, so old ones can be dropped by their names alone.
@@ -15,20 +17,14 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
@@ -37,12 +33,16 @@ import (
 )
 
 // version is that of the layout, the manifests and the runs. The manifest's Format is the latest of any image or entry up to it.
-const version = 1
+// Version 1, up to release 1.1.0, had no sections (runs.go), recaps or LogStamp.
+const oldestVersion, version = 1, 2
 
 // Following names the series that --follow adds to.
 const Following = "follow"
 
-const dataFolder, cutsFolder, savedFolder = "data", "cuts", "saved"
+// JobPrefix begins the name of a series that holds one named backup.
+const JobPrefix = "job-"
+
+const dataFolder, cutsFolder, savedFolder, offersFolder, marksFolder = "data", "cuts", "saved", "offers", "marks"
 
 // Manifest records a complete cut: with its ancestors it has, for each shard,
 // an image from no later than Cut, and the log from there to beyond Cut.
@@ -70,8 +70,14 @@ type Manifest struct {
 	Images []*Image `json:"images,omitempty"`
 	// Log names objects of runs, oldest first.
 	Log []string `json:"log"`
-	// Cursors are where each shard's log goes on.
+	// LogBytes is their size before compression, and LogTotal that of all runs in the series so far.
+	LogTotal int64 `json:"log_total,omitempty"`
+	LogBytes int64 `json:"log_bytes,omitempty"`
+	// Recap, if any, is of the manifests just before this one.
+	Recap *Recap `json:"recap,omitempty"`
+	// Cursors are where each shard's log goes on, and Logged its bytes since the shard's image.
 	Cursors []feed.Cursor `json:"cursors"`
+	Logged  []int64       `json:"logged,omitempty"`
 	// Revoked is the cluster's list of revoked tokens. It is nil without tokens, and in a backup of 1.0.0.
 	Revoked revocation.Entries `json:"revoked,omitzero"`
 	// TokenKeys are the public keys that the cluster took tokens of, in base64. There are none if nothing is revoked, or in a backup of 1.0.0.
@@ -82,13 +88,16 @@ type Manifest struct {
 type Image struct {
 	Shard uint32 `json:"shard"`
 	feed.ImageHead
-	// Stamp is that of its parts. The entries that follow it are in objects with no earlier one, and
-	// not in the first Skip of those in the log. Runs before that may be of a history that was undone.
-	Stamp uint64   `json:"stamp"`
-	Skip  int      `json:"skip,omitempty"`
-	Parts []string `json:"parts"`
+	// Stamp is that of its parts. The entries that follow it are in objects with none earlier than that or
+	// LogStamp, and not in the first Skip of those in the log. Runs before that may be of a history that was undone.
+	Stamp    uint64   `json:"stamp"`
+	LogStamp uint64   `json:"log_stamp,omitempty"`
+	Skip     int      `json:"skip,omitempty"`
+	Parts    []string `json:"parts"`
 	// Size is before compression.
 	Size int64 `json:"size"`
+	// LogTotal is the series' when the image was whole.
+	LogTotal int64 `json:"log_total,omitempty"`
 	// First means that no log leads to it from an earlier image.
 	First bool `json:"first,omitempty"`
 }
@@ -97,6 +106,8 @@ type Image struct {
 type Series struct {
 	Bucket        bucket.Bucket
 	Cluster, Name string
+	// Key is nil if the series is not encrypted.
+	Key *Key
 }
 
 func (s Series) String() string { return path.Join(s.Cluster, s.Name) }
@@ -133,78 +144,15 @@ func parseCut(name string) (c Cut, ok bool) {
 	return c, c.Time != 0 && c.Needs != 0 && len(name) == 2*len(nameTime+"-")+2*hashSize
 }
 
-const hashSize = 16
-
-func hash(data []byte) string {
-	sum := sha256.Sum256(data)
-	return hex.EncodeToString(sum[:hashSize])
-}
-
-// These fail only for bad options.
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
-		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30))
-		return d
-	})
-)
-
-func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (name string, err error) {
-	stored := encoder().EncodeAll(data, nil)
-	name = prefix + "-" + hash(stored)
-	return name, s.Bucket.Put(ctx, path.Join(s.String(), folder, name), stored)
-}
-
-// ErrBroken is wrapped by the errors that mean that a backup is not as it was written.
-var ErrBroken = errors.New("the backup is broken")
-
-func broken(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
-}
-
-func brokenIfMissing(name string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return broken("%s is missing", name)
-	}
-	return err
-}
-
-func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	full := path.Join(s.String(), folder, name)
-	stored, err := s.Bucket.Get(ctx, full)
-	switch {
-	case err != nil:
-		return nil, brokenIfMissing(full, err)
-	case !strings.HasSuffix(name, "-"+hash(stored)):
-		return nil, broken("%s is damaged or cut short: its %d bytes fail their checksum", full, len(stored))
-	}
-	return decoder().DecodeAll(stored, nil)
-}
-
-// Put stores a part of an image, or runs.
-func (s Series) Put(ctx context.Context, stamp uint64, data []byte) (name string, err error) {
-	return s.put(ctx, dataFolder, Timestamp(stamp), data)
-}
-
-// Get returns what Put stored.
-func (s Series) Get(ctx context.Context, name string) ([]byte, error) {
-	return s.get(ctx, dataFolder, name)
-}
-
 func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 	data, err := s.get(ctx, cutsFolder, name)
 	if err != nil {
 		return nil, err
 	}
-	var m Manifest
-	if err := json.Unmarshal(data, &m); err != nil || m.Version != version {
-		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d", s, m.Version, version), err)
+	// Settings that are newer than the backup have their defaults.
+	m := Manifest{Settings: cluster.DefaultSettings()}
+	if err := json.Unmarshal(data, &m); err != nil || m.Version < oldestVersion || m.Version > version {
+		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d to %d", s, m.Version, oldestVersion, version), err)
 	}
 	if m.Draft != m.Format.Draft() {
 		return nil, fmt.Errorf("%v has format %d%s, and this program reads only %d to %s. Nothing was changed: use the version that wrote it",
@@ -291,7 +239,7 @@ func AllSeries(ctx context.Context, b bucket.Bucket, say func(string)) (all []Se
 		}
 		for _, item := range items {
 			switch {
-			case item.Name != Following && stampOf(item.Name) == 0:
+			case item.Name != Following && !strings.HasPrefix(item.Name, JobPrefix) && stampOf(item.Name) == 0:
 				if item.Link || clusterID.MatchString(item.Name) {
 					say(fmt.Sprintf("passing over %s, which is not named as a series is", path.Join(c.Name, item.Name)))
 				}

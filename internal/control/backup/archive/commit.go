@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,7 +41,17 @@ func (s Series) confirm(ctx context.Context, name string, m *Manifest) error {
 	if m.Parent != "" {
 		names = append(names, path.Join(cutsFolder, m.Parent))
 	}
-	for _, object := range append((&Plan{Images: m.Images}).Parts(), m.Log...) {
+	// A list has a thousand names for each request.
+	const worthAList = 50_000
+	objects := append((&Plan{Images: m.Images}).Parts(), m.Log...)
+	if len(objects) > worthAList {
+		find, err := s.lister(ctx)
+		if err := cmp.Or(err, checkEach(objects, find)); err != nil {
+			return err
+		}
+		objects = nil
+	}
+	for _, object := range objects {
 		names = append(names, path.Join(dataFolder, object))
 	}
 	return each(ctx, len(names), func(ctx context.Context, i int) error {

@@ -1,10 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +22,10 @@ type Plan struct {
 	Log    []string
 	// Addrs are where the nodes were at that time, or at the series' end.
 	Addrs []string
+
+	// logBytes is the size of so many objects of runs, which are about those of Log.
+	logBytes   int64
+	logObjects int
 }
 
 // errNotHeld means that a series is sound, and does not have the time that was asked for.
@@ -52,7 +56,8 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 		if p.Manifest == nil {
 			p.Manifest, p.Images, missing = m, make([]*Image, m.Settings.Shards), m.Settings.Shards
 		}
-		for _, image := range m.Images {
+		added := m.adds()
+		for _, image := range slices.Backward(added.Images) {
 			switch {
 			case p.Images[image.Shard] != nil:
 			case image.Time <= time:
@@ -62,7 +67,8 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 				return nil, errNotHeld
 			}
 		}
-		logs, name = append(logs, m.Log), m.Parent
+		logs, name = append(logs, added.Log), added.Parent
+		p.logBytes, p.logObjects = p.logBytes+added.LogBytes, p.logObjects+len(added.Log)
 	}
 	if needs < newest.KeptFrom {
 		return nil, errNotHeld
@@ -88,13 +94,23 @@ type chain struct {
 	series Series
 	cuts   []Cut
 	ahead  map[string]*Manifest
+	// stride is how many it reads at once. That doubles for as long as it is asked for the very next.
+	stride, next int
 }
 
 func (c *chain) get(ctx context.Context, name string) (*Manifest, error) {
 	const readAhead = 64
 	if c.ahead[name] == nil {
-		end := slices.IndexFunc(c.cuts, func(cut Cut) bool { return cut.Name == name }) + 1
-		cuts := c.cuts[max(0, end-readAhead):end]
+		end, listed := slices.BinarySearchFunc(c.cuts, name, func(cut Cut, name string) int { return cmp.Compare(cut.Name, name) })
+		if !listed {
+			return c.series.manifest(ctx, name)
+		}
+		if end++; end != c.next {
+			c.stride = 0
+		}
+		c.stride = min(max(2*c.stride, 1), readAhead)
+		c.next = max(0, end-c.stride)
+		cuts := c.cuts[c.next:end]
 		found := make([]*Manifest, len(cuts))
 		// Errors count only for the manifests that turn out to be needed.
 		_ = each(ctx, len(cuts), func(ctx context.Context, i int) error {
@@ -116,8 +132,12 @@ func (c *chain) get(ctx context.Context, name string) (*Manifest, error) {
 const Readers = 16
 
 func each(ctx context.Context, count int, do func(context.Context, int) error) error {
+	return eachOf(ctx, count, Readers, do)
+}
+
+func eachOf(ctx context.Context, count, atOnce int, do func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(Readers)
+	group.SetLimit(atOnce)
 	for i := range count {
 		group.Go(func() error { return do(ctx, i) })
 	}
@@ -132,6 +152,14 @@ func (p *Plan) Parts() (names []string) {
 	return names
 }
 
+// Stamps returns the times of the cuts that lead up to the plan's manifest, as far as its log tells of them.
+func (p *Plan) Stamps() (stamps []uint64) {
+	for _, name := range p.Log {
+		stamps = append(stamps, stampOf(name))
+	}
+	return slices.Compact(append(stamps, p.Manifest.Cut))
+}
+
 // Check reads objects, and tells read how large each was.
 func (s Series) Check(ctx context.Context, names []string, read func(size int)) error {
 	return checkWith(ctx, s.Get, names, read)
@@ -143,27 +171,6 @@ func checkWith(ctx context.Context, get getter, names []string, read func(size i
 		read(len(data))
 		return err
 	})
-}
-
-// LogSize returns the stored size of the plan's log, and an error if any of its objects is not there.
-func (p *Plan) LogSize(ctx context.Context) (size int64, err error) {
-	items, err := p.Series.Bucket.List(ctx, path.Join(p.Series.String(), dataFolder))
-	if err != nil {
-		return 0, err
-	}
-	sizes := map[string]int64{}
-	for _, item := range items {
-		sizes[item.Name] = item.Size
-	}
-	for _, name := range append(p.Parts(), p.Log...) {
-		if _, there := sizes[name]; !there {
-			return 0, broken("%s is missing", path.Join(p.Series.String(), dataFolder, name))
-		}
-	}
-	for _, name := range p.Log {
-		size += sizes[name]
-	}
-	return size, nil
 }
 
 // Choose returns the plan for a time, or for the latest cut if that is 0, from the series of one cluster.

@@ -24,7 +24,7 @@ type trail struct {
 
 // newTrail is given the names of the objects that the trail may use, oldest first.
 func newTrail(image *Image, log []string, until uint64) *trail {
-	from, _ := slices.BinarySearch(log, Timestamp(image.Stamp))
+	from, _ := slices.BinarySearch(log, Timestamp(max(image.Stamp, image.LogStamp)))
 	return &trail{image: image, until: until, from: from + image.Skip, to: len(log), next: image.Index + 1, time: image.Time}
 }
 
@@ -64,22 +64,33 @@ func (t *trail) follow(run *feed.Run, take func(shard uint32, data []byte) error
 // Replay gives take, in each shard's order, the entries between its image and the plan's time.
 // It fails unless every shard's log is unbroken, and of one history, from its image to beyond that time.
 func (p *Plan) Replay(ctx context.Context, read func(size int), take func(shard uint32, data []byte) error) error {
+	return p.replay(ctx, p.Images, source{p.Series.Get, Readers}, read, take)
+}
+
+func (p *Plan) replay(ctx context.Context, images []*Image, from source, read func(size int), take func(shard uint32, data []byte) error) error {
 	var trails []*trail
-	for _, image := range p.Images {
+	for _, image := range images {
 		trails = append(trails, newTrail(image, p.Log, p.Time))
 	}
-	if err := p.Series.replay(ctx, p.Series.Get, p.Log, trails, read, take); err != nil {
+	if err := p.Series.replay(ctx, from, p.Log, trails, read, take); err != nil {
 		return err
 	}
 	return p.Series.checkEnds(trails)
 }
 
-func takeNothing(uint32, []byte) error { return nil }
+// TakeNothing is for a replay that only checks.
+func TakeNothing(uint32, []byte) error { return nil }
 
 // A getter is Series.Get, or one that also knows what need not be there.
 type getter func(ctx context.Context, name string) ([]byte, error)
 
-func (s Series) replay(ctx context.Context, get getter, log []string, trails []*trail, read func(size int), take func(shard uint32, data []byte) error) error {
+// A source gives a replay its objects, so many at once.
+type source struct {
+	get    getter
+	atOnce int
+}
+
+func (s Series) replay(ctx context.Context, from source, log []string, trails []*trail, read func(size int), take func(shard uint32, data []byte) error) error {
 	byShard, number := map[uint32][]*trail{}, 0
 	for _, t := range trails {
 		byShard[t.image.Shard] = append(byShard[t.image.Shard], t)
@@ -97,10 +108,10 @@ func (s Series) replay(ctx context.Context, get getter, log []string, trails []*
 		}
 		return nil
 	}
-	for names := range slices.Chunk(log, Readers) {
+	for names := range slices.Chunk(log, from.atOnce) {
 		objects := make([][]byte, len(names))
-		err := each(ctx, len(names), func(ctx context.Context, i int) (err error) {
-			objects[i], err = get(ctx, names[i])
+		err := eachOf(ctx, len(names), from.atOnce, func(ctx context.Context, i int) (err error) {
+			objects[i], err = from.get(ctx, names[i])
 			return err
 		})
 		for i := 0; err == nil && i < len(objects); i, number = i+1, number+1 {

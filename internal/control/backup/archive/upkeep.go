@@ -25,7 +25,7 @@ func (s Series) Needs(ctx context.Context, span uint64) (needs uint64, err error
 
 // DropBefore deletes what has an earlier stamp. Until a manifest says that it may be gone, Verify misses it.
 func (s Series) DropBefore(ctx context.Context, stamp uint64) error {
-	for _, folder := range []string{savedFolder, cutsFolder, dataFolder} {
+	for _, folder := range []string{savedFolder, cutsFolder, offersFolder, dataFolder} {
 		folder = path.Join(s.String(), folder)
 		items, err := s.Bucket.List(ctx, folder)
 		if err != nil {

@@ -28,7 +28,7 @@ func (p *Plan) Check(ctx context.Context, read func(size int)) error {
 	if err := p.Series.Check(ctx, p.Parts(), read); err != nil {
 		return err
 	}
-	return p.Replay(ctx, read, takeNothing)
+	return p.Replay(ctx, read, TakeNothing)
 }
 
 // CheckLatest reads all that the latest cut needs, and returns its time.
@@ -180,7 +180,7 @@ func (v *verifier) check(ctx context.Context, line []Manifest) error {
 		t.to = len(log)
 	}
 	s, parts := v.chain.series, slices.Compact(slices.Sorted(slices.Values(parts)))
-	if err := s.replay(ctx, v.get, log, trails, v.read, takeNothing); err != nil {
+	if err := s.replay(ctx, source{v.get, Readers}, log, trails, v.read, TakeNothing); err != nil {
 		return err
 	}
 	if err := s.checkEnds(slices.DeleteFunc(trails, func(t *trail) bool { return t.image.Stamp < v.keptFrom.Load() })); err != nil {

@@ -16,6 +16,8 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns an object, or an error that wraps fs.ErrNotExist.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// GetRange is Get for size bytes from an offset on. It returns fewer if the object ends sooner.
+	GetRange(ctx context.Context, name string, offset, size int64) ([]byte, error)
 	// Stat returns nil if an object is there, and an error that wraps fs.ErrNotExist if it is not.
 	Stat(ctx context.Context, name string) error
 	// List returns the objects and folders directly in a folder, in any order. The top is "".

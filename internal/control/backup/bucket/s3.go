@@ -41,7 +41,14 @@ func openS3(location string) (Bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must be like https://HOST:PORT", address)
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise most of a worker's requests would each need a new connection.
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	client, err := minio.New(endpoint.Host, &minio.Options{
+		Transport:  transport,
 		Secure:     endpoint.Scheme == "https",
 		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		MaxRetries: attempts,
@@ -80,13 +87,27 @@ func (s *s3) Put(ctx context.Context, name string, data []byte) error {
 	return s.explain(name, err)
 }
 
-func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
+func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.get(ctx, name, minio.GetObjectOptions{})
+}
+
+func (s *s3) GetRange(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+size-1); err != nil {
+		return nil, err
+	}
+	return s.get(ctx, name, options)
+}
+
+func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	// The library tries a request again, but not a body that breaks off.
 	for range attempts {
-		body, info, _, refusal := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), minio.GetObjectOptions{})
-		if refusal != nil {
+		body, info, _, refusal := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), options)
+		if minio.ToErrorResponse(refusal).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		} else if refusal != nil {
 			return nil, s.explain(name, refusal)
 		}
 		content := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 64<<20)+bytes.MinRead))

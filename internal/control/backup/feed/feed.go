@@ -15,12 +15,16 @@ const (
 	Prefix = "data/"
 	// ImagePath answers with an ImageHead and the shard's snapshot.
 	ImagePath = Prefix + "image"
+	// Fresh in its query has the shard log the time first. So the image has all that was committed, and ends with an entry that no other history has.
+	Fresh = "fresh"
 	// LogPath takes Cursors. It answers with a LogHead, and a message of Runs.
 	LogPath = Prefix + "log"
 	// LoadPath takes a summary as a message, its snapshot, and each later entry as a message.
 	LoadPath = Prefix + "load"
 	// RecordsPath answers with a message for each record: a line of JSON.
 	RecordsPath = Prefix + "records"
+	// DeskPath takes a desk.Request, and answers with a desk.Answer. Neither is a stream.
+	DeskPath = Prefix + "desk"
 	// RemainsPath answers with Held.
 	RemainsPath = Prefix + "remains"
 	// RevivePath founds a generation from the node's own replica. Its answer is whole if that is done.

@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"context"
+	"errors"
+)
+
+// Audit looks for all that the plan needs, and reads it too if reads is set. It tells bad of
+// each image that is broken, as a new one of that shard would mend it, and returns any other fault.
+func (p *Plan) Audit(ctx context.Context, reads bool, bad func(*Image, error)) (err error) {
+	check := func(name string) error {
+		_, err := p.Series.Get(ctx, name)
+		return err
+	}
+	if reads {
+		err = p.Replay(ctx, func(int) {}, TakeNothing)
+	} else if check, err = p.Series.lister(ctx); err == nil {
+		err = checkEach(p.Log, check)
+	}
+	if err != nil {
+		return err
+	}
+	return each(ctx, len(p.Images), func(_ context.Context, i int) error {
+		err := checkEach(p.Images[i].Parts, check)
+		if errors.Is(err, ErrBroken) {
+			bad(p.Images[i], err)
+			return nil
+		}
+		return err
+	})
+}
+
+// lister lists the series' data, and returns what fails for a name that was not there.
+func (s Series) lister(ctx context.Context) (func(name string) error, error) {
+	items, err := s.Bucket.List(ctx, s.path(dataFolder, ""))
+	there := make(map[string]bool, len(items))
+	for _, item := range items {
+		there[item.Name] = true
+	}
+	return func(name string) error {
+		if !there[name] {
+			return broken("%s is missing", s.path(dataFolder, name))
+		}
+		return nil
+	}, err
+}
+
+func checkEach(names []string, check func(name string) error) error {
+	for _, name := range names {
+		if err := check(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

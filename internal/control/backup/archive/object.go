@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const hashSize = 16
+
+func sum(data []byte) []byte {
+	whole := sha256.Sum256(data)
+	return whole[:hashSize]
+}
+
+func hash(data []byte) string { return hex.EncodeToString(sum(data)) }
+
+// These fail only for bad options.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(4<<30))
+		return d
+	})
+)
+
+// ErrBroken is wrapped by the errors that mean that a backup is not as it was written.
+var ErrBroken = errors.New("the backup is broken")
+
+func broken(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
+}
+
+func brokenIfMissing(name string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return broken("%s is missing", name)
+	}
+	return err
+}
+
+func damaged(name string) error {
+	return broken("%s is damaged or cut short: it fails its checksum", name)
+}
+
+func (s Series) path(folder, name string) string { return path.Join(s.String(), folder, name) }
+
+// pack compresses data, and encrypts it if the series has a key.
+func (s Series) pack(data []byte) ([]byte, error) {
+	return s.Key.seal(encoder().EncodeAll(data, make([]byte, 0, encoder().MaxEncodedSize(len(data)))))
+}
+
+// unpack appends to buf what was packed.
+func (s Series) unpack(buf, stored []byte) ([]byte, error) {
+	compressed, err := s.Key.open(s.String(), stored)
+	if err != nil {
+		return nil, err
+	}
+	return decoder().DecodeAll(compressed, buf)
+}
+
+func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (name string, err error) {
+	stored, err := s.pack(data)
+	if err != nil {
+		return "", err
+	}
+	name = prefix + "-" + hash(stored)
+	return name, s.Bucket.Put(ctx, s.path(folder, name), stored)
+}
+
+func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	full := s.path(folder, name)
+	stored, err := s.Bucket.Get(ctx, full)
+	switch {
+	case err != nil:
+		return nil, brokenIfMissing(full, err)
+	case !strings.HasSuffix(name, "-"+hash(stored)):
+		return nil, damaged(full)
+	}
+	return s.unpack(nil, stored)
+}
+
+// Put stores a part of an image.
+func (s Series) Put(ctx context.Context, stamp uint64, data []byte) (name string, err error) {
+	return s.put(ctx, dataFolder, Timestamp(stamp), data)
+}
+
+// Get returns what Put or PutRuns stored.
+func (s Series) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.getSections(ctx, name, 0, sections)
+}

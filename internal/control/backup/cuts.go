@@ -1,0 +1,188 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+)
+
+// makeCuts reads the log, and completes a cut whenever it can.
+func (t *taker) makeCuts(ctx context.Context) error {
+	var failingSince time.Time
+	for failures := 0; ; {
+		began := time.Now()
+		t.startAgainIfSpoilt()
+		t.replaceDamaged()
+		// A node that is only slow must get the time that it needs in the end.
+		patience := min(timeout.Extract<<(failures/3), timeout.Stuck)
+		unshared := t.shareImages(ctx, patience)
+		more, err := t.followLogs(ctx, patience)
+		cut, failure := t.cut(ctx)
+		if cut && !t.Follow {
+			return nil
+		}
+		if err = errors.Join(unshared, err, failure); err == nil {
+			failures = 0
+		} else if failures = min(failures+1, 12); failures == 1 {
+			failingSince = began
+		}
+		if t.note(err) || err != nil && !t.Follow && time.Since(failingSince) > timeout.Outage {
+			return err
+		}
+		pause := t.pause(time.Since(began), cut, err)
+		if more {
+			pause = 0
+		}
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// pause returns the time until the next pass.
+func (t *taker) pause(took time.Duration, cut bool, failure error) time.Duration {
+	switch {
+	case failure != nil || !cut && t.imagesLeft() == 0:
+		return retryPause
+	case !cut || t.saved == 0:
+		// The log that follows new images must be read before the nodes drop that too.
+		return min(t.Interval-took, 2*retryPause)
+	}
+	return t.Interval - took
+}
+
+// errDestination marks a failure of the bucket.
+var errDestination = errors.New("cannot write to the destination")
+
+func destination(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errDestination, err)
+}
+
+// note keeps an error for the next line of progress, and reports whether it ends the
+// backup. Once one that follows has worked, it waits for its destination as for its cluster.
+func (t *taker) note(err error) (fatal bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil {
+		t.trouble = err
+	}
+	refused := errors.Is(err, errDestination)
+	t.refused = t.refused || refused
+	return isFinal(err) || refused && t.cuts == 0 && !t.proven
+}
+
+// cut writes a manifest, if there is a new time that every shard's log has passed and has an image for.
+func (t *taker) cut(ctx context.Context) (bool, error) {
+	m, needs, complete := t.draft()
+	if !complete {
+		return false, nil
+	}
+	// The manifest must tell of any outage or jump of the time that its log has passed.
+	if err := t.cluster.look(ctx); err != nil {
+		return false, fmt.Errorf("asking how the clocks stand: %w", err)
+	}
+	view := t.cluster.view()
+	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), view.Ahead, view.Settings, t.recap.Due()
+	if err := t.readRevoked(ctx); err != nil {
+		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
+	}
+	m.Revoked, m.TokenKeys = t.revoked, t.tokenKeys
+	last, err := t.series.Commit(ctx, m, needs)
+	if err == nil || errors.Is(err, archive.ErrBroken) {
+		_ = t.series.Withdraw(ctx, t.offersOf(m.Images)) // What stays is dropped with its parts.
+	}
+	if errors.Is(err, archive.ErrBroken) {
+		t.mu.Lock()
+		t.spoilt = err
+		t.mu.Unlock()
+	}
+	if err != nil {
+		return false, destination(err)
+	}
+	t.mu.Lock()
+	for _, image := range m.Images {
+		t.shards[image.Shard].image, t.shards[image.Shard].newer = image, nil
+	}
+	t.stamp, t.dropping, t.last, t.next.Log, t.refused = m.Cut, max(t.dropping, m.KeptFrom), last, nil, false
+	stale, _ := slices.BinarySearch(t.stamps, needs)
+	t.stamps, t.latestCut, t.next.LogBytes = append(t.stamps[stale:], m.Cut), m.Cut, 0
+	t.recap.Add(&m)
+	t.cuts++
+	t.unchecked = t.unchecked && (t.listedAt.IsZero() || time.Since(t.listedAt) < longestReadBack)
+	t.renewImagesIfDue()
+	sound := !t.unchecked && t.spoilt == nil && t.damaged == nil
+	if sound {
+		t.saved = m.Cut
+	}
+	t.mu.Unlock()
+	if sound {
+		t.announce(m.Cut)
+	}
+	return true, nil
+}
+
+func (t *taker) offersOf(images []*archive.Image) (names []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, image := range images {
+		if name := t.shards[image.Shard].offer; name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m = t.next
+	m.Parent, m.Cut, needs = t.last.Name, math.MaxUint64, math.MaxUint64
+	for _, s := range t.shards {
+		if !s.following || !s.current || s.reached == 0 {
+			return m, 0, false
+		}
+		// Further entries may have the very time that was reached.
+		m.Cut = min(m.Cut, s.reached-1)
+	}
+	for _, s := range t.shards {
+		image := s.image
+		if s.newer != nil && s.newer.Time <= m.Cut {
+			image, m.Images = s.newer, append(m.Images, s.newer)
+		}
+		if image == nil {
+			return m, 0, false
+		}
+		needs, m.Cursors, m.Logged = min(needs, image.Stamp), append(m.Cursors, s.cursor), append(m.Logged, s.logged)
+	}
+	return m, needs, m.Cut > t.stamp && m.Cut >= t.floor
+}
+
+func (t *taker) progress() string {
+	left := t.imagesLeft()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var line string
+	if !t.leads {
+		if t.crew.isBusy() {
+			line = fmt.Sprintf("taking images; %v", t.meter)
+		}
+	} else if left > 0 {
+		line = fmt.Sprintf("images of %d of %d shards; %v", len(t.shards)-left, len(t.shards), t.meter)
+	} else if t.unchecked {
+		line = "reading back what earlier runs saved, before any cut is called saved"
+	}
+	if t.trouble != nil {
+		line, t.trouble = fmt.Sprintf("trying again: %v", t.trouble), nil
+	}
+	return line
+}

@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/store"
+)
+
+// CutConfig says what to export from a backup.
+type CutConfig struct {
+	From bucket.Bucket
+	// Key is nil if the backup is not encrypted.
+	Key *archive.Key
+	// Cluster is needed only if the bucket has backups of several.
+	Cluster string
+	// At is a cluster time, or 0 for the latest cut.
+	At     uint64
+	Prefix string
+	// Scratch is a directory with room for a few shards and some of the log, or "" for the system's.
+	Scratch string
+	Say     func(string)
+}
+
+// A cutExporter gives each shard to a store of its own, as only a store can read an image.
+type cutExporter struct {
+	exporter
+	dir       string
+	shards    *shardReader
+	followUps *underWay
+	// next is the next shard to begin, and done counts those that have ended.
+	next, done atomic.Int64
+}
+
+// ExportCut is Export for one cut of a backup, and needs no cluster. It also writes a line
+// for each follow-up that was then listed as refused, and last for each that had yet to apply.
+func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
+	series, err := seriesOf(ctx, config.From, config.Key, config.Cluster, config.Say)
+	if err != nil {
+		return err
+	}
+	plan, err := archive.Choose(ctx, series, config.At)
+	if err != nil {
+		return err
+	}
+	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.NewestFormat {
+		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
+	}
+	e := &cutExporter{exporter: exporter{prefix: config.Prefix, out: bufio.NewWriterSize(out, 64<<10)}}
+	if e.dir, err = os.MkdirTemp(config.Scratch, "waybill-export-"); err != nil {
+		return noScratch(err)
+	}
+	defer os.RemoveAll(e.dir)
+	if e.followUps, err = newUnderWay(e.dir, len(plan.Images)); err != nil {
+		return err
+	}
+	defer e.followUps.close()
+	e.shards = newShardReader(plan, e.dir, func(int) {})
+	defer e.shards.close()
+
+	config.Say(fmt.Sprintf("exporting %v as of %s", plan.Series, archive.Describe(plan.Time)))
+	defer showProgress(config.Say, func() string {
+		return fmt.Sprintf("%d of %d shards, %d records", e.done.Load(), len(plan.Images), e.records.Load())
+	})()
+	const mostStores = 8
+	group, reading := errgroup.WithContext(ctx)
+	for range min(runtime.GOMAXPROCS(0), mostStores) {
+		group.Go(func() (err error) {
+			for err == nil && int(e.next.Load()) < len(plan.Images) {
+				err = e.fillStore(reading)
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		err = e.followUps.each(func(queued *api.QueuedFollowUp) error { return e.writeFollowUp("queued", queued) })
+	}
+	if err = errors.Join(err, e.out.Flush()); err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
+	}
+	return nil
+}
+
+// fillStore exports shards through one new store, until it is worth deleting.
+func (e *cutExporter) fillStore(ctx context.Context) (err error) {
+	const enough, memory = 256 << 20, 8 << 20
+	dir, err := os.MkdirTemp(e.dir, "store-")
+	if err != nil {
+		return noScratch(err)
+	}
+	defer os.RemoveAll(dir)
+	data, _, err := store.Open(store.Config{
+		Dir: dir, FilterMemory: memory, StageMemory: memory,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}, // Its methods then return the error.
+	})
+	if err != nil {
+		return noScratch(err)
+	}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	plan := e.shards.plan
+	for size := int64(0); size < enough; {
+		next := e.next.Add(1) - 1
+		if int(next) >= len(plan.Images) {
+			return nil
+		}
+		for earlier := range plan.BandOf(uint32(next)) {
+			e.shards.drop(earlier)
+		}
+		read := newMeter()
+		if err := e.exportShard(ctx, data, plan.Images[next], read); err != nil {
+			return fmt.Errorf("shard %d: %w", next, err)
+		}
+		size += read.bytes.Load()
+		e.done.Add(1)
+	}
+	return nil
+}
+
+func (e *cutExporter) exportShard(ctx context.Context, data *store.Store, image *archive.Image, read *meter) error {
+	summary, err := shard.DecodeSummary(image.Summary)
+	if err != nil {
+		return err
+	}
+	err = e.shards.withShard(ctx, image.Shard, func(write func(context.Context, io.Writer) error) error {
+		return pipe(ctx,
+			func(ctx context.Context, w io.Writer) error { return write(ctx, counted{w, read}) },
+			func(r io.Reader) error { return install(data, &summary, feed.Reader{Reader: bufio.NewReader(r)}) })
+	})
+	if err != nil {
+		return err
+	}
+	snapshot, prefix, private := data.Export(image.Shard), []byte(e.prefix), newPrivateRecords()
+	err = data.Scan(snapshot, "", func(key, head []byte) error {
+		if entry.IsPrivate(key) {
+			return private.add(key, head)
+		}
+		line, err := feed.RecordLine(key, head, prefix, summary.Times)
+		if line != nil {
+			err = e.write(line)
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	if err := errors.Join(err, snapshot.Close()); err != nil {
+		return err
+	}
+	for position := private.state.Cleared + 1; position <= private.state.Refused; position++ {
+		head, err := data.Head(image.Shard, followup.RefusedKey(position, private.state.Spill).String())
+		if err != nil {
+			return err
+		}
+		refused, err := followup.ReadRefused(head)
+		if err == nil && refused.Position == position {
+			err = e.writeFollowUp("refused", refused)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.followUps.add(image.Shard, private)
+}
+
+// install does to a store what a restore does to a node's.
+func install(data *store.Store, summary *shard.Summary, in feed.Reader) error {
+	staged, err := data.Stage(summary.Shard, in)
+	if err != nil {
+		return err
+	}
+	if err := data.Extend(staged, summary.Taking(in.Message)); err != nil {
+		staged.Discard()
+		return err
+	}
+	return data.Replace([]state.Replacement{{Summary: summary.Encode(), Data: staged}})
+}
+
+// listedFollowUp is a queued one, or a refused one.
+type listedFollowUp interface {
+	proto.Message
+	GetFollowUp() *api.FollowUp
+}
+
+func (e *cutExporter) writeFollowUp(kind string, listed listedFollowUp) error {
+	// A gap that a recovery has left has no key, and may concern any.
+	if f := listed.GetFollowUp(); f != nil && !strings.HasPrefix(f.Key, e.prefix) {
+		return nil
+	}
+	text, err := protojson.Marshal(listed)
+	if err != nil {
+		return err
+	}
+	line, err := json.Marshal(map[string]json.RawMessage{kind: text})
+	if err != nil {
+		return err
+	}
+	return e.write(line)
+}

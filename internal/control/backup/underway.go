@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+)
+
+// privateRecords is what one shard knows of follow-ups.
+type privateRecords struct {
+	state followup.State
+	slots []followup.Slot
+	// spent has a number for each target, and done one for each source. Follow-ups up to these have been delivered.
+	spent, done map[uint32]uint64
+}
+
+func newPrivateRecords() *privateRecords {
+	return &privateRecords{spent: map[uint32]uint64{}, done: map[uint32]uint64{}}
+}
+
+func (p *privateRecords) add(key, head []byte) (err error) {
+	if len(key) != len(followup.Key{}) {
+		return nil
+	}
+	switch index := followup.Key(key).Index(); followup.Key(key) {
+	case followup.StateKey():
+		p.state, err = followup.ReadState(head)
+	case followup.SlotKey(index):
+		var slot followup.Slot
+		slot, err = followup.ReadSlot(slices.Clone(head))
+		p.slots = append(p.slots, slot)
+	case followup.ReceiptKey(index):
+		var receipt followup.Receipt
+		receipt, err = followup.ReadReceipt(head)
+		p.spent[index] = receipt.Through
+	case followup.MarkKey(index):
+		var mark followup.Mark
+		mark, err = followup.ReadMark(head)
+		p.done[index] = mark.Number
+	}
+	return err
+}
+
+// underWay finds the follow-ups that a source has queued and their target has not done. Shards come in
+// any order, so both sides wait in a spool, by target: first all targets' marks, then what is queued for them.
+type underWay struct {
+	mu     sync.Mutex
+	spool  *spool
+	shards uint32
+}
+
+func newUnderWay(dir string, shards int) (*underWay, error) {
+	spool, err := newSpool(dir, 2*shards)
+	return &underWay{spool: spool, shards: uint32(shards)}, err
+}
+
+func (u *underWay) close() { _ = u.spool.file.Close() } // Nothing more is read from it.
+
+func (u *underWay) add(shard uint32, p *privateRecords) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for source, number := range p.done {
+		if err := u.spool.add(shard, codec.AppendUints(nil, uint64(source), number)); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(p.slots, func(a, b followup.Slot) int { return cmp.Compare(a.Number, b.Number) })
+	for _, slot := range p.slots {
+		if slot.Number <= p.spent[slot.Target] {
+			continue
+		}
+		if err := u.spool.add(u.shards+slot.Target, codec.AppendBytes(codec.AppendUints(nil, uint64(shard), slot.Number), slot.Data)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// each visits them once all shards are added. Those from one shard to another come in the order in which they would apply.
+func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
+	for target := range u.shards {
+		done := map[uint64]uint64{}
+		err := u.spool.each(target, func(mark []byte) error {
+			r := codec.NewReader(mark)
+			source := r.Uint()
+			done[source] = r.Uint()
+			return r.Err()
+		})
+		if err != nil {
+			return err
+		}
+		err = u.spool.each(u.shards+target, func(slot []byte) error {
+			r := codec.NewReader(slot)
+			if source, number := r.Uint(), r.Uint(); number <= done[source] {
+				return r.Err()
+			}
+			queued := new(api.QueuedFollowUp)
+			if err := queued.UnmarshalVT(r.Bytes()); err != nil {
+				return err
+			}
+			return visit(queued)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
