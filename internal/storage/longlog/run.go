@@ -26,6 +26,14 @@ func (e Entry) Writes() []byte {
 // Checksum is for the Follows of the next cursor.
 func (e Entry) Checksum() uint32 { return crc32.Checksum(e.Stored, castagnoli) }
 
+func (e Entry) mark() Mark { return Mark{e.Index, e.Term, e.Checksum()} }
+
+// Mark names an entry. Its Checksum is 0 if that is not known.
+type Mark struct {
+	Index, Term uint64
+	Checksum    uint32
+}
+
 // Cursor is a reader's place in one shard.
 type Cursor struct {
 	Shard      uint32
@@ -57,6 +65,8 @@ type Run struct {
 	Generation, Last uint64
 	// First, with Gone, is the next index that the replica has.
 	First uint64
+	// Before is the entry before the cursor. It is zero if the cursor is beyond Last+1, or if it would take the disk and the read had no room left.
+	Before Mark
 	// Entries have no gaps, and belong to the reader.
 	Entries []Entry
 }

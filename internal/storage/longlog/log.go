@@ -1,0 +1,136 @@
+package longlog
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// tracks is a multiple of the node's lanes, so that no two of those write to the same one.
+const tracks = 16
+
+// Config says where a log lives.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// MaxBytes bounds its files.
+	MaxBytes uint64
+	// Usage, if set, measures the disk.
+	Usage func() (vfs.DiskUsage, error)
+	// OnDamage, if set, is told of each read that fails, on the reader's goroutine.
+	OnDamage func(path string, err error)
+}
+
+// Replica is the state of a shard in the store. Its Applied is zero if the node has none.
+type Replica struct {
+	Shard      uint32
+	Generation uint64
+	Applied    Mark
+}
+
+// Log is an open long log. The caller runs one checkpoint, Replace or Trim at a time, to its end.
+// Any goroutine may call the other methods at any time.
+type Log struct {
+	config Config
+	shards int
+	tracks [tracks]track
+	// pinned is shared by those who read a tape, so that its chunks are not used again meanwhile.
+	pinned sync.RWMutex
+
+	// mu guards the fields of every series.
+	mu  sync.Mutex
+	own series
+
+	// clock and keep are durations. savedAt is the clock in the manifest.
+	clock, keep atomic.Int64
+	savedAt     time.Duration
+	lastSeries  atomic.Uint64
+
+	size, oldest       atomic.Int64
+	bytesRead, damaged atomic.Uint64
+}
+
+// A track has the shards whose numbers leave the same remainder. The quotient is a shard's slot.
+type track struct {
+	mu sync.Mutex
+	// frozen is the tape that a checkpoint is writing, or empty.
+	active, frozen tape
+	shards         []shardLog
+
+	_ [64]byte // Neighbours share no cache line.
+}
+
+// shardLog is where a replica's entries are: in the series that came with it, the node's own, the frozen tape and the active one.
+type shardLog struct {
+	generation uint64
+	// copied may be nil. It ends at the index base.
+	copied *series
+	base   uint64
+	// since is the first of the node's own volumes that is of this replica. No volume after lastVolume has its entries.
+	since, lastVolume uint64
+	// filed is the entry before the frozen tape, and cut that before the active one. They are zero if there is no replica.
+	filed, cut Mark
+	// prior is the index of filed before the last checkpoint.
+	prior uint64
+}
+
+func (s *shardLog) held() bool { return s.cut.Index != 0 }
+
+func (l *Log) trackOf(shard uint32) (k *track, slot uint32) {
+	return &l.tracks[shard%tracks], shard / tracks
+}
+
+// each visits all shards, each under its track's lock.
+func (l *Log) each(visit func(shard uint32, s *shardLog)) {
+	for shard := range uint32(l.shards) {
+		k, slot := l.trackOf(shard)
+		k.mu.Lock()
+		visit(shard, &k.shards[slot])
+		k.mu.Unlock()
+	}
+}
+
+// Append adds a copy of a replica's next entry.
+func (l *Log) Append(shard uint32, term uint64, kind pb.EntryType, data []byte) {
+	k, slot := l.trackOf(shard)
+	k.mu.Lock()
+	k.active.add(slot, term, byte(kind), data)
+	k.mu.Unlock()
+}
+
+// Last returns a replica's generation and last index, or zeros.
+func (l *Log) Last(shard uint32) (generation, index uint64) {
+	k, slot := l.trackOf(shard)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.shards[slot].generation, k.shards[slot].cut.Index + uint64(k.active.chains[slot].count)
+}
+
+// Advance moves the log's clock on by time that has surely passed, and returns it. Keep is how long entries are kept.
+func (l *Log) Advance(passed, keep time.Duration) time.Duration {
+	l.keep.Store(int64(keep))
+	return time.Duration(l.clock.Add(int64(passed)))
+}
+
+func (l *Log) now() time.Duration { return time.Duration(l.clock.Load()) }
+
+// Stats are a log's figures.
+type Stats struct {
+	// Bytes is the size of its volumes, and Age that of the oldest.
+	Bytes uint64
+	Age   time.Duration
+	// These count from the start: the bytes read from volumes, and the reads that met damage.
+	BytesRead, Damaged uint64
+}
+
+// Stats returns the log's figures.
+func (l *Log) Stats() Stats {
+	stats := Stats{Bytes: uint64(l.size.Load()), BytesRead: l.bytesRead.Load(), Damaged: l.damaged.Load()}
+	if stats.Bytes > 0 {
+		stats.Age = l.now() - time.Duration(l.oldest.Load())
+	}
+	return stats
+}

@@ -1,0 +1,118 @@
+package longlog
+
+import (
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/durable"
+)
+
+const (
+	manifestName = "manifest"
+	// All volumes would be lost with the manifest. So its file has it twice, each in whole pages of this size.
+	manifestPage = 4096
+)
+
+// manifest is all that a start reads.
+type manifest struct {
+	clock time.Duration
+	own   series
+	// shards may have two for one shard: its replica, and then the one that the store was about to put in its place.
+	shards []listed
+}
+
+type listed struct {
+	shard uint32
+	shardLog
+}
+
+// save makes the manifest durable, and with it the names of the node's own volumes.
+func (l *Log) save(coming []listed) error {
+	l.measure()
+	m := manifest{clock: l.now(), own: l.own}
+	l.each(func(shard uint32, s *shardLog) {
+		if s.held() {
+			m.shards = append(m.shards, listed{shard, *s})
+		}
+	})
+	m.shards, l.savedAt = append(m.shards, coming...), m.clock
+
+	files, path := l.config.FS, l.join(manifestName)
+	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(slices.Repeat(m.encode(), 2))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return durable.SyncOn(files, l.config.Dir)
+}
+
+func (m *manifest) encode() []byte {
+	buf := appendSeries(codec.AppendUints(nil, uint64(m.clock), uint64(len(m.shards))), &m.own)
+	for _, s := range m.shards {
+		buf = appendMark(codec.AppendUints(buf, uint64(s.shard), s.generation, s.base, s.since, s.lastVolume, s.prior), s.filed)
+		hasCopy := s.copied != nil && !s.copied.empty()
+		if buf = codec.AppendBool(buf, hasCopy); hasCopy {
+			buf = appendSeries(buf, s.copied)
+		}
+	}
+	padding := -(len(buf) + crc32.Size) & (manifestPage - 1)
+	return seal(append(buf, make([]byte, padding)...), 0)
+}
+
+func (l *Log) readManifest() (m manifest, err error) {
+	file, err := l.config.FS.Open(l.join(manifestName))
+	if err != nil {
+		return m, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return m, err
+	}
+	half := make([]byte, info.Size()/2)
+	for _, offset := range []int{0, len(half)} {
+		if _, err = file.ReadAt(half, int64(offset)); err == nil || err == io.EOF {
+			if m, err = decodeManifest(half); err == nil {
+				break
+			}
+		}
+	}
+	return m, err
+}
+
+func decodeManifest(sealed []byte) (m manifest, err error) {
+	data, err := unseal(sealed)
+	if err != nil {
+		return m, err
+	}
+	r := codec.NewReader(data)
+	m.clock, m.shards, m.own = time.Duration(r.Uint()), make([]listed, r.Count()), readSeries(&r)
+	for i := range m.shards {
+		s := &m.shards[i]
+		s.shard, s.generation, s.base, s.since, s.lastVolume, s.prior = uint32(r.Uint()), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+		if s.filed = readMark(&r); r.Bool() {
+			s.copied = new(readSeries(&r))
+		}
+	}
+	return m, r.Err()
+}
+
+func appendSeries(buf []byte, s *series) []byte {
+	return codec.AppendUints(buf, s.id, s.first, s.next, s.start, s.end, uint64(s.made))
+}
+
+func readSeries(r *codec.Reader) series {
+	return series{id: r.Uint(), first: r.Uint(), next: r.Uint(), start: r.Uint(), end: r.Uint(), made: time.Duration(r.Uint())}
+}

@@ -1,0 +1,44 @@
+package longlog
+
+import (
+	"errors"
+	"slices"
+)
+
+// Replacement is a shard's new replica, or none. Without a Copy its log starts empty.
+type Replacement struct {
+	Replica
+	Copy *Staged
+}
+
+// Replace swaps the logs of some shards, as inStore swaps their states. After a crash
+// each has the log that goes with its state. No Append to these shards runs meanwhile.
+func (l *Log) Replace(replacements []Replacement, inStore func() error) error {
+	var coming []listed
+	for _, r := range replacements {
+		s := l.startingAt(r.Replica)
+		if r.Copy != nil {
+			if s.copied = &r.Copy.series; r.Copy.last.Index == s.base {
+				s.filed, s.cut = r.Copy.last, r.Copy.last
+			}
+		}
+		coming = append(coming, listed{r.Shard, s})
+	}
+	if err := l.save(slices.DeleteFunc(slices.Clone(coming), func(s listed) bool { return !s.held() })); err != nil {
+		return err
+	}
+	err := inStore()
+	if err != nil {
+		return err
+	}
+	for _, s := range coming {
+		k, slot := l.trackOf(s.shard)
+		k.mu.Lock()
+		old := k.shards[slot].copied
+		k.shards[slot], k.active.chains[slot] = s.shardLog, chain{}
+		k.mu.Unlock()
+		err = errors.Join(err, l.dropAll(old))
+	}
+	l.measure()
+	return errors.Join(err, l.Trim())
+}

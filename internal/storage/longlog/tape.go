@@ -1,0 +1,124 @@
+package longlog
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
+)
+
+const (
+	chunkBits = 16
+	chunkSize = 1 << chunkBits
+	// A record is the spot of its shard's record before, the shard's slot, and then the entry as a block has it.
+	recordHeader = 8
+	// prefetchSize is how much of a chunk is fetched for the next record.
+	prefetchSize = 384
+)
+
+// spareChunks saves the collector from a tape's worth of garbage at every checkpoint.
+var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// A tape has the entries of a track's shards between two checkpoints, end to end.
+// A buffer for each shard would miss the processor's cache at every entry.
+type tape struct {
+	// Readers use chunks without a lock, so how much of each is used stands apart.
+	chunks [][]byte
+	used   []int
+	// chains are by slot.
+	chains []chain
+}
+
+// A spot is a chunk's number, and then an offset in it. A record that fits no chunk has a larger one to itself.
+type spot uint32
+
+// A chain is one shard's records. Size is the bytes of their entries.
+type chain struct {
+	first, last spot
+	count, size uint32
+}
+
+func (t *tape) add(slot uint32, term uint64, kind byte, data []byte) {
+	n, most := len(t.chunks)-1, recordHeader+2*binary.MaxVarintLen64+1+len(data)
+	if most > chunkSize {
+		t.chunks, t.used, n = append(t.chunks, make([]byte, most)), append(t.used, 0), n+1
+	} else if n < 0 || t.used[n]+most > chunkSize {
+		t.chunks, t.used, n = append(t.chunks, spareChunks.Get().(*[chunkSize]byte)[:]), append(t.used, 0), n+1
+	}
+	c, offset := &t.chains[slot], t.used[n]
+	buf := order.AppendUint32(order.AppendUint32(t.chunks[n][:offset], uint32(c.last)), slot)
+	buf = codec.AppendUint(codec.AppendUint(buf, term), 1+len(data))
+	buf = append(append(buf, kind), data...)
+	t.used[n] = len(buf)
+	prefetch.After(buf, prefetchSize)
+
+	if c.last = spot(n<<chunkBits | offset); c.count == 0 {
+		c.first = c.last
+	}
+	c.count, c.size = c.count+1, c.size+uint32(len(buf)-offset-recordHeader)
+}
+
+func (t *tape) at(s spot) []byte { return t.chunks[s>>chunkBits][s%chunkSize:] }
+
+// entry returns the one at a spot, and its bytes as a block has them.
+func (t *tape) entry(s spot, index uint64) (Entry, []byte) {
+	body := t.at(s)[recordHeader:]
+	e, size := firstEntry(body, index)
+	return e, body[:size]
+}
+
+// fill gives b about maxSize bytes of a chain, from an index on. At first b.before is the entry before the chain.
+func (t *tape) fill(b *block, c chain, from uint64, maxSize int) {
+	spots, s := make([]spot, b.before.Index+uint64(c.count)+1-from), c.last
+	for i := range slices.Backward(spots) {
+		spots[i], s = s, spot(order.Uint32(t.at(s)))
+	}
+	if from-1 > b.before.Index {
+		e, _ := t.entry(s, from-1)
+		b.before = e.mark()
+	}
+	for ; b.count < uint64(len(spots)) && len(b.body) < maxSize; b.count++ {
+		_, encoded := t.entry(spots[b.count], 0)
+		b.body = append(b.body, encoded...)
+	}
+}
+
+func (t *tape) size() (sum int) {
+	for _, c := range t.chains {
+		sum += int(c.size)
+	}
+	return sum
+}
+
+// deal returns each slot's entries as one body. They lie in space, which must have the tape's size.
+func (t *tape) deal(space []byte) [][]byte {
+	bodies := make([][]byte, len(t.chains))
+	for slot, c := range t.chains {
+		bodies[slot], space = space[:0:c.size], space[c.size:]
+	}
+	for n, chunk := range t.chunks {
+		for offset := 0; offset < t.used[n]; {
+			slot, body := order.Uint32(chunk[offset+4:]), chunk[offset+recordHeader:]
+			_, size := firstEntry(body, 0)
+			// Records before the chain's first are of a replica that has been replaced.
+			if c := &t.chains[slot]; c.count > 0 && spot(n<<chunkBits|offset) >= c.first {
+				bodies[slot] = append(bodies[slot], body[:size]...)
+				prefetch.After(bodies[slot], prefetchSize)
+			}
+			offset += recordHeader + size
+		}
+	}
+	return bodies
+}
+
+func (t *tape) empty() {
+	for _, chunk := range t.chunks {
+		if len(chunk) == chunkSize {
+			spareChunks.Put((*[chunkSize]byte)(chunk))
+		}
+	}
+	t.chunks, t.used = nil, nil
+	clear(t.chains)
+}

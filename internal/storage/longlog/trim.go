@@ -1,0 +1,115 @@
+package longlog
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The log leaves a tenth of the disk free, within these bounds. That is twice what the store does, so the log gives way first.
+	reserveShare           = 10
+	minReserve, maxReserve = 32 << 20, 4 << 30
+	// An idle log saves its clock this many times in the time that it keeps. A crash loses what was not saved.
+	clockSaves = 64
+)
+
+// Trim deletes what is too old or too much. A checkpoint does that too.
+func (l *Log) Trim() error {
+	before := l.size.Load()
+	if _, err := l.makeRoom(0); err != nil {
+		return err
+	}
+	if l.size.Load() == before && l.now()-l.savedAt < time.Duration(l.keep.Load())/clockSaves {
+		return nil
+	}
+	return l.save(nil)
+}
+
+// spare returns how much of the disk is free beyond the reserve, which may be less than nothing. A disk that can't tell counts as endless.
+func (l *Log) spare() int64 {
+	if l.config.Usage != nil {
+		if disk, err := l.config.Usage(); err == nil && disk.TotalBytes > 0 {
+			return int64(disk.AvailBytes) - int64(min(max(disk.TotalBytes/reserveShare, minReserve), maxReserve))
+		}
+	}
+	return math.MaxInt64 / 2
+}
+
+// makeRoom deletes volumes, oldest first, until none is too old and so many more bytes fit.
+func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
+	defer l.measure()
+	all := l.allSeries()
+	room := min(l.spare(), int64(min(l.config.MaxBytes, math.MaxInt64/2))-l.size.Load()) - int64(wanted)
+	for len(all) > 0 {
+		s := slices.MinFunc(all, byAge)
+		if room >= 0 && l.now()-s.made < time.Duration(l.keep.Load()) {
+			break
+		}
+		start := s.start
+		if err := l.dropFirst(s); err != nil {
+			return false, err
+		}
+		room += int64(s.start - start)
+		all = slices.DeleteFunc(all, (*series).empty)
+	}
+	return room >= 0, nil
+}
+
+func byAge(a, b *series) int { return cmp.Compare(a.made, b.made) }
+
+// allSeries returns those that have volumes.
+func (l *Log) allSeries() []*series {
+	all := []*series{&l.own}
+	l.each(func(_ uint32, s *shardLog) {
+		if s.copied != nil {
+			all = append(all, s.copied)
+		}
+	})
+	return slices.DeleteFunc(all, (*series).empty)
+}
+
+func (l *Log) measure() {
+	size, oldest := uint64(0), l.now()
+	for _, s := range l.allSeries() {
+		size, oldest = size+s.end-s.start, min(oldest, s.made)
+	}
+	l.size.Store(int64(size))
+	l.oldest.Store(int64(oldest))
+}
+
+// dropFirst deletes a volume before the manifest says so, so that a crash leaves none behind that nothing names.
+func (l *Log) dropFirst(s *series) error {
+	id, shorter := volumeID{s.id, s.first}, *s
+	if shorter.first++; shorter.empty() {
+		shorter.start = shorter.end
+	} else {
+		// One that can't be read takes on the time and the bytes of the one before.
+		next := l.openVolume(volumeID{s.id, shorter.first})
+		if next.close(); next.err == nil {
+			shorter.start, shorter.made = next.start, next.made
+		}
+	}
+	l.update(s, shorter)
+	return l.remove(l.path(id))
+}
+
+// dropAll deletes a series that is no longer in use. It may be nil.
+func (l *Log) dropAll(s *series) (err error) {
+	if s != nil {
+		for number := s.first; number < s.next; number++ {
+			err = errors.Join(err, l.remove(l.path(volumeID{s.id, number})))
+		}
+	}
+	return err
+}
+
+func (l *Log) remove(path string) error {
+	if err := l.config.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
