@@ -72,7 +72,7 @@ func newServeCommand() *cobra.Command {
 	flags.DurationVar(&who.Settings.Window, "window", who.Settings.Window, "how long a new cluster answers a retry with its original result")
 	addOptionFlags(flags, &who.Settings)
 	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
-	flags.StringVar(&s.retainedLog, "retained-log", "1GiB", "log kept for nodes that have been away; beyond it they need snapshots")
+	flags.StringVar(&s.retainedLog, "retained-log", "", "most disk that the long log may take, such as 500GiB (default a fifth of the disk)")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
 	// TLS and tokens keep strangers out, for about 9% more CPU (journal/runs/one-machine.md). They are off only
@@ -117,8 +117,12 @@ func (s *serveCommand) parse() (err error) {
 		return fmt.Errorf("--memory must be a size of at least %s", humanize.IBytes(node.MinMemory))
 	}
 	s.node.Memory = int64(memory)
-	if s.node.RetainedLog, err = humanize.ParseBytes(s.retainedLog); err != nil {
-		return errors.New("--retained-log must be a size, such as 1GiB")
+	if s.retainedLog != "" {
+		size, err := humanize.ParseBytes(s.retainedLog)
+		if err != nil {
+			return errors.New("--retained-log must be a size, such as 1GiB")
+		}
+		s.node.RetainedLog = &size
 	}
 	address, err := net.ResolveTCPAddr("tcp", who.Listen)
 	if err != nil {

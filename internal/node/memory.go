@@ -19,10 +19,10 @@ type budget struct {
 	// heads and blocks are caches, outside Go's heap unless blocksInHeap. The second
 	// is small: each merge fills it with blocks that nobody reads again, and the kernel's cache lies behind it.
 	heads, blocks int64
-	// checkpoint is the store's buffer. Up to three may be in the heap at once.
+	// checkpoint is the store's buffer. Up to three may be in the heap at once, and as much again for the long log.
 	checkpoint int64
-	// The store's filters and the places of the retained log's entries are in the heap.
-	filters, places int64
+	// The store's filters are in the heap.
+	filters int64
 	// records is for the completion records of the last few seconds, in the heap.
 	records int64
 	// staging is for snapshots on their way to the disk.
@@ -40,7 +40,6 @@ func splitMemory(total int64) budget {
 		filters:    total / 16,
 		records:    min(total/128, 32<<20),
 		staging:    total / 16,
-		places:     total / 10,
 		usualHeap:  total * 2 / 5,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads

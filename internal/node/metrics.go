@@ -51,6 +51,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	collectLoad(m, &stats)
 	n.collectCluster(m)
 	n.collectStore(m)
+	n.collectLongLog(m, &stats)
 	n.collectLinks(m)
 }
 

@@ -34,7 +34,9 @@ func (n *Node) stage(summary shard.Summary, r io.Reader) (staged state.Staged, e
 		stage = n.store.Stage
 	}
 	err = n.misfits.try(summary.Shard, placements[summary.Shard].Revision, n.mono, func() (err error) {
-		staged, err = stage(summary.Shard, r)
+		if staged, err = stage(summary.Shard, r); err == nil {
+			staged, err = n.core.StageLog(summary, staged, r)
+		}
 		return err
 	})
 	return staged, err

@@ -39,6 +39,7 @@ var revisions = [...]string{
 	"replicas ask their owners for proofs, and reads may be stale",
 	"a write may be strict, a look-up may trace, and a shard notes the last follow-up that outlived its write",
 	"a backup has workers, sections of runs, recaps and a key",
+	"a node keeps a long log, which follows each snapshot, and a refused append gives its sender's commit index",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -51,7 +51,10 @@ func (r *Raft) startLibrary(hard raftlog.HardState) {
 func (r *Raft) stepLibrary(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgAppResp:
-		r.probing = r.probing || m.GetReject()
+		if m.GetReject() {
+			r.probing = true
+			r.shortenSearch(m)
+		}
 	case pb.MsgHeartbeatResp:
 		r.probing = true
 	case pb.MsgVoteResp:
@@ -64,6 +67,14 @@ func (r *Raft) stepLibrary(m *pb.Message) {
 		}
 	}
 	r.step(m)
+}
+
+// shortenSearch has a leader go back to a follower's commit index, if their logs part where it no longer knows the terms.
+// The library would go back by one entry in each round trip, each with a read of the long log.
+func (r *Raft) shortenSearch(refusal *pb.Message) {
+	if _, err := r.log.Term(refusal.GetRejectHint()); err == raft.ErrCompacted {
+		refusal.RejectHint, refusal.LogTerm = new(min(refusal.GetRejectHint(), refusal.GetCommit())), nil
+	}
 }
 
 // step ignores Raft's errors, which all mean a message from a replica that has left.
@@ -128,6 +139,9 @@ func (r *Raft) handle(ready raft.Ready) {
 func (r *Raft) sendForLibrary(m *pb.Message) {
 	r.env.outgoing = wire.FromLibrary(m)
 	r.env.outgoing.From = r.log.Replica
+	if m.GetType() == pb.MsgAppResp && m.GetReject() {
+		r.env.outgoing.Commit = r.log.Hard.Commit
+	}
 	r.host.Send(&r.env.outgoing)
 }
 

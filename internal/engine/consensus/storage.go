@@ -31,8 +31,12 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	return nil, raft.ErrCompacted
 }
 
-// Snapshot always refuses. Snapshots are streamed outside Raft.
-func (storage) Snapshot() (*pb.Snapshot, error) {
+// Snapshot always refuses. The long log may have the entries, and snapshots are streamed outside Raft.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	// A fetch that was of no use must not lead straight to another.
+	if !s.OffersFetch() {
+		s.raft.host.NeedsOldEntries()
+	}
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 

@@ -47,5 +47,5 @@ func (c *Core) resting() bool {
 			return false
 		}
 	}
-	return c.takesPart() == nil && len(c.fetches.waiting) == 0
+	return c.takesPart() == nil && len(c.fetches.prompt.waiting)+len(c.fetches.replays.waiting) == 0
 }

@@ -30,22 +30,20 @@ type storeJobs struct {
 	at             time.Duration
 	entriesApplied uint64
 	restatedSize   uint64
-
-	// milestones has one for each checkpoint in the part of the log that is kept.
-	milestones []milestone
-	retainFrom uint64
 }
 
-// milestone says how many entries had been applied when the log reached a position.
-type milestone struct{ position, entriesApplied uint64 }
-
 func (c *Core) startStoreJob() {
+	if c.round.beat {
+		c.age()
+	}
 	switch jobs := &c.storeJobs; {
 	case jobs.running:
 	case c.round.beat && c.checkpointDue():
 		c.checkpoint()
 	case len(jobs.queued) > 0:
 		c.replace()
+	case c.round.beat && c.trimDue():
+		c.trimLongLog()
 	}
 }
 
@@ -54,7 +52,7 @@ func (c *Core) checkpointDue() bool {
 	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
 		return true
 	}
-	return c.now.Mono-jobs.at >= checkpointInterval && c.entriesApplied() != jobs.entriesApplied
+	return c.now.Mono-jobs.at >= checkpointInterval && (c.entriesApplied() != jobs.entriesApplied || c.log.Renewing())
 }
 
 func (c *Core) entriesApplied() (sum uint64) {
@@ -77,10 +75,15 @@ func (c *Core) checkpoint() {
 	summaries := make([][]state.Summary, len(c.lanes))
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
-	finish := c.config.Store.BeginCheckpoint(checkpoint)
+	finishLog, finishStore := c.long.BeginCheckpoint(), c.config.Store.BeginCheckpoint(checkpoint)
+	finish := func() error {
+		if err := finishLog(); err != nil {
+			return err
+		}
+		return finishStore()
+	}
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
-	jobs.milestones = append(jobs.milestones, milestone{jobs.restatedAt, jobs.entriesApplied})
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
 }
@@ -90,7 +93,7 @@ func (c *Core) checkpoint() {
 // always kept that, a node that crashes before its second would have more to replay each time.
 func (c *Core) nextReplayFrom() uint64 {
 	jobs, end := &c.storeJobs, c.log.End()
-	if first := len(jobs.milestones) == 0; first && end-jobs.restatedAt > replayedCheckpoints*uint64(c.config.CheckpointSize) {
+	if first := jobs.at == 0; first && end-jobs.restatedAt > replayedCheckpoints*uint64(c.config.CheckpointSize) {
 		return end
 	}
 	return jobs.restatedAt
@@ -113,25 +116,9 @@ func (l *lane) restate() (summaries []state.Summary) {
 	return summaries
 }
 
-// retainFrom returns first, or a later position if the entries since are too many.
-// Each has a place in memory, and a log of small entries has millions.
-func (c *Core) retainFrom(first uint64) uint64 {
-	jobs, limit := &c.storeJobs, c.config.RetainedEntries
-	for len(jobs.milestones) > 1 {
-		oldest, next := jobs.milestones[0], jobs.milestones[1]
-		tooMany := limit > 0 && jobs.entriesApplied-oldest.entriesApplied > limit
-		if !tooMany && next.position > first {
-			break
-		}
-		jobs.milestones, jobs.retainFrom = jobs.milestones[1:], next.position
-	}
-	return max(first, jobs.retainFrom)
-}
-
-// truncateLog drops the part of the log that neither recovery nor a lagging follower is likely to need.
+// truncateLog drops the part of the log that neither recovery nor a repair needs. The long log has its entries.
 func (c *Core) truncateLog() {
-	end, retained := c.log.End(), c.config.RetainedLog
-	first := min(c.storeJobs.replayFrom, c.retainFrom(end-min(end, retained)))
+	first := c.storeJobs.replayFrom
 	start, kept := first, c.keptForRepairs(first)
 	for _, s := range c.slots {
 		from, repairing := kept[s.shard]

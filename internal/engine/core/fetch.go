@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
@@ -20,9 +21,16 @@ const (
 
 // fetches are reads of old entries for lagging followers.
 type fetches struct {
+	// A replay is from the long log, and no majority waits for it. Those may go on for hours, so all others pass them.
+	prompt, replays fetchLine
+	// replayed counts the bytes that came from the long log.
+	replayed uint64
+}
+
+type fetchLine struct {
 	waiting []*shard.Replica
 	running int
-	// paidUntil is when the bytes fetched so far will have been within fetchRate.
+	// paidUntil is when the bytes fetched so far will have been within the line's rate.
 	paidUntil time.Duration
 }
 
@@ -33,21 +41,27 @@ type catchUp struct {
 }
 
 func (c *Core) startFetches() {
-	f := &c.fetches
-	for len(f.waiting) > 0 && f.paidUntil <= c.now.Mono && !c.config.Limits.Reached(limit.Fetches, f.running) {
-		if parts, size := c.planFetch(); len(parts) > 0 {
-			f.paidUntil = max(f.paidUntil, c.now.Mono-fetchBurst) + time.Duration(size)*time.Second/fetchRate
-			c.fetch(parts)
+	c.serve(&c.fetches.prompt, fetchRate)
+	c.serve(&c.fetches.replays, min(fetchRate, cmp.Or(c.layout.CopyRate, fetchRate)))
+}
+
+func (c *Core) serve(line *fetchLine, rate uint64) {
+	for len(line.waiting) > 0 && line.paidUntil <= c.now.Mono && !c.config.Limits.Reached(limit.Fetches, line.running) {
+		if parts, size := c.planFetch(line); len(parts) > 0 {
+			line.paidUntil = max(line.paidUntil, c.now.Mono-fetchBurst)
+			c.fetch(line, parts, size, rate)
 		}
 	}
 }
 
-func (c *Core) planFetch() (parts []catchUp, size int) {
-	f := &c.fetches
-	for len(f.waiting) > 0 && size < smallFetch && !c.config.Limits.Reached(limit.FetchShards, len(parts)) {
-		replica := f.waiting[0]
-		f.waiting = f.waiting[1:]
-		if part, needed := replica.PlanFetch(); needed {
+func (c *Core) planFetch(line *fetchLine) (parts []catchUp, size int) {
+	replays := &c.fetches.replays
+	for len(line.waiting) > 0 && size < smallFetch && !c.config.Limits.Reached(limit.FetchShards, len(parts)) {
+		replica := line.waiting[0]
+		line.waiting = line.waiting[1:]
+		if part, waits := replica.PlanFetch(line == replays); waits {
+			replays.waiting = append(replays.waiting, replica)
+		} else if part.Fetch != nil {
 			parts = append(parts, catchUp{CatchUp: part, slot: c.slots[replica.Summary().Shard]})
 			size += part.Size
 		}
@@ -55,17 +69,30 @@ func (c *Core) planFetch() (parts []catchUp, size int) {
 	return parts, size
 }
 
-func (c *Core) fetch(parts []catchUp) {
-	c.fetches.running++
+func (line *fetchLine) pay(size int, rate uint64) {
+	line.paidUntil += time.Duration(size) * time.Second / time.Duration(rate)
+}
+
+func (c *Core) fetch(line *fetchLine, parts []catchUp, planned int, rate uint64) {
+	line.running++
+	line.pay(planned, rate)
 	read := func() error {
 		for _, part := range parts {
-			part.Read(c.log)
+			if part.IsOld() {
+				part.ReadOld(c.long)
+			} else {
+				part.Read(c.log)
+			}
 		}
 		return nil
 	}
 	c.host.Go(read, func() {
-		c.fetches.running--
+		line.running--
+		line.pay(-planned, rate)
 		for _, part := range parts {
+			if line.pay(part.Size, rate); part.IsOld() {
+				c.fetches.replayed += uint64(part.Size)
+			}
 			if err := part.Send(); err != nil {
 				part.slot.lane.shards.Err = err
 			}

@@ -194,7 +194,7 @@ func (l *lane) collect() error {
 	c.snapshots.add(l.shards.Wishes)
 	c.standing.rewatch = c.standing.rewatch || l.shards.Regrouped
 	l.removals, l.shards.Wishes, l.shards.Regrouped = nil, nil, false
-	c.fetches.waiting = append(c.fetches.waiting, l.shards.Fetchers...)
+	c.fetches.prompt.waiting = append(c.fetches.prompt.waiting, l.shards.Fetchers...)
 	l.shards.Fetchers = emptied(l.shards.Fetchers)
 	return l.shards.Err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -53,6 +54,7 @@ func (c *Core) replace() {
 	jobs := &c.storeJobs
 	var batch, later []replacement
 	var swaps []state.Replacement
+	var logSwaps []longlog.Replacement
 	for _, r := range jobs.queued {
 		switch {
 		case c.slots[r.summary.Shard].replacing || c.slots[r.summary.Shard].loading > 0:
@@ -60,7 +62,8 @@ func (c *Core) replace() {
 		case c.accept(&r):
 			c.slots[r.summary.Shard].replacing = true
 			batch = append(batch, r)
-			swaps = append(swaps, state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge})
+			swap, logSwap := r.parts()
+			swaps, logSwaps = append(swaps, swap), append(logSwaps, logSwap)
 		}
 	}
 	jobs.queued = later
@@ -68,7 +71,8 @@ func (c *Core) replace() {
 		return
 	}
 	jobs.running = true
-	c.host.Go(func() error { return c.config.Store.Replace(swaps) }, func() {
+	inStore := func() error { return c.config.Store.Replace(swaps) }
+	c.host.Go(func() error { return c.long.Replace(logSwaps, inStore) }, func() {
 		jobs.running = false
 		for _, r := range batch {
 			c.replaced(r)

@@ -71,7 +71,7 @@ type Stats struct {
 	Decided, Duplicates, HeadLoads, Finds                         uint64
 	EntriesApplied, Elections, Ownerships, Suspensions, Fallbacks uint64
 	Forwards, Bounces, Parks, Merges, Searches                    uint64
-	SnapshotsSent, LogBytes                                       uint64
+	SnapshotsSent, LogBytes, ReplayedBytes                        uint64
 
 	FollowUpsQueued, FollowUpsApplied uint64
 	StaleServed, StaleDeclined        uint64
@@ -92,6 +92,7 @@ func (c *Core) Stats() Stats {
 		SnapshotsSent:    c.snapshots.sent,
 		SnapshotsWaiting: uint64(len(c.snapshots.wishes) + c.snapshots.urgent + c.snapshots.other),
 		Pressure:         c.Pressure(),
+		ReplayedBytes:    c.fetches.replayed,
 		LogBytes:         c.log.End(),
 	}
 	for _, l := range c.lanes {

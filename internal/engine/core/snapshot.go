@@ -21,8 +21,8 @@ const (
 	// An overloaded node sends fewer. The budget for background work covers only reading
 	// them, and each also costs its receiver, and three changes of members.
 	overloadedSending = 16
-	// The log that a member will need after its snapshot is kept while it is at most this many times the
-	// bytes sent so far, or the retained log. So a snapshot of any size is enough, unless it crawls.
+	// The long log may be short of room. So the shared log keeps what a member will need after its snapshot, while that is at most
+	// this many times the bytes sent so far, or a checkpoint. So a snapshot of any size is enough, unless it crawls.
 	snapshotRetention = 4
 )
 
@@ -53,11 +53,12 @@ type stream struct {
 	contactAt, patience time.Duration
 }
 
-// A repair is a snapshot that counts what is sent of it.
+// A repair is the store's snapshot and then the long log up to there. It counts what is sent of them.
 type repair struct {
 	state.Snapshot
-	wish  shard.SnapshotWish
-	shard uint32
+	exportLog func(io.Writer) error
+	wish      shard.SnapshotWish
+	shard     uint32
 	// index is the last entry in the snapshot.
 	index     uint64
 	bytes     atomic.Uint64
@@ -141,6 +142,7 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	sending := s.sending(w)
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
+	r.exportLog = func(to io.Writer) error { return c.long.Export(to, inLongLog(&summary)) }
 	s.repairs = append(s.repairs, r)
 	to := w.To.Node()
 	out := &stream{wish: w.SnapshotWish, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}
@@ -165,7 +167,12 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 
 // WriteTo implements state.Snapshot.
 func (r *repair) WriteTo(w io.Writer) (int64, error) {
-	return r.Snapshot.WriteTo(countingWriter{w, &r.bytes})
+	counted, before := countingWriter{w, &r.bytes}, r.bytes.Load()
+	_, err := r.Snapshot.WriteTo(counted)
+	if err == nil {
+		err = r.exportLog(counted)
+	}
+	return int64(r.bytes.Load() - before), err
 }
 
 type countingWriter struct {
@@ -186,7 +193,7 @@ func (c *Core) keptForRepairs(first uint64) map[uint32]uint64 {
 		if !lags || position >= first {
 			return r.installed
 		}
-		if c.log.End()-position > snapshotRetention*max(c.config.RetainedLog, r.bytes.Load()) {
+		if c.log.End()-position > snapshotRetention*max(min(c.config.LongLog.MaxBytes, uint64(c.config.CheckpointSize)), r.bytes.Load()) {
 			return true
 		}
 		if other, ok := kept[r.shard]; !ok || position < other {

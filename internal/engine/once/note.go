@@ -33,5 +33,5 @@ func noteOf(what []byte) (n Note) {
 // Noted is a note's completion record. Only its presence counts.
 var Noted = entry.Completion{Answer: []byte{0}}
 
-// IsRecent reports whether the notes since a time will be kept for as long from now as outcomes are promised.
-func (p Policy) IsRecent(time, now uint64) bool { return now <= time+p.grace() }
+// Has reports whether the notes since a time will be kept for as long from now as outcomes are promised.
+func (p Policy) Has(time, now uint64) bool { return now <= time+p.grace() }

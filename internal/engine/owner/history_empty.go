@@ -46,7 +46,7 @@ func (o *Owner) noneEnded(t *task, cursor api.Cursor) bool {
 // hasRecentMoment reports whether a cursor that is given now would last as long as outcomes are kept.
 // An idle shard's would not. The read is then served again, once the time is in the log.
 func (o *Owner) hasRecentMoment(t *task) bool {
-	if t.loggedTime || o.env.Policy.IsRecent(o.moment(), o.env.Now.Cluster) {
+	if t.loggedTime || o.env.Policy.Has(o.moment(), o.env.Now.Cluster) {
 		return true
 	}
 	t.loggedTime = true

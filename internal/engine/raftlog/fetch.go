@@ -10,12 +10,16 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
-// Fetch reads applied entries back from the shared log, for a follower that lags.
+// Fetch reads applied entries back for a follower that lags, from the shared log or else from the long log.
 type Fetch struct {
-	log    *Log
+	log *Log
+	// before is the entry before the first.
+	before EntryID
 	ids    []EntryID
 	places []place
-	// Size is the number of bytes to read.
+	// old is set if the shared log no longer has the entries.
+	old *oldFetch
+	// Size is the number of bytes to read. For the long log it is a guess until they are read.
 	Size int
 
 	entries []Entry
@@ -29,8 +33,11 @@ type Fetch struct {
 	ready []Entry
 }
 
-// Has reports whether the log can still supply the entries from index on, if
-// the shared log starts at position first.
+// MayHave reports whether the log may be able to supply the entries from index on, if
+// the shared log starts at position first. Only a fetch shows what the long log lacks.
+func (l *Log) MayHave(index, first uint64) bool { return l.Has(index, first) || index >= l.longFrom }
+
+// Has reports whether it can do so without the long log.
 func (l *Log) Has(index, first uint64) bool {
 	if index > l.Applied() {
 		return true
@@ -46,10 +53,12 @@ func (l *Log) Position(index uint64) (position uint64, kept bool) {
 	return l.place(index).position, true
 }
 
-// Fetch plans to read a message's worth of entries, from one that the log has up to at most
+// Fetch plans to read a message's worth of entries, from a recent one up to at most
 // another. Both must be applied and synced. A log allows one fetch at a time, which must be finished.
 func (l *Log) Fetch(from, to uint64, limits *limit.Table) *Fetch {
 	f := &Fetch{log: l, passable: limits.Of(limit.FetchEntries)}
+	f.before.Index = from - 1
+	f.before.Term, _ = l.Term(from - 1)
 	full := func() bool {
 		return limits.Reached(limit.MessageBytes, f.Size) || limits.Reached(limit.FetchEntries, len(f.ids))
 	}
@@ -71,6 +80,9 @@ func (f *Fetch) pass(applied []Entry) {
 		}
 	}
 }
+
+// OffersFetch reports whether a fetch is being finished.
+func (l *Log) OffersFetch() bool { return l.fetch != nil && l.fetch.ready != nil }
 
 // from returns the entries on offer from an index on.
 func (f *Fetch) from(index uint64) []Entry {
@@ -108,7 +120,11 @@ func (f *Fetch) Read(shared Reader) {
 func (f *Fetch) Finish(first uint64, use func()) error {
 	l := f.log
 	defer func() { l.fetch = nil }()
-	if f.places[0].position < first {
+	if f.old != nil && len(f.entries) == 0 {
+		l.longFrom = max(l.longFrom, f.old.first)
+		return nil
+	}
+	if f.old == nil && f.places[0].position < first {
 		// The bytes may have been dropped under the read, so a failure means nothing.
 		return nil
 	}
@@ -116,7 +132,7 @@ func (f *Fetch) Finish(first uint64, use func()) error {
 		return fmt.Errorf("shard %d: %w", l.Shard, f.err)
 	}
 	f.ready = f.entries
-	if len(f.passed) > 0 && f.passed[0].Index == f.ids[len(f.ids)-1].Index+1 {
+	if len(f.passed) > 0 && f.passed[0].Index == f.ready[len(f.ready)-1].Index+1 {
 		f.ready = append(f.ready, f.passed...)
 	}
 	if last := f.ready[len(f.ready)-1]; last.Index == l.Applied() {

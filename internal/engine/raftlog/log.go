@@ -1,7 +1,7 @@
 // Package raftlog keeps each replica's Raft log inside the node's one shared log.
 //
 // Entries stay in memory until they are applied (chunk.go). After that only their places
-// in the shared log are kept, to read them back for a follower that lags.
+// in the shared log are kept, to read them back for a follower that lags. Older ones come from the long log (fetch.go).
 package raftlog
 
 import (
@@ -44,6 +44,8 @@ type Log struct {
 	terms []EntryID
 	// pages has the place of every entry after the base.
 	pages []page
+	// longFrom is an index before which the long log was found to lack an entry.
+	longFrom uint64
 }
 
 // BusyBytes is how much of a Log an append and a release use.
@@ -109,11 +111,23 @@ func (l *Log) Term(index uint64) (uint64, error) {
 			return first.Term, nil
 		}
 	}
+	switch f := l.fetch; {
+	case !l.OffersFetch():
+	case index == f.before.Index:
+		return f.before.Term, nil
+	case f.from(index) != nil:
+		return f.from(index)[0].Term, nil
+	}
 	return 0, raft.ErrCompacted
 }
 
-// FirstIndex implements raft.Storage.
-func (l *Log) FirstIndex() (uint64, error) { return l.base() + 1, nil }
+// FirstIndex implements raft.Storage. It goes back for the moment that a fetch from the long log is on offer.
+func (l *Log) FirstIndex() (uint64, error) {
+	if l.OffersFetch() {
+		return min(l.base(), l.fetch.before.Index) + 1, nil
+	}
+	return l.base() + 1, nil
+}
 
 // LastIndex implements raft.Storage.
 func (l *Log) LastIndex() (uint64, error) { return l.last.Index, nil }

@@ -30,6 +30,7 @@ func (h host) apply(e *raftlog.Entry) {
 		// Skipping it would make this replica differ from the others.
 		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", h.state.Shard, e.Index, err))
 	}
+	h.roster.env.LongLog.Append(h.state.Shard, e.Term, e.Type, e.Data)
 	h.roster.env.Stats.EntriesApplied++
 }
 

@@ -15,8 +15,8 @@ type repair struct {
 	raft *consensus.Raft
 	move *move
 
-	// fetching is set from when the replica joins Env.Fetchers until its fetch is over.
-	fetching bool
+	// These are set while the replica is among Env.Fetchers, in the line for replays, and reading.
+	asked, awaitsTurn, fetching bool
 	// sending has the members that a snapshot is wished for or on its way to.
 	sending []membership.ReplicaID
 }
@@ -25,8 +25,8 @@ func (r *repair) endTerm() { r.sending = nil }
 
 // wantFetch reports whether the replica must join Env.Fetchers.
 func (r *repair) wantFetch() bool {
-	first := !r.fetching
-	r.fetching = true
+	first := !r.asked && !r.fetching
+	r.asked = r.asked || first
 	return first
 }
 
@@ -38,7 +38,13 @@ type CatchUp struct {
 	to     membership.ReplicaID
 }
 
-func (r *repair) planFetch() (CatchUp, bool) {
+func (r *repair) planFetch(turn bool) (c CatchUp, waits bool) {
+	if r.awaitsTurn = r.awaitsTurn && !turn; !turn {
+		r.asked = false
+	}
+	if r.fetching {
+		return c, false
+	}
 	c, from, log := CatchUp{repair: r}, uint64(0), r.raft.Log()
 	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		m, _ := r.state.Group.Member(id)
@@ -46,15 +52,21 @@ func (r *repair) planFetch() (CatchUp, bool) {
 			r.env.Owners.Limits.Hit(limit.InflightMessages)
 		}
 		lags := progress.Next <= r.raft.Readable() && !progress.MsgAppFlowPaused
-		if r.raft.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && log.Has(progress.Next, r.env.LogStart) {
+		if r.raft.Leads() && lags && progress.Next > from && r.mayCatchUp(m) && log.MayHave(progress.Next, r.env.LogStart) {
 			c.to, from = m.ID, progress.Next
 		}
 	})
-	r.fetching = from != 0
-	if r.fetching {
+	switch {
+	case from == 0:
+	case log.Has(from, r.env.LogStart):
 		c.Fetch = log.Fetch(from, r.raft.Readable(), r.env.Owners.Limits)
+	case turn || r.spare(c.to) < 0:
+		c.Fetch = log.FetchOld(r.state.Replica.Generation(), from, r.raft.Readable(), r.env.Owners.Limits)
+	default:
+		waits = !r.awaitsTurn
 	}
-	return c, r.fetching
+	r.fetching, r.awaitsTurn = c.Fetch != nil, waits || r.awaitsTurn
+	return c, waits
 }
 
 // mayCatchUp waits for room on the link, even for a member that the shard commits nothing without.

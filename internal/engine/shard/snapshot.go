@@ -24,7 +24,7 @@ func (r *repair) wishForSnapshots(ticksLed int) {
 	r.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
 		// A learner that a new leader has not heard from by now does not exist yet.
 		absent := progress.IsLearner && progress.Match == 0 && ticksLed >= int(timeout.Probation/timeout.Tick)
-		if absent || !r.raft.Log().Has(progress.Next, r.env.LogStart) {
+		if absent || !r.raft.Log().MayHave(progress.Next, r.env.LogStart) {
 			m, _ := r.state.Group.Member(id)
 			r.wishForSnapshot(m)
 		}

@@ -109,6 +109,14 @@ func (l *Log) Last(shard uint32) (generation, index uint64) {
 	return k.shards[slot].generation, k.shards[slot].cut.Index + uint64(k.active.chains[slot].count)
 }
 
+// Base returns the index that a replica began at. Any entries up to there came with its copy.
+func (l *Log) Base(shard uint32) uint64 {
+	k, slot := l.trackOf(shard)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.shards[slot].base
+}
+
 // Advance moves the log's clock on by time that has surely passed, and returns it. Keep is how long entries are kept.
 func (l *Log) Advance(passed, keep time.Duration) time.Duration {
 	l.keep.Store(int64(keep))

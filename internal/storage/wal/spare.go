@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -26,6 +27,9 @@ type spares struct {
 
 	mu    sync.Mutex // never held during I/O
 	ready []*segment
+
+	// renewBelow is the first number whose file may be used again.
+	renewBelow atomic.Uint64
 }
 
 func (s *spares) count() int {
@@ -82,7 +86,7 @@ func (d *directory) retire(dropped []*segment) error {
 	var err error
 	for _, s := range dropped {
 		name := d.name(s.number, segmentSuffix)
-		if d.spares.count() >= maxSpares {
+		if d.spares.count() >= maxSpares || d.spares.isOld(s) {
 			err = errors.Join(err, s.file.Close(), d.fs.Remove(name))
 			continue
 		}

@@ -38,7 +38,7 @@ type writer struct {
 // write makes batch durable at position. If the batch is the first of a
 // segment, write returns that segment.
 func (w *writer) write(batch []byte, position uint64) (begun *segment, err error) {
-	if w.segment != nil && w.segment.offset(position)+int64(len(batch)) <= w.segmentSize {
+	if w.segment != nil && w.segment.offset(position)+int64(len(batch)) <= w.segmentSize && !w.dir.spares.isOld(w.segment) {
 		return nil, w.extend(batch, position)
 	}
 	if begun, err = w.dir.takeSpare(); err != nil {

@@ -20,7 +20,7 @@ func (w *world) found() {
 	layout := &cluster.Map{
 		ID:       cmp.Or(s.clusterID, "simulated"),
 		Formats:  cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat},
-		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes},
+		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes, KeepLog: s.keepOutcomes},
 	}
 	for i := range s.nodes {
 		m := &machine{world: w, id: cluster.NodeID(i + 1), disk: w.newDisk(), member: i < s.founders}

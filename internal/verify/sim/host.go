@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -180,15 +182,22 @@ func (p *process) receiveStream(stored state.Summary, stream *bytes.Buffer, repl
 		if staged == nil {
 			reply(false)
 		} else {
-			p.install(stored, staged, reply)
+			p.install(stored, staged, stream, reply)
 		}
 	})
 }
 
-func (p *process) install(stored state.Summary, staged state.Staged, reply func(bool)) {
+func (p *process) install(stored state.Summary, staged state.Staged, rest *bytes.Buffer, reply func(bool)) {
 	w := p.world
 	summary, err := shard.DecodeSummary(stored.Data)
 	must(err)
+	if staged, err = p.core.StageLog(summary, staged, rest); err != nil {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, errDisk) {
+			w.violate(NoPanic, "%v refuses a sound long log: %v", p.machine, err)
+		}
+		reply(false)
+		return
+	}
 
 	w.logf("%v receives shard %d at entry %d for replica %v", p.machine, summary.Shard, summary.Applied.Index, summary.Replica)
 	p.between(func() {

@@ -120,5 +120,6 @@ func (w *world) reachByStats(s core.Stats) {
 	w.reached[StaleServed] += int(s.StaleServed)
 	w.reached[StaleDeclined] += int(s.StaleDeclined)
 	w.reached[Found] += int(s.Finds)
+	w.reached[CaughtUpFromLongLog] += int(min(s.ReplayedBytes, 1))
 	w.reached[Replayed] += int(s.Duplicates)
 }

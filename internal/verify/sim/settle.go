@@ -44,6 +44,7 @@ func (w *world) settle() {
 	for _, m := range w.machines {
 		if m.member {
 			w.checkStore(m)
+			w.checkLongLog(m)
 			w.reachByStats(m.process.core.Stats())
 		}
 	}

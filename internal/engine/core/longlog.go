@@ -1,0 +1,92 @@
+package core
+
+import (
+	"io"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// The shared log's files are renewed twice in the time that entries are kept, but no oftener than this.
+const shortestRenewal = 3 * checkpointInterval
+
+// aging is what makes old entries leave the disk, also that of an idle node.
+type aging struct {
+	// stopwatch is the node's, as of the last beat.
+	stopwatch uint64
+	trimmedAt time.Duration
+}
+
+// LongLog returns the long log, which any goroutine may read.
+func (c *Core) LongLog() *longlog.Log { return c.long }
+
+func (c *Core) openLongLog() (err error) {
+	var replicas []longlog.Replica
+	for _, stored := range c.config.Checkpoint.Summaries {
+		// Core.restore refuses any summary that is left out here.
+		if summary, err := shard.DecodeSummary(stored.Data); err == nil && !summary.IsTombstone() && int(summary.Shard) < c.layout.Shards {
+			replicas = append(replicas, inLongLog(&summary))
+		}
+	}
+	c.long, err = longlog.Open(c.config.LongLog, c.layout.Shards, replicas)
+	return err
+}
+
+func inLongLog(s *shard.Summary) longlog.Replica {
+	return longlog.Replica{Shard: s.Shard, Generation: s.Replica.Generation(), Applied: longlog.Mark{Index: s.Applied.Index, Term: s.Applied.Term}}
+}
+
+// age runs the long log's clock by the stopwatch. That clock outlasts the process, so no restart puts a renewal off.
+func (c *Core) age() {
+	passed := time.Duration(c.now.Stopwatch-c.aging.stopwatch) * time.Microsecond
+	c.aging.stopwatch = c.now.Stopwatch
+	now, period := c.long.Advance(passed, c.layout.KeepLog), max(c.layout.KeepLog/2, shortestRenewal)
+	if now%period < passed {
+		c.log.Renew()
+	}
+}
+
+func (c *Core) trimDue() bool {
+	return c.now.Mono-max(c.aging.trimmedAt, c.storeJobs.at) >= checkpointInterval
+}
+
+// trimLongLog is for a node that makes no checkpoints.
+func (c *Core) trimLongLog() {
+	c.storeJobs.running, c.aging.trimmedAt = true, c.now.Mono
+	c.host.Go(c.long.Trim, func() { c.storeJobs.running = false })
+}
+
+// withLog is a snapshot that has been received, with the long log that came after it.
+type withLog struct {
+	state.Staged
+	log *longlog.Staged
+}
+
+// Discard implements state.Staged.
+func (w withLog) Discard() {
+	w.Staged.Discard()
+	w.log.Discard()
+}
+
+// StageLog reads the rest of a peer's snapshot, after the store has staged its part. It returns the
+// whole for ReceiveSnapshot, or discards that part. It waits for the disk, and may run on any goroutine.
+func (c *Core) StageLog(summary shard.Summary, data state.Staged, r io.Reader) (state.Staged, error) {
+	log, err := c.long.Stage(r, inLongLog(&summary))
+	if err != nil {
+		data.Discard()
+		return nil, err
+	}
+	return withLog{data, log}, nil
+}
+
+// parts returns what the store and the long log each have to swap.
+func (r *replacement) parts() (state.Replacement, longlog.Replacement) {
+	swap := state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge}
+	logSwap := longlog.Replacement{Replica: inLongLog(&r.summary)}
+	if both, ok := r.data.(withLog); ok {
+		swap.Data, logSwap.Copy = both.Staged, both.log
+	}
+	return swap, logSwap
+}

@@ -1,0 +1,243 @@
+package longlog
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Entries that are applied again after a crash differ from the lost ones, so nothing stale may be left.
+func TestNoEntryIsLostOrStaleThroughCrashesCopiesAndNewGenerations(t *testing.T) {
+	for seed := range uint64(30) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		shards := []int{1, 3, 40, 400}[seed%4]
+		nodes := [2]*rig{newRig(t, shards), newRig(t, shards)}
+		for step := range uint64(200) {
+			i := dice.IntN(2)
+			r, shard := nodes[i], uint32(dice.IntN(min(shards, 20)))
+			work := func() {
+				for range dice.IntN(1 + dice.IntN(2*shards+5)) {
+					size := dice.IntN(100)
+					if dice.IntN(20*shards) == 0 {
+						size = dice.IntN(2 * blockSize)
+					}
+					r.apply(uint32(dice.IntN(1+dice.IntN(shards))), step, size)
+				}
+				r.Empty(r.missing(shard, 2+dice.Uint64N(r.replica(shard).Applied.Index), 1+dice.IntN(1000)), "seed %d", seed)
+			}
+			if work(); dice.IntN(4) == 0 {
+				r.fuse = dice.IntN(16)
+			}
+			var err error
+			switch dice.IntN(10) {
+			case 0, 1:
+				// The two nodes' entries differ, so the copy must not be taken for this replica's future.
+				if nodes[1-i].stored[shard].Generation != r.stored[shard].Generation {
+					err = r.copyFrom(nodes[1-i], shard)
+				} else {
+					err = r.copyFrom(r, shard)
+				}
+			case 2:
+				err = r.replace(Replacement{Replica: Replica{shard, step + 1, Mark{Index: 1}}}, nil)
+			default:
+				err = r.checkpoint(work)
+			}
+			if err != nil {
+				r.ErrorIs(err, errPower)
+				r.restart(dice.IntN(2) == 0)
+			}
+		}
+		for _, r := range nodes {
+			for shard := range uint32(shards) {
+				r.Empty(r.missing(shard, 2, math.MaxInt), "seed %d", seed)
+			}
+			r.Zero(r.Stats().Damaged)
+		}
+	}
+}
+
+func TestACursorIsToldWhyItGetsNothing(t *testing.T) {
+	r := newRig(t, 3)
+	r.fill(3, 0)
+	r.NoError(r.replace(Replacement{Replica: Replica{1, 7, Mark{Index: 1}}}, nil))
+	r.restart(false)
+	r.NoError(r.Replace([]Replacement{{Replica: Replica{Shard: 2}}}, func() error { return nil }))
+	for at, want := range map[Cursor]Run{
+		{Next: 0}:                          {Status: Gone, Last: 4, First: 2},
+		{Next: 9}:                          {Last: 4},
+		{Next: 5}:                          {Last: 4, Before: r.applied[0][2].mark()},
+		{Next: 5, Follows: 1}:              {Status: Rewound, Last: 4, Before: r.applied[0][2].mark()},
+		{Next: 3, Follows: 1}:              {Status: Rewound, Last: 4, Before: r.applied[0][0].mark()},
+		{Shard: 1, Next: 2}:                {Status: Rewound, Generation: 7, Last: 1},
+		{Shard: 1, Generation: 8, Next: 2}: {Status: Elsewhere},
+		{Shard: 2, Next: 2}:                {Status: Elsewhere},
+	} {
+		r.Equal(want, r.Read([]Cursor{at}, 1000)[0], "%+v", at)
+	}
+}
+
+func TestEntriesGoByAgeAndACopyMakesThemNoYounger(t *testing.T) {
+	r, other := newRig(t, 1), newRig(t, 1)
+	for range 10 {
+		r.fill(1, 0)
+		r.Advance(4*time.Hour, keep)
+	}
+	other.NoError(other.copyFrom(r, 0))
+	for _, r := range []*rig{r, other} {
+		r.Advance(7*time.Hour, keep)
+		for gone := range 11 {
+			r.NoError(r.Trim())
+			r.restart(false)
+			r.Len(r.missing(0, 2, 100), gone)
+			r.Advance(4*time.Hour, keep)
+		}
+		files, _ := r.sizes()
+		r.Len(files, 1, "only the manifest is left")
+		r.Zero(r.Stats().Bytes)
+	}
+}
+
+func TestTheLogKeepsToItsSize(t *testing.T) {
+	r, large := newRig(t, 2), newRig(t, 2)
+	r.maxBytes = 100_000
+	r.restart(false)
+	r.fill(100, 1000)
+	large.fill(300, 1000)
+	r.NoError(r.copyFrom(large, 1))
+	files, sum := r.sizes()
+	r.InDelta(95_000, sum-files["/log/manifest"], 5000)
+	r.EqualValues(sum-files["/log/manifest"], r.Stats().Bytes)
+	// A third of the room is taken by what the replaced replica left in the shared volumes.
+	for shard := range uint32(2) {
+		gone := r.missing(shard, 2, 100)
+		r.InDelta(30, len(r.applied[shard])-len(gone), 5, "the oldest go first, whichever series has them")
+		r.EqualValues(len(gone)+1, gone[len(gone)-1])
+	}
+}
+
+func TestTheLogGivesWayOnADiskThatFills(t *testing.T) {
+	r, large, others := newRig(t, 1), newRig(t, 1), int64(0)
+	r.usage = func() (vfs.DiskUsage, error) {
+		_, sum := r.sizes()
+		return vfs.DiskUsage{TotalBytes: 2 * minReserve, AvailBytes: uint64(minReserve + 200_000 - others - sum)}, nil
+	}
+	r.restart(false)
+	large.fill(500, 1000)
+	r.NoError(r.copyFrom(large, 0))
+	r.InDelta(180_000, r.Stats().Bytes, 20_000)
+	others = 150_000
+	r.fill(1, 1000)
+	r.Less(r.Stats().Bytes, uint64(50_000))
+	others = 250_000
+	r.fill(1, 1000)
+	r.Zero(r.Stats().Bytes)
+	others = 0
+	r.fill(5, 1000)
+	r.Len(r.missing(0, 2, 100), 502)
+}
+
+func TestDamageCostsAtMostAVolumeAndIsNeverSilent(t *testing.T) {
+	r := newRig(t, 2)
+	r.fill(9, 0)
+	files, _ := r.sizes()
+	for path, size := range files {
+		for offset := int64(0); offset < size; offset += 1 + size/200 {
+			r.flip(path, offset)
+			r.restart(false)
+			first, second := r.missing(0, 2, 1), r.missing(1, 2, math.MaxInt)
+			r.LessOrEqual(max(len(first), len(second)), 1)
+			r.Equal(path != "/log/manifest", len(first)+len(second) > 0, "%s at %d", path, offset)
+			r.Equal(path != "/log/manifest", r.Stats().Damaged > 0)
+			r.flip(path, offset)
+		}
+	}
+}
+
+func TestALogWithoutItsManifestStartsAfresh(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(3, 0)
+	r.flip("/log/manifest", 0)
+	r.flip("/log/manifest", manifestPage)
+	r.restart(false)
+	r.fill(1, 0)
+	r.Equal([]uint64{2, 3, 4}, r.missing(0, 2, 100))
+	files, _ := r.sizes()
+	r.Len(files, 2)
+}
+
+func TestACopyThatIsCutOrGarbledIsRefused(t *testing.T) {
+	r, other := newRig(t, 1), newRig(t, 1)
+	r.fill(3, 0)
+	whole := r.export(0).Bytes()
+	for i := range whole {
+		garbled := bytes.Clone(whole)
+		garbled[i] ^= 0x10
+		for _, stream := range [][]byte{whole[:i], garbled} {
+			_, err := other.Stage(bytes.NewReader(stream), r.replica(0))
+			r.Error(err)
+		}
+	}
+	files, _ := other.sizes()
+	r.Empty(files)
+}
+
+func TestAStartReadsNoMoreOfALongerLogAndASearchLittle(t *testing.T) {
+	r := newRig(t, 2)
+	reads := func(do func()) int {
+		before := r.reads
+		do()
+		return r.reads - before
+	}
+	r.fill(2, 0)
+	short := reads(func() { r.restart(false) })
+	for range 2000 {
+		r.apply(0, 1, 0)
+		r.NoError(r.checkpoint(func() {}))
+	}
+	r.fill(1, 0)
+	r.Equal(short, reads(func() { r.restart(false) }))
+	for _, at := range []Cursor{{Next: 1234}, {Shard: 1, Next: 4}} {
+		r.Less(reads(func() { r.Len(r.Read([]Cursor{at}, 1)[0].Entries, 1) }), 5*12)
+	}
+}
+
+func TestReadersRunBesideAppendsAndCheckpoints(t *testing.T) {
+	const last = 20_000
+	l, err := Open(Config{FS: vfs.NewMem(), Dir: "/log", MaxBytes: math.MaxUint64}, 1, []Replica{{Applied: Mark{Index: 1}}})
+	require.NoError(t, err)
+	var readers, job sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for at := (Cursor{Next: 2}); at.Next <= last && !t.Failed(); {
+				run := l.Read([]Cursor{at}, 100)[0]
+				if run.Status != Found {
+					t.Errorf("%+v gives %+v", at, run)
+				}
+				for _, e := range run.Entries {
+					if string(e.Writes()) != fmt.Sprint(at.Next) {
+						t.Errorf("entry %d is %q", at.Next, e.Writes())
+					}
+					at.Next, at.Follows = at.Next+1, e.Checksum()
+				}
+			}
+		})
+	}
+	for index := 2; index <= last; index++ {
+		if l.Append(0, 1, pb.EntryNormal, fmt.Append(nil, index)); index%100 == 0 {
+			job.Wait()
+			require.NoError(t, err)
+			finish := l.BeginCheckpoint()
+			job.Go(func() { err = finish() })
+		}
+	}
+	job.Wait()
+	readers.Wait()
+}
