@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"math"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 )
@@ -67,10 +66,12 @@ func (w *world) checkMayLack(m *machine, l *ledger, from, end uint64) {
 	if w.shape.retainedLog < roomyLog {
 		return
 	}
-	// A stopwatch runs with most clocks, which drift.
-	keep := w.layout().KeepLog*98/100 - 100*time.Millisecond
+	keep := w.layout().KeepLog
+	for _, layout := range w.layouts {
+		keep = min(keep, layout.KeepLog)
+	}
 	for index := from; index < end; index++ {
-		if e := l.entries[index]; e != nil && w.now-e.applied < keep {
+		if e := l.entries[index]; e != nil && w.mostCounted(w.now-e.applied) < keep {
 			w.violate(WholeLog, "the long log of %v lacks entry %d of shard %d, which is %v old", m, index, l.shard, w.now-e.applied)
 		} else if e != nil {
 			w.reach(LongLogAged)

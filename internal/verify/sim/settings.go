@@ -57,6 +57,7 @@ func (w *world) changeSetting() {
 		w.configure("replicas", fmt.Sprint(max(w.shape.replicas, min(pick(w.dice, 3, 3, 4, 5, 5), len(layout.Nodes)))))
 	default:
 		w.configure("keep-outcomes", fmt.Sprint(w.shape.window*pick[time.Duration](w.dice, 1, 2, 4, 100)))
+		w.configure("keep-log", fmt.Sprint(w.layout().KeepOutcomes))
 	}
 }
 
