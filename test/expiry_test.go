@@ -19,7 +19,7 @@ func expire(seconds int) op { return op{"expire": {"ttlSeconds": seconds}} }
 
 // inStore reports whether any of a node's tables has some bytes, and the tables' size.
 func inStore(t *testing.T, node *devcluster.Node, text string) (found bool, size int) {
-	tables, err := filepath.Glob(filepath.Join(node.Dir, "data", "store", "*.sst"))
+	tables, err := filepath.Glob(filepath.Join(node.Dir, "data", "store", "*.table"))
 	require.NoError(t, err)
 	for _, table := range tables {
 		data, err := os.ReadFile(table)

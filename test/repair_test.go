@@ -76,7 +76,7 @@ func (s stock) requireAllEvents() {
 
 // tablesOf returns the size of a node's tables, and the path of the largest.
 func tablesOf(node *devcluster.Node) (total int64, largest string) {
-	paths, _ := filepath.Glob(filepath.Join(node.Dir, "data", "store", "*.sst"))
+	paths, _ := filepath.Glob(filepath.Join(node.Dir, "data", "store", "*.table"))
 	var most int64
 	for _, path := range paths {
 		info, err := os.Stat(path)

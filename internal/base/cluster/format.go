@@ -40,6 +40,7 @@ var revisions = [...]string{
 	"a write may be strict, a look-up may trace, and a shard notes the last follow-up that outlived its write",
 	"a backup has workers, sections of runs, recaps and a key",
 	"a node keeps a long log, which follows each snapshot, and a refused append gives its sender's commit index",
+	"the store keeps its own tables, and a snapshot has events beside their records",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"bytes"
-	"cmp"
-)
+import "bytes"
 
-// CompareKeys is the order in which every store scans a shard's records: shorter keys come first.
-func CompareKeys(a, b []byte) int { return cmp.Or(len(a)-len(b), bytes.Compare(a, b)) }
+// CompareKeys is the order in which every store scans a shard's records.
+func CompareKeys(a, b []byte) int { return bytes.Compare(a, b) }

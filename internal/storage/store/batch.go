@@ -5,27 +5,16 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// A batch turns buffered writes into the tables of one epoch.
+// A batch turns buffered writes into two segments: one of heads and events, and one of completion records.
 type batch struct {
-	epoch   uint64
-	lists   *tableWriter
-	heads   headWriter
-	texts   *segmentWriter
-	records recordWriter
-	// garbage takes cuts and litter.
-	garbage *tableWriter
-	// deadlines are the present slot's.
-	deadlines edits
-
-	// view is the one that the batch follows, and iter is on it.
+	rows    *rowWriter
+	records *recordWriter
+	// view has all that the batch's slots held before.
 	view *view
-	iter *pebble.Iterator
 
 	// pause, if set, is called every so often with about how many bytes of writes are done.
 	pause            func(done int)
@@ -33,10 +22,8 @@ type batch struct {
 	// upcoming are the next slot's chunks, which are fetched while this one is worked on.
 	upcoming []chunk
 
-	// The slot being written, and its open pack of texts.
-	slot       slot
-	pack       []byte
-	packNumber uint64
+	// slot is the one being written.
+	slot slot
 
 	// The slot's writes by number: where they are, and the first ones decoded.
 	places            []place
@@ -44,38 +31,22 @@ type batch struct {
 	decoded, meanSize int
 
 	// Scratch space.
-	byKey, byClient sorter
-	byField         sorter
-	events          []event
-	drops           []drop
-	stretches       []stretch
-	key, value      []byte
-	latest          fold
+	byKey, byClient     sorter
+	byField             sorter
+	events, spareEvents []event
+	drops               []drop
+	latest              fold
 }
 
-// newBatch is called in a new epoch. The batch must be ended.
-func (s *Store) newBatch() (*batch, error) {
-	v, iter, err := s.pinned()
-	if err != nil {
-		return nil, err
+// newBatch returns a batch, which must be ended.
+func (s *Store) newBatch() *batch {
+	return &batch{
+		rows:    s.newRowWriter(topLevel),
+		records: s.newRecordWriter(),
+		view:    s.current(),
+		decoded: s.sizes.decoded,
+		byKey:   sorter{bytewise: true},
 	}
-	b := &batch{
-		epoch:      s.epoch,
-		decoded:    s.sizes.decoded,
-		packNumber: v.nextPack,
-		view:       v,
-		iter:       iter,
-		garbage:    s.newTableWriter(kindHole),
-		lists:      s.newTableWriter(kindList),
-		heads:      headWriter{segmentWriter: s.newSegmentWriter(kindHeads, s.epoch, s.epoch)},
-		texts:      s.newSegmentWriter(kindTexts, s.epoch, s.epoch),
-		records:    recordWriter{segmentWriter: s.newSegmentWriter(kindRecords, s.epoch, s.epoch)},
-	}
-	b.heads.filter.hashes = s.spareHashes
-	b.heads.forMerging()
-	b.records.forMerging()
-	b.texts.plainTables = &s.plainTexts
-	return b, nil
 }
 
 // add writes what one slot has buffered. Slots must come in rising order.
@@ -87,7 +58,6 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		w := b.read(chunks, number)
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
-	var move firstMove
 	var erased bool
 	b.byKey.each(func(number int, last bool) {
 		w := b.read(chunks, number)
@@ -96,22 +66,15 @@ func (b *batch) add(slot slot, chunks []chunk) {
 			b.upcoming = b.upcoming[1:]
 		}
 		b.latest.add(w.Head)
-		move.note(w)
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], b.drops[:0]
 		}
 		b.gatherEvents(w)
 		if last {
-			if move.seen {
-				b.relist(w.Key, w.Head, move)
-			}
-			cuts := (erased || len(b.drops) > 0) && b.addCuts(w.Key, erased)
-			b.addHead(w.Key, b.latest.take(), b.packEvents(), cuts)
-			move, erased = firstMove{}, false
+			b.addRow(&head{point{slot, w.Key}, b.latest.take()}, erased)
+			erased = false
 		}
 	})
-	b.endPack()
-	b.deadlines.flush(b.lists)
 	b.mayPause()
 }
 
@@ -196,94 +159,75 @@ func (b *batch) mayPause() {
 	}
 }
 
-// packEvents packs the events gathered for one key, and returns where they went.
-func (b *batch) packEvents() []stretch {
-	b.stretches = b.stretches[:0]
-	if slices.IsSortedFunc(b.events, func(a, b event) int { return compareNames(a.field, b.field) }) {
-		for i := range b.events {
-			b.packEvent(&b.events[i])
+// addRow writes a record's head with what was gathered for it. An empty head is written only to hide older ones.
+func (b *batch) addRow(h *head, erased bool) {
+	var cuts cuts
+	if erased = erased || len(h.value) == 0; erased || len(b.drops) > 0 {
+		if cuts = b.applyDrops().cuts(); erased {
+			cuts = erasure
 		}
-	} else {
-		// A stable sort in place would move each of a hot record's events hundreds of times.
-		b.byField.reset()
-		for i := range b.events {
-			b.byField.add(b.events[i].field, i)
+		if len(b.view.mayHave(h.point)) == 0 {
+			cuts = nil
 		}
-		b.byField.each(func(i int, _ bool) { b.packEvent(&b.events[i]) })
+	}
+	if len(h.value) > 0 || len(cuts) > 0 {
+		b.rows.addHead(h, cuts)
+		b.addEvents()
 	}
 	b.events = b.events[:0]
-	return b.stretches
 }
 
-func (b *batch) packEvent(e *event) {
-	if len(b.pack) >= b.texts.sizes.pack {
-		b.endPack()
+// addEvents writes the gathered events in order of field and position.
+func (b *batch) addEvents() {
+	if !ascend(b.events) {
+		b.sortEvents()
 	}
-	if n := len(b.stretches); n > 0 && b.extends(&b.stretches[n-1], e) {
-		b.stretches[n-1].count++
-	} else {
-		b.stretches = append(b.stretches, stretch{e.field, e.position, 1, b.epoch, b.packNumber, uint64(len(b.pack))})
-	}
-	b.pack = e.appendTo(b.pack)
-}
-
-func (b *batch) extends(s *stretch, e *event) bool {
-	return s.pack == b.packNumber && s.last() != earlyEvents && s.last()+1 == e.position && bytes.Equal(s.field, e.field)
-}
-
-func (b *batch) endPack() {
-	if len(b.pack) > 0 {
-		b.setTexts(b.packNumber, b.pack)
-		b.pack = b.pack[:0]
-		b.packNumber++
+	for i := range b.events {
+		b.rows.addEvent(&b.events[i])
 	}
 }
 
-func (b *batch) setTexts(number uint64, pack []byte) {
-	b.key = textsKey(b.key[:0], b.epoch, b.slot, number)
-	b.texts.set(b.key, pack)
-	b.texts.count(sample{b.slot, neverExpires}, len(pack))
+func compareEvents(a, b *event) int {
+	return cmp.Or(compareNames(a.field, b.field), cmp.Compare(a.position, b.position))
 }
 
-// addHead writes even an empty head for a record that has cuts, to hide the older ones.
-func (b *batch) addHead(key, value []byte, stretches []stretch, cuts bool) {
-	b.value = b.value[:0]
-	for i := range stretches {
-		if s := &stretches[i]; s.first <= earlyEvents {
-			b.value = s.appendTo(b.value)
+func ascend(events []event) bool {
+	for i := 1; i < len(events); i++ {
+		if compareEvents(&events[i-1], &events[i]) >= 0 {
+			return false
 		}
 	}
-	if h := (head{slot: b.slot, key: key, value: value, stretches: b.value}); cuts || !h.empty() {
-		b.heads.add(&h)
-	}
-	b.addLate(key, stretches)
+	return true
 }
 
-// addLate lists the stretches of late events. A table takes keys in order, and each only once.
-func (b *batch) addLate(key []byte, stretches []stretch) {
-	// Positions go back in a history whose head has lost a write, so stretches may be out of order, or end together.
-	late := slices.DeleteFunc(stretches, func(s stretch) bool { return s.first <= earlyEvents })
-	inOrder := func(a, b stretch) int { return cmp.Or(compareNames(a.field, b.field), cmp.Compare(a.last(), b.last())) }
-	slices.SortFunc(late, inOrder)
-	for len(late) > 0 {
-		s := late[0]
-		b.key, b.value = stretchKey(b.key[:0], b.slot, key, s.field, s.last()), b.value[:0]
-		for ; len(late) > 0 && inOrder(late[0], s) == 0; late = late[1:] {
-			b.value = late[0].appendTo(b.value)
-		}
-		b.lists.extend(b.key, b.value)
+func (b *batch) sortEvents() {
+	// A stable sort in place would move each of a hot record's events hundreds of times.
+	b.byField.reset()
+	for i := range b.events {
+		b.byField.add(b.events[i].field, i)
 	}
+	sorted := b.spareEvents[:0]
+	b.byField.each(func(i int, _ bool) { sorted = append(sorted, b.events[i]) })
+	if b.events, b.spareEvents = sorted, b.events; ascend(sorted) {
+		return
+	}
+	// Positions go back in a history whose head has lost a write. The later event counts.
+	slices.Reverse(sorted)
+	slices.SortStableFunc(sorted, func(a, b event) int { return compareEvents(&a, &b) })
+	b.events = slices.CompactFunc(sorted, func(a, b event) bool { return a.position == b.position && bytes.Equal(a.field, b.field) })
 }
 
-// end adds the batch's segments to the view that will follow it, and returns its tables.
-func (b *batch) end(next *view) []*tableWriter {
-	next.nextPack = b.packNumber
-	b.heads.close()
-	b.heads.store.spareHashes = b.heads.filter.hashes
-	next.heads = append(next.heads, b.heads.end()...)
-	b.records.flush()
-	next.records = append(next.records, b.records.end()...)
-	next.texts = append(next.texts, b.texts.end()...)
-	b.garbage.fail(b.iter.Close())
-	return []*tableWriter{b.garbage, b.lists, b.heads.tableWriter, b.records.tableWriter, b.texts.tableWriter}
+// end returns the batch's segments.
+func (b *batch) end() ([]*segment, error) {
+	rows, err := b.rows.end()
+	if err != nil {
+		b.records.abort()
+		return nil, err
+	}
+	records, err := b.records.end()
+	if err != nil {
+		b.records.store.abandon(rows)
+		return nil, err
+	}
+	return append(rows, records...), nil
 }

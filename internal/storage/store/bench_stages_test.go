@@ -21,9 +21,8 @@ func BenchmarkStages(b *testing.B) {
 	const writes, hot = 300_000, 1000
 	disk := &countingFS{FS: vfs.Default}
 	s := newStore(Config{FS: disk, Dir: b.TempDir(), CacheSize: 64 << 20})
-	_, err := s.open()
+	err := s.open()
 	require.NoError(b, err)
-	s.stop = func() {}
 	defer s.Close()
 	go func() { _ = hugepage.Collapse(b.Context(), &hugepage.Heap{}, func() bool { return false }) }()
 

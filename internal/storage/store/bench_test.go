@@ -32,12 +32,7 @@ const (
 // over the second half of the writes, less the CPU that making them takes.
 //
 //	go test ./internal/storage/store -run '^$' -bench StandardLoad -benchtime 30000000x -timeout 1h
-func BenchmarkStandardLoad(b *testing.B) { benchmarkLoad(b, 0) }
-
-// BenchmarkLongHistories starts each history past its early events, which gives Pebble's compactions work.
-func BenchmarkLongHistories(b *testing.B) { benchmarkLoad(b, earlyEvents) }
-
-func benchmarkLoad(b *testing.B, firstLength uint32) {
+func BenchmarkStandardLoad(b *testing.B) {
 	if b.N < 1000 {
 		return
 	}
@@ -53,7 +48,6 @@ func benchmarkLoad(b *testing.B, firstLength uint32) {
 	making := cpuTime() - start
 
 	load := newStandardLoad(b.N)
-	load.firstLength = firstLength
 	load.run(b, s, b.N/2)
 	start, written, began := cpuTime(), disk.written.Load(), time.Now()
 	peak := watchCores()
@@ -66,9 +60,7 @@ func benchmarkLoad(b *testing.B, firstLength uint32) {
 	b.ReportMetric(float64(stats.HeadBytes+stats.EventBytes+stats.RecordBytes)/float64(b.N), "kept-B/write")
 	b.ReportMetric(float64(stats.CompactionDebt>>20), "debt-MiB")
 	b.ReportMetric(0, "ns/op")
-	if firstLength == 0 {
-		load.read(b, s)
-	}
+	load.read(b, s)
 }
 
 // watchCores samples the process's use of cores every 50 ms, until it is asked for the 99th percentile.
@@ -102,8 +94,7 @@ type standardLoad struct {
 	spread  int
 	clients [][]byte
 	// lengths has the length of each parcel's history.
-	lengths     []uint32
-	firstLength uint32
+	lengths []uint32
 	// samples are every thousandth write.
 	samples []benchSample
 
@@ -165,7 +156,7 @@ func (l *standardLoad) add() {
 func (l *standardLoad) scan(newParcel bool) {
 	parcel := len(l.lengths) - 1 - l.random.IntN(min(len(l.lengths), l.spread))
 	if newParcel {
-		parcel, l.lengths = len(l.lengths), append(l.lengths, l.firstLength)
+		parcel, l.lengths = len(l.lengths), append(l.lengths, 0)
 	}
 	l.lengths[parcel]++
 	w, length := &l.write, l.lengths[parcel]

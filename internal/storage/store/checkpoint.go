@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -23,44 +22,56 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 		summaries[summary.Shard] = summary
 	}
 	return func() error {
-		return s.inNewEpoch(func(next *view) error {
-			next.replayFrom = c.ReplayFrom
-			return s.checkpoint(frozen, next, summaries)
-		})
+		if s.failure.check() == nil {
+			s.failure.report(s.checkpoint(frozen, c.ReplayFrom, summaries))
+		}
+		return s.failure.check()
 	}
 }
 
-func (s *Store) checkpoint(frozen *tape, next *view, summaries map[uint32]state.Summary) error {
-	shards := frozen.shards()
-	// Shards are written in the order of their slots. If that goes track by track, few pages of memory are in use at a time.
-	all := slices.AppendSeq(slices.Clone(shards), maps.Keys(summaries))
-	slices.SortFunc(all, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%tracks, b%tracks), cmp.Compare(a, b)) })
-	for _, shard := range all {
-		if _, ok := next.shards[shard]; !ok {
-			next.shards[shard] = tenancy{slot: s.slots.allocate()}
-		}
-	}
-	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(next.shards[a].slot, next.shards[b].slot) })
-
-	b, err := s.newBatch()
-	if err != nil {
-		return err
-	}
-	s.addTape(b, frozen, shards, next)
-	paths, err := closeTables(append(b.end(next), s.writeNotes(next, summaries))...)
+func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32]state.Summary) error {
+	shards, b := frozen.shards(), s.newBatch()
+	tenancies := s.tenancies(b.view, shards, summaries)
+	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(tenancies[a].slot, tenancies[b].slot) })
+	s.addTape(b, frozen, shards, tenancies)
+	added, err := b.end()
 	if err := cmp.Or(err, s.interleave()); err != nil {
 		return err
 	}
-	err = s.exclusively(func() error { return s.commit(paths, next, func() { s.frozen = newTape() }) })
+	maps.DeleteFunc(tenancies, func(shard uint32, t tenancy) bool { return t == b.view.shards[shard] })
+	err = s.exclusively(func() error {
+		return s.confirm(&edit{added: s.asNewest(added), shards: tenancies, replayFrom: &replayFrom, dropBuffers: func() { s.frozen = newTape() }})
+	})
 	if err != nil {
 		return err
 	}
+	s.agendas.follow(frozen)
 	frozen.release()
-	return s.mark.advance(s.epoch)
+	return nil
+}
+
+// tenancies returns those that a checkpoint leaves its shards with. It gives a slot to each that has none.
+func (s *Store) tenancies(v *view, written []uint32, summaries map[uint32]state.Summary) map[uint32]tenancy {
+	// Shards are written in the order of their slots. If that goes track by track, few pages of memory are in use at a time.
+	all := slices.AppendSeq(slices.Clone(written), maps.Keys(summaries))
+	slices.SortFunc(all, func(a, b uint32) int { return cmp.Or(cmp.Compare(a%tracks, b%tracks), cmp.Compare(a, b)) })
+	all = slices.Compact(all)
+	tenancies := make(map[uint32]tenancy, len(all))
+	for _, shard := range all {
+		t, ok := v.shards[shard]
+		if !ok {
+			t.slot = s.slots.allocate()
+		}
+		if summary, ok := summaries[shard]; ok {
+			t = t.with(summary)
+		}
+		tenancies[shard] = t
+	}
+	return tenancies
 }
 
 // addTape rests now and then, if it is well ahead of the next checkpoint and no snapshot waits for it to end.
-func (s *Store) addTape(b *batch, frozen *tape, shards []uint32, next *view) {
+func (s *Store) addTape(b *batch, frozen *tape, shards []uint32, tenancies map[uint32]tenancy) {
 	pace := pacer{time.Now()}
 	b.pause = func(done int) {
 		if pace.due() && s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged() {
@@ -77,76 +88,42 @@ func (s *Store) addTape(b *batch, frozen *tape, shards []uint32, next *view) {
 			upcoming = frozen.backlog(shards[i+1]).appendChunks(upcoming)
 		}
 		b.upcoming = upcoming
-		b.add(next.shards[shard].slot, chunks)
+		b.add(tenancies[shard].slot, chunks)
 	}
 }
 
 // Replace implements state.Store. The slots that it leaves are tidied away later.
 func (s *Store) Replace(replacements []state.Replacement) error {
-	return s.inNewEpoch(func(next *view) error {
-		// The tidier must not look between a slot's claim and its commit, when nothing shows it to be in use.
-		return s.exclusively(func() error { return s.replace(replacements, next) })
-	})
+	// The tidier must not look between a slot's claim and its commit, when nothing shows it to be in use.
+	return s.exclusively(func() error { return s.replace(replacements) })
 }
 
-func (s *Store) replace(replacements []state.Replacement, next *view) error {
-	summaries := map[uint32]state.Summary{}
-	var purged []slot
+func (s *Store) replace(replacements []state.Replacement) error {
+	tenancies := map[uint32]tenancy{}
 	for _, replacement := range replacements {
 		shard := replacement.Summary.Shard
-		summaries[shard] = replacement.Summary
-		if old, ok := s.view.shards[shard]; ok && replacement.Purge {
-			purged = append(purged, old.slot)
+		if old, ok := s.view.shards[shard]; ok {
+			s.slots.leave(old.slot)
 		}
+		var t tenancy
 		if replacement.Data == nil {
-			next.shards[shard] = tenancy{slot: s.slots.allocate()}
-			continue
+			t.slot = s.slots.allocate()
+		} else {
+			t.slot = replacement.Data.(*staged).slot
+			if err := s.slots.claim(t.slot); err != nil {
+				return err
+			}
 		}
-		data := replacement.Data.(*staged)
-		if err := s.slots.claim(data.slot); err != nil {
-			return err
-		}
-		next.shards[shard] = tenancy{slot: data.slot}
+		tenancies[shard] = t.with(replacement.Summary)
 	}
-	garbage, litter := s.newTableWriter(kindHole), s.litterSlots(purged)
-	litter.flush(garbage)
-	paths, err := closeTables(garbage, s.writeNotes(next, summaries))
-	if err != nil {
-		return err
-	}
-	err = s.commit(paths, next, func() {
-		for shard := range summaries {
+	err := s.confirm(&edit{shards: tenancies, dropBuffers: func() {
+		for shard := range tenancies {
 			s.active.Load().drop(shard)
+			s.agendas.drop(shard)
 		}
-	})
+	}})
 	if err != nil {
 		return err
 	}
-	s.slots.vacated.Store(true)
-	if err := s.mark.advance(s.epoch); err != nil {
-		return err
-	}
-	return s.forgetSalvaged(next)
-}
-
-// writeNotes writes what load needs to rebuild next, once next has taken in the summaries.
-func (s *Store) writeNotes(next *view, summaries map[uint32]state.Summary) *tableWriter {
-	w := s.newTableWriter(kindProgress)
-	progress := codec.AppendUint(codec.AppendUint(nil, s.epoch), s.slots.lastAllocated())
-	w.set([]byte{kindProgress}, codec.AppendUint(codec.AppendUint(progress, next.replayFrom), next.nextPack))
-	shards, before := slices.Sorted(maps.Keys(next.shards)), s.current()
-	for _, shard := range shards {
-		if t := next.shards[shard]; t.slot != before.shards[shard].slot {
-			w.set(shardKey(kindSlot, shard), t.encode())
-		}
-	}
-	for _, shard := range shards {
-		if summary, ok := summaries[shard]; ok {
-			t := next.shards[shard]
-			t.keptFrom = summary.KeptFrom
-			next.shards[shard] = t
-			w.set(shardKey(kindSummary, shard), codec.AppendBytes(codec.AppendUint(nil, summary.KeptFrom), summary.Data))
-		}
-	}
-	return w
+	return s.forgetSalvaged()
 }

@@ -1,124 +1,206 @@
 package store
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
-const (
-	// fanIn is how many segments of records or texts are merged at once.
-	fanIn = 16
-	// A merge must make each of its segments part of one this many times
-	// larger, so a byte is merged only a few times in its life.
-	minGrowth = 8
-	// The oldest heads are merged sooner, since all the others may be overwrites of them.
-	oldestHeadsGrowth = 3
-	// Until texts have this many segments, only small ones are worth copying.
-	manyTexts = 1024
-)
-
-// chores returns the rewrites that are due among the segments after an epoch, smallest first.
-func (s *Store) chores(v *survey, after uint64) [][]*segment {
-	newer := func(segments []*segment) []*segment {
-		at, _ := slices.BinarySearchFunc(segments, after+1, func(s *segment, epoch uint64) int { return cmp.Compare(s.first, epoch) })
-		return segments[at:]
-	}
-	heads, records, texts := newer(v.heads), newer(v.records), newer(v.texts)
-	maxTexts := s.sizes.maxTextSegment
-	if len(v.texts) < s.sizes.manyTexts {
-		maxTexts /= fanIn
-	}
-	chores := slices.Concat(
-		wasteful(heads, v), s.headMerges(heads, len(heads) == len(v.heads)),
-		wasteful(records, v), s.merges(records, s.sizes.maxRecordSegment),
-		wasteful(texts, v), s.merges(texts, maxTexts))
-	chores = slices.DeleteFunc(chores, func(inputs []*segment) bool { return inputs[0].isPutOff() })
-	slices.SortStableFunc(chores, func(a, b []*segment) int { return cmp.Compare(totalSize(a), totalSize(b)) })
-	return chores
+// A chore replaces some segments by new ones that have what is live in them.
+type chore struct {
+	// inputs are neighbours in age, oldest first.
+	inputs []*segment
+	span
+	// level is that of the output. If the inputs are on another, the output is the newest there.
+	level int
+	// piece is the weight of each new segment, or 0 if there is to be only one.
+	piece int
+	// purges is set if the chore is done for the sake of an erasure.
+	purges bool
+	// survey is that in which the chore was found.
+	*survey
 }
 
-// lateness counts chores. A merge of heads takes in whatever has piled up, and counts for that much.
-func lateness(chores [][]*segment) int {
-	count := len(chores)
-	for _, inputs := range chores {
-		if inputs[0].kind == kindHeads {
-			count += max(len(inputs)/minGrowth-1, 0)
-		}
-	}
-	return count
+func (c *chore) inPlace() bool { return c.inputs[0].level == c.level }
+
+// A survey is the store as the tidier sees it at one moment, with the chores that are due, most pressing first.
+type survey struct {
+	*view
+	sizes  *sizes
+	live   *liveSlots
+	chores []*chore
+	// landings are where chores that run, or wait to, will add to the bottom level.
+	landings []span
+	// urgency says how far the tidier is behind. The higher it is, the less it rests.
+	urgency int
 }
 
-// wasteful returns the segments to rewrite for their garbage. Half garbage is
-// enough once the disk is a third garbage. Until then it is cheaper to wait:
-// a segment of records will soon have expired altogether.
-func wasteful(segments []*segment, v *survey) (chores [][]*segment) {
-	shares, garbage := make([]float64, len(segments)), 0.0
-	for i, segment := range segments {
-		shares[i] = segment.garbageShare(v)
-		garbage += shares[i] * float64(segment.size)
-	}
-	enough := 0.9
-	if 3*garbage >= float64(totalSize(segments)) {
-		enough = 0.5
-	}
-	for i, share := range shares {
-		if share >= enough {
-			chores = append(chores, segments[i:i+1])
-		}
-	}
-	return chores
+func (v *survey) add(inputs []*segment, level, piece int) {
+	v.chores = append(v.chores, &chore{inputs: inputs, span: hull(inputs), level: level, piece: piece, survey: v})
 }
 
-// enoughVacated bounds the cost of getting a byte back, at the copying of nine others.
-const enoughVacated = 0.1
+// addAlone has one segment rewritten for its garbage.
+func (v *survey) addAlone(s *segment) {
+	if !s.taken() {
+		v.add([]*segment{s}, s.level, 0)
+	}
+}
 
-// mostVacated returns the segment to rewrite for the shards that have left, if there is
-// one. Unlike expired records, that garbage will not grow into more by waiting.
-func mostVacated(v *survey) (found []*segment) {
-	most := enoughVacated
-	for _, kind := range segmentKinds {
-		segments := *v.segments(kind)
-		for i, segment := range segments {
-			if share := segment.vacatedShare(v); share >= most && !segment.isPutOff() {
-				found, most = segments[i:i+1], share
+// planMerges keeps the segments over each key few. It goes from the top down, so that landings are known in time.
+func (v *survey) planMerges() {
+	for level, cells := range v.levels {
+		for _, c := range cells {
+			if len(c.segments) == 1 {
+				continue
 			}
+			if newer, all := v.due(c); all {
+				v.urgency = max(v.urgency, v.excess(c))
+				v.addCell(c)
+			} else if newer != nil {
+				v.add(newer, level, 0)
+			} else if c.segments[0].busy {
+				v.urgency = max(v.urgency, v.excess(c))
+			}
+		}
+		if level == topLevel {
+			v.planRecords()
+		}
+	}
+	v.urgency = max(v.urgency, min(len(v.chores)/v.sizes.spread, maxUrgency/2))
+}
+
+// due reports whether all of a cell is to be merged, or else which of its newer segments.
+func (v *survey) due(c *cell) (newer []*segment, all bool) {
+	free, weight, heaviest := c.segments, 0, 0
+	for i, s := range c.segments {
+		if weight, heaviest = weight+s.weight(), max(heaviest, s.weight()); s.taken() {
+			free = c.segments[i+1:]
+		}
+	}
+	newer = v.outgrown(free)
+	large := totalWeight(newer) >= max(v.sizes.fullCell()/3, v.sizes.bottomSegment())
+	if len(free) < len(c.segments) {
+		if large {
+			return nil, false
+		}
+		return newer, false
+	}
+	// No record is split, so one with a huge history makes a huge segment. That is merged only when it would double.
+	full := (large || weight >= v.sizes.fullCell()) && weight >= 2*heaviest
+	return newer, full || c.segments[0].level == bottomLevel && v.overwritten(c)
+}
+
+// outgrown returns the oldest segment that the newer ones have outgrown, with all of those.
+// That keeps segments few whatever their sizes, and copies a byte only when its segment grows manyfold.
+func (v *survey) outgrown(segments []*segment) (found []*segment) {
+	total := 0
+	for i, s := range slices.Backward(segments) {
+		weight := max(s.weight(), v.sizes.minSegment)
+		if total += weight; total >= v.sizes.spread*weight {
+			found = segments[i:]
 		}
 	}
 	return found
 }
 
-// merges returns runs of neighbours that are worth merging.
-func (s *Store) merges(segments []*segment, maxSize int) (chores [][]*segment) {
-	fanIn, minGrowth := s.sizes.fanIn, s.sizes.minGrowth
-	for len(segments) >= fanIn {
-		total, largest := 0, 0
-		for _, segment := range segments[:fanIn] {
-			size := max(segment.size, s.sizes.minSegment)
-			total, largest = total+size, max(largest, size)
-		}
-		if total <= maxSize && total >= minGrowth*largest {
-			chores = append(chores, segments[:fanIn])
-			segments = segments[fanIn:]
-		} else {
-			segments = segments[1:]
-		}
+// overwritten reports whether two thirds of a cell may be heads that later ones have replaced.
+func (v *survey) overwritten(c *cell) bool {
+	heads, size := 0, max(c.segments[0].size, v.sizes.minSegment)
+	for _, s := range c.segments[1:] {
+		heads, size = heads+s.mainSize, size+s.size
 	}
-	return chores
+	return 3*heads >= 2*size
 }
 
-// headMerges merges the oldest segment that the newer ones have outgrown with all
-// of those. Heads never expire, and this keeps their segments few whatever their sizes.
-func (s *Store) headMerges(segments []*segment, hasOldest bool) (chores [][]*segment) {
-	total := 0
-	for i := len(segments) - 1; i >= 0; i-- {
-		size, growth := max(segments[i].size, s.sizes.minSegment), s.sizes.minGrowth
-		if i == 0 && hasOldest {
-			growth = min(growth, oldestHeadsGrowth)
+// excess is 0 for a cell that has just filled, and overfull for one that must get no more.
+func (v *survey) excess(c *cell) int {
+	full, spread := v.sizes.fullCell(), v.sizes.spread
+	return max(2*overfull*(totalWeight(c.segments)-full)/full, overfull*(len(c.segments)-2*spread)/spread, 0)
+}
+
+const overfull = 3
+
+// addCell has a cell merged into the level below it, or split if it is on the bottom.
+//
+// A segment that landed on a cell while that was being split would join the parts again. So the two take
+// turns. Landings go first, as more cells wait behind them, unless that would let a cell grow without bound.
+func (v *survey) addCell(c *cell) {
+	if slices.ContainsFunc(c.segments, (*segment).taken) {
+		return
+	}
+	if c.segments[0].level == bottomLevel {
+		if v.mustSplit(c) || !slices.ContainsFunc(v.landings, c.overlaps) {
+			v.add(c.segments, bottomLevel, v.sizes.bottomSegment())
 		}
-		total += size
-		if total >= growth*size && !segments[i].isPutOff() {
-			chores = [][]*segment{segments[i:]}
+		return
+	}
+	count, weight := 0, 0
+	for ; count < len(c.segments) && 2*weight < 3*v.sizes.fullCell(); count++ {
+		weight += c.segments[count].weight()
+	}
+	inputs := c.segments[:count]
+	if level := v.below(c); level < bottomLevel {
+		v.add(inputs, level, min(max(weight/v.sizes.spread, v.sizes.segment/8), v.sizes.segment))
+		return
+	}
+	v.landings = append(v.landings, c.span)
+	if !slices.ContainsFunc(v.levels[bottomLevel].within(c.span), func(c *cell) bool { return c.segments[0].busy || v.mustSplit(c) }) {
+		v.add(inputs, bottomLevel, v.sizes.bottomSegment())
+	}
+}
+
+func (v *survey) mustSplit(c *cell) bool {
+	_, all := v.due(c)
+	return all && v.excess(c) >= overfull
+}
+
+// below returns the level that a cell is merged into: the next that has anything under it, or a level
+// before that, if it would otherwise be spread too thinly. That is how the tree gets deeper.
+func (v *survey) below(c *cell) int {
+	next := c.segments[0].level + 1
+	for level := next; level <= bottomLevel; level++ {
+		if cells := len(v.levels[level].within(c.span)); cells > 2*v.sizes.spread {
+			return next
+		} else if cells > 0 {
+			return level
 		}
 	}
-	return chores
+	return bottomLevel
+}
+
+// planJoins merges runs of bottom cells that have shrunk, or were always small.
+func (v *survey) planJoins() {
+	var run []*segment
+	weight, cells := 0, 0
+	for _, c := range v.levels[bottomLevel] {
+		if weight += totalWeight(c.segments); weight > v.sizes.segment || slices.ContainsFunc(c.segments, (*segment).taken) {
+			run, weight, cells = run[:0], 0, 0
+			continue
+		}
+		if run, cells = append(run, c.segments...), cells+1; cells >= v.sizes.spread {
+			all := hull(run)
+			if !slices.ContainsFunc(v.landings, all.overlaps) && !anyBetween(v.live.staged, all.start.slot, all.end.slot) {
+				sortByAge(run)
+				v.add(run, bottomLevel, 0)
+			}
+			run, weight, cells = nil, 0, 0
+		}
+	}
+}
+
+// planRecords merges runs of segments of completion records, which keeps Find short.
+func (v *survey) planRecords() {
+	fanIn, limit := v.sizes.fanIn, 4*v.sizes.fullCell()
+	for rest := v.records; len(rest) > 1; {
+		count, total, largest, capped := 0, 0, 0, false
+		for ; count < min(fanIn, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {
+			size := max(rest[count].size, v.sizes.minSegment)
+			if capped = total+size > limit; capped {
+				break
+			}
+			total, largest = total+size, max(largest, size)
+		}
+		if count == fanIn && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
+			v.add(rest[:count], recordsLevel, 0)
+			rest = rest[count:]
+		} else {
+			rest = rest[1:]
+		}
+	}
 }

@@ -1,9 +1,19 @@
 package store
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // drops has, for some of a record's histories, the position below which the events on the disk go.
 type drops map[string]uint64
+
+func (d drops) cuts() (list cuts) {
+	for _, field := range slices.Sorted(maps.Keys(d)) {
+		list = append(list, cut{field, d[field]})
+	}
+	return list
+}
 
 // A drop is an entry.Drop of the record whose events are being gathered. It follows so many of them.
 type drop struct {

@@ -23,7 +23,7 @@ func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
 	}
 	n := uint64(0)
 	for _, text := range []string{early, late, kept} {
-		for range earlyEvents {
+		for range manyEvents {
 			n++
 			apply(entry.Event{Field: []byte("field"), Position: n, Text: []byte(text)})
 		}
@@ -31,7 +31,7 @@ func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
 	}
 	require.True(t, onDisk(t, disk, early) && onDisk(t, disk, late))
 
-	const first = 2*earlyEvents + 1
+	const first = 2*manyEvents + 1
 	apply(entry.Drop([]byte("field"), first))
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	requireGone(t, disk, early)
@@ -39,7 +39,7 @@ func TestTrimmedEventsLeaveTheDisk(t *testing.T) {
 
 	page, err := s.Events(0, "key", "field", first, n)
 	require.NoError(t, err)
-	require.Len(t, page, earlyEvents)
+	require.Len(t, page, manyEvents)
 	require.Equal(t, kept, page[0].Event)
 	for _, gone := range []uint64{1, first - 1} {
 		_, err = s.Events(0, "key", "field", gone, n)

@@ -15,7 +15,7 @@ import (
 // The erased record shares its packs and tables with one that stays, and the store restarts before it purges.
 func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 	t.Parallel()
-	const events = 2 * earlyEvents
+	const events = 2 * manyEvents
 	disk := newMemDisk()
 	config := testConfig(disk)
 	config.sizes = &defaultSizes
@@ -28,7 +28,7 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 			Key: []byte("doomed"), Head: []byte("Zq8vXw2J"),
 			Events: []entry.Event{{Field: []byte("field"), Position: n, Text: []byte("Rk5mPb7Y")}},
 		})
-		if n%earlyEvents == 0 {
+		if n%manyEvents == 0 {
 			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 		}
 	}
@@ -44,12 +44,8 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 	defer s.Close()
 	requireGone(t, disk, "Zq8vXw2J")
 	requireGone(t, disk, "Rk5mPb7Y")
-	require.Eventually(t, func() bool {
-		r, err := s.read(0)
-		require.NoError(t, err)
-		defer r.iter.Close()
-		return r.iter.First() && r.iter.Key()[0] == kindList
-	}, time.Minute, time.Millisecond, "the litter stays")
+	tidyFully(t, s)
+	require.False(t, onDisk(t, disk, "doomed"), "the key stays")
 
 	page, err := s.Events(0, "key", "field", 1, events)
 	require.NoError(t, err)
@@ -61,7 +57,7 @@ func TestErasedRecordsLeaveTheDisk(t *testing.T) {
 	require.NotNil(t, found.Record, "completion records are untouched")
 }
 
-// Live events must survive any number of rewrites around them, with or without the same holes.
+// Live events must survive any number of rewrites around them.
 func TestPurgeSparesWhatLives(t *testing.T) {
 	w := newWriter(1)
 	w.expiring = true
@@ -75,10 +71,7 @@ func purgeSpares(t *testing.T, w *writer) {
 	defer s.Close()
 	for range 2 * fanIn {
 		require.NoError(t, w.fill(s, model, 6))
-		for range 2 * fanIn {
-			tidyFully(t, s)
-			s.purging.restUntil = time.Time{}
-		}
+		purgeFully(t, s)
 		for shard := range uint32(testShards) {
 			require.NoError(t, w.compare(s, model, shard, w.now))
 		}

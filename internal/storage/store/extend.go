@@ -13,7 +13,7 @@ func (s *Store) Extend(data state.Staged, next func() ([]byte, error)) error {
 	var writes []byte
 	commit := func() error {
 		p := data.(*staged).newPiece()
-		p.frames, p.size = []frame{{partWrites, writes}}, len(writes)
+		p.frames, p.size = []frame{{part: partWrites, items: writes}}, len(writes)
 		writes = nil
 		return s.stagePiece(p)
 	}

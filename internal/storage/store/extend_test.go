@@ -61,7 +61,7 @@ func TestASnapshotAndItsLaterEntriesMakeTheShard(t *testing.T) {
 
 		want, err := model.Latest(0, 1<<30)
 		require.NoError(t, err)
-		slices.SortFunc(want, func(a, b state.Head) int { return compareNames([]byte(a.Key), []byte(b.Key)) })
+		slices.SortFunc(want, func(a, b state.Head) int { return state.CompareKeys([]byte(a.Key), []byte(b.Key)) })
 		for _, s := range []*Store{from, to} {
 			require.Equal(t, want, scan(t, s, ""), "seed %d", seed)
 			if len(want) > 1 {

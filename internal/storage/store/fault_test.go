@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -38,7 +39,8 @@ func filledDisk(t *testing.T, w *writer, checkpoints int) (*memDisk, *state.Memo
 	for range checkpoints {
 		require.NoError(t, w.fill(s, model, 2))
 	}
-	require.NoError(t, s.Close())
+	tidyFully(t, s)
+	require.NoError(t, errors.Join(s.Close(), durable.SyncOn(disk, testDir)))
 	return disk, model
 }
 
@@ -67,13 +69,7 @@ func writeFile(t *testing.T, disk vfs.FS, name string, data []byte) {
 func files(t *testing.T, disk vfs.FS) []string {
 	names, err := disk.List(testDir)
 	require.NoError(t, err)
-	var files []string
-	for _, name := range names {
-		if name != scratchDir {
-			files = append(files, name)
-		}
-	}
-	return files
+	return names
 }
 
 // requireRightOrDamaged opens a disk that was tampered with, and reports whether the store noticed.
@@ -111,7 +107,7 @@ func TestFlippedBitIsHarmlessOrDamage(t *testing.T) {
 	noticed := 0
 	for _, name := range files(t, original) {
 		size, flips := len(readFile(t, original, name)), 100
-		if strings.HasSuffix(name, ".sst") {
+		if strings.HasSuffix(name, ".table") {
 			flips = 10
 		}
 		for range min(size, flips/thinning) {
@@ -133,12 +129,12 @@ func TestLostOrShortFileIsHarmlessOrDamage(t *testing.T) {
 		disk := original.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, disk.Remove(disk.PathJoin(testDir, name)))
 		noticed := requireRightOrDamaged(t, w, disk, model, name)
-		require.True(t, noticed || !strings.HasSuffix(name, ".sst"), name)
+		require.True(t, noticed || !strings.HasSuffix(name, ".table"), name)
 
 		disk, data := original.CrashClone(vfs.CrashCloneCfg{}), readFile(t, original, name)
 		writeFile(t, disk, name, data[:len(data)/2])
 		noticed = requireRightOrDamaged(t, w, disk, model, name)
-		require.True(t, noticed || !strings.HasSuffix(name, ".sst"), name)
+		require.True(t, noticed || !strings.HasSuffix(name, ".table"), name)
 	}
 }
 
@@ -146,7 +142,7 @@ func TestDamageIsFoundWithoutReads(t *testing.T) {
 	t.Parallel()
 	original, _ := filledDisk(t, newWriter(3), 2)
 	for _, name := range files(t, original) {
-		if !strings.HasSuffix(name, ".sst") {
+		if !strings.HasSuffix(name, ".table") {
 			continue
 		}
 		disk, failed := original.CrashClone(vfs.CrashCloneCfg{}), make(chan error, 1)
@@ -184,7 +180,7 @@ func TestCheckedStoreHidesNoDamage(t *testing.T) {
 	}
 	require.True(t, passes(original.CrashClone(vfs.CrashCloneCfg{}), "no damage"))
 	for _, name := range files(t, original) {
-		for i := 0; i < 10 && strings.HasSuffix(name, ".sst"); i += thinning {
+		for i := 0; i < 10 && strings.HasSuffix(name, ".table"); i += thinning {
 			disk, bit := original.CrashClone(vfs.CrashCloneCfg{}), w.random.IntN(8*len(readFile(t, original, name)))
 			flipBit(t, disk, name, bit)
 			passes(disk, fmt.Sprintf("%s, bit %d", name, bit))
@@ -216,14 +212,13 @@ func TestStoreIsNotCheckedBeforeItsTablesAreRead(t *testing.T) {
 	t.Parallel()
 	disk, _ := filledDisk(t, newWriter(7), 2)
 	synctest.Test(t, func(t *testing.T) {
-		s := newStore(testConfig(disk))
-		_, err := s.open()
-		require.NoError(t, err)
 		slow := make(chan struct{})
-		s.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error { <-slow; return nil }))
-		ctx, stop := context.WithCancel(t.Context())
-		s.stop = stop
-		s.background.Go(func() { s.keepScrubbing(ctx) })
+		s, _ := mustOpen(t, testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				<-slow
+			}
+			return nil
+		}))))
 
 		time.Sleep(time.Hour)
 		require.False(t, s.Checked())
@@ -248,7 +243,7 @@ func await(t *testing.T, failed <-chan error) error {
 
 func TestOtherFormatIsRefused(t *testing.T) {
 	disk, _ := filledDisk(t, newWriter(4), 0)
-	require.NoError(t, disk.Rename("store/waybill-format-4-epoch-0", "store/waybill-format-5-epoch-0"))
+	require.NoError(t, disk.Rename("store/waybill-format-5-epoch-0", "store/waybill-format-6-epoch-0"))
 	_, _, err := Open(testConfig(disk))
 	require.ErrorIs(t, err, ErrFormat)
 	require.NotErrorIs(t, err, state.ErrDamaged)

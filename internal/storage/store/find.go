@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
@@ -15,7 +16,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 	if found, ok := s.findLately(shard, query); ok {
 		return found, nil
 	}
-	r, err := s.read(shard)
+	r, err := s.read(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, query.Since) })
 	if err != nil {
 		return found, err
 	}
@@ -44,7 +45,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 	case first == nil:
 		found.Latest = latest
 	case first.seq == query.Seq:
-		found.Record = &entry.Completion{Fingerprint: first.Fingerprint, Answer: bytes.Clone(first.Answer)}
+		found.Record = &first.Completion
 	default:
 		found.Latest = first.seq
 	}
@@ -54,7 +55,7 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 // findLately goes back through a shard's last few entries. Most retries
 // are of those, and then neither an index nor an iterator need be made.
 func (s *Store) findLately(shard uint32, query state.Query) (found state.Found, ok bool) {
-	r, err := s.readIf(shard, func(*view, slot) bool { return false })
+	r, err := s.read(shard, func(*view, slot) []*segment { return nil })
 	if err != nil {
 		return found, false
 	}
@@ -95,20 +96,21 @@ func (r *reading) latestInBuffers(client string) uint64 {
 	return 0
 }
 
-// firstOnDisk returns a client's first record from seq on, or nil. It seeks once
+// firstOnDisk returns a client's first record from seq on, or nil. It reads once
 // in each segment that is recent enough, and tidying keeps those few.
 func (r *reading) firstOnDisk(client string, seq uint64) (*record, error) {
-	cursor := newRecordCursor(r.iter)
-	target := &record{slot: r.slot, client: []byte(client), seq: seq}
-	for _, segment := range r.view.records {
-		if segment.maxSeq < seq {
+	target, end := &record{slot: r.slot, client: []byte(client), seq: seq}, append(recordsKey(nil, r.slot, client, math.MaxUint64), 0)
+	for _, segment := range r.segments {
+		if segment.highest < seq {
 			continue
 		}
-		if cursor.seek(segment, target) && cursor.slot == r.slot && string(cursor.client) == client {
-			return &cursor.record, nil
+		var c recordCursor
+		var first *record
+		if c.start(r.store, segment, target, end) && c.slot == r.slot && string(c.client) == client {
+			first = &record{seq: c.seq, Completion: entry.Completion{Fingerprint: c.Fingerprint, Answer: bytes.Clone(c.Answer)}}
 		}
-		if err := cursor.err(); err != nil {
-			return nil, err
+		if c.close(); first != nil || c.err() != nil {
+			return first, c.err()
 		}
 	}
 	return nil, nil

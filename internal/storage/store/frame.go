@@ -13,34 +13,31 @@ import (
 //
 //	checksum (4 bytes), version, part, size (4 bytes), items
 const (
-	snapshotVersion = 3
+	snapshotVersion = 4
+	// oldSnapshotVersion has the parts of package legacy in place of partRows.
+	oldSnapshotVersion = 3
 
 	frameHeaderSize = 10
 	frameMaxSize    = 4 << 20
 )
 
-// A part is what a frame's items are. The parts come in the order of parts, and the items of each in that of their keys.
+// A part is what a frame's items are. The parts come in the order of their numbers, and the items of each in that of their keys.
 type part byte
 
 const (
-	// partTexts has packs of event texts, each after its number.
-	partTexts part = iota
-	// partHeads has heads, and partRecords completion records, as a pack has them.
-	partHeads
-	partRecords
-	// partLists has keys of kindList, less their kind and slot, each with its value.
-	partLists
+	// partRecords has completion records, as a pack has them.
+	partRecords part = iota + 2
+	// partRows has heads, each followed by its stretches. A stretch has an empty key.
+	partRows
 	// partWrites has the writes that were not on the disk yet, as entries have them.
 	partWrites
-	// partCuts has the keys of records, each with its cuts.
-	partCuts
 )
-
-var parts = []part{partTexts, partHeads, partRecords, partLists, partCuts, partWrites}
 
 type frame struct {
 	part  part
 	items []byte
+	// old is set for oldSnapshotVersion.
+	old bool
 }
 
 var (
@@ -107,8 +104,8 @@ func readFrames(r io.Reader, take func(frame) error) error {
 		if err := readFull(r, header); err != nil {
 			return err
 		}
-		if header[4] != snapshotVersion {
-			return fmt.Errorf("the snapshot's version is %d, and this program reads only %d", header[4], snapshotVersion)
+		if header[4] != snapshotVersion && header[4] != oldSnapshotVersion {
+			return fmt.Errorf("the snapshot's version is %d, and this program reads only %d and %d", header[4], oldSnapshotVersion, snapshotVersion)
 		}
 		size := binary.LittleEndian.Uint32(header[6:])
 		if size > frameMaxSize {
@@ -125,7 +122,7 @@ func readFrames(r io.Reader, take func(frame) error) error {
 		if size == 0 {
 			return nil
 		}
-		if err := take(frame{part(header[5]), items}); err != nil {
+		if err := take(frame{part(header[5]), items, header[4] == oldSnapshotVersion}); err != nil {
 			return err
 		}
 	}

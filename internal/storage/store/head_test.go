@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
@@ -65,11 +64,7 @@ func TestFiltersKeepToTheirMemory(t *testing.T) {
 		}
 		tidyFully(t, s)
 		p.check(t, s)
-		used := 0
-		for _, f := range s.view.filters {
-			used += 8 * len(f)
-		}
-		require.LessOrEqual(t, int64(used), memory)
+		require.LessOrEqual(t, s.tables.Memory().Held, memory)
 		require.NoError(t, s.Close())
 	}
 }
@@ -80,26 +75,28 @@ func TestAbsentHeadsSeldomReachTheDisk(t *testing.T) {
 	(&parcels{writer: newWriter(2)}).checkpoint(t, s, 5000)
 	v, admitted := s.current(), 0
 	for i := range 10_000 {
-		admitted += len(v.mayHave(v.shards[0].slot, fmt.Append(nil, "absent", i)))
+		admitted += len(v.mayHave(point{v.shards[0].slot, fmt.Append(nil, "absent", i)}))
 	}
 	require.Less(t, admitted, 50)
 }
 
-func TestLongRewriteGivesWayToNewerSegments(t *testing.T) {
+func TestNewerSegmentsAreMergedBesideALongMerge(t *testing.T) {
 	t.Parallel()
 	p := &parcels{writer: newWriter(3)}
 	s, _ := mustOpen(t, parcelConfig())
 	defer s.Close()
 	tidyFully(t, s)
-	for range 4 {
-		p.checkpoint(t, s, 5000)
+	var long *chore
+	for long == nil {
+		p.checkpoint(t, s, 2000)
+		long, _ = s.takeChore()
 	}
-	require.NoError(t, s.withSurvey(func(v *survey) error {
-		for range minGrowth {
-			p.checkpoint(t, s, 100)
-		}
-		return s.rewrite(context.Background(), v, v.heads)
-	}))
-	require.Len(t, s.view.heads, 2)
+	for range spread {
+		p.checkpoint(t, s, 100)
+	}
+	tidyFully(t, s)
+	require.Len(t, s.view.all(), len(long.inputs)+1)
+	require.NoError(t, s.do(t.Context(), long))
+	require.Len(t, s.view.all(), 2)
 	p.check(t, s)
 }

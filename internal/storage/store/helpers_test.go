@@ -30,10 +30,12 @@ const (
 
 // tinySizes make a few writes fill several packs, tables and pieces.
 var tinySizes = sizes{
-	pack: 100, listTable: 1 << 10, packTable: 2 << 10, decoded: 3, lately: 1 << 10, stagePiece: 1,
-	minSegment: 1 << 20, maxTextSegment: 1 << 30, maxRecordSegment: 1 << 30,
-	frame: 64 << 10, glance: 32 << 10, vainHops: 3, settle: 5, fanIn: fanIn, minGrowth: minGrowth,
+	pack: 100, widePack: 150, segment: 1 << 10, minSegment: 500, lately: 1 << 10, stagePiece: 2 << 10,
+	frame: 500, glance: 1 << 10, decoded: 3, spread: 3, fanIn: 4,
 }
+
+// manyEvents fill several tiny packs.
+const manyEvents = 32
 
 // Some names are prefixes of others, and some differ only in length.
 var (
@@ -79,6 +81,12 @@ func testConfig(disk vfs.FS) Config {
 	return Config{FS: disk, Dir: testDir, Logger: slog.New(slog.DiscardHandler), sizes: &tinySizes}
 }
 
+// stepwise leaves all background work to the test.
+func stepwise(config Config) Config {
+	config.Simulation = &Simulation{FanIn: fanIn, Interleave: func() error { return nil }}
+	return config
+}
+
 func mustOpen(t testingT, config Config) (*Store, state.Checkpoint) {
 	t.Helper()
 	s, checkpoint, err := Open(config)
@@ -96,6 +104,13 @@ func tidyFully(t testingT, s *Store) {
 		more, err = s.tidy(context.Background())
 		require.NoError(t, err)
 	}
+}
+
+// purgeFully also purges all that is tainted, however lately.
+func purgeFully(t testingT, s *Store) {
+	t.Helper()
+	s.PurgeWithin(0)
+	tidyFully(t, s)
 }
 
 func export(s state.Store, shard uint32) ([]byte, error) {
@@ -178,8 +193,8 @@ func (w *writer) next(model state.Reader, shard uint32) *entry.Write {
 	lengths := lengths(model, shard, key)
 	counts := []int{0, 1, 1, 1, 3, 40}
 	if w.expiring {
-		// Histories must get past their early events within a short life.
-		counts = append(counts, 4*earlyEvents)
+		// Histories must get long within a short life.
+		counts = append(counts, 4*manyEvents)
 	}
 	for range pick(w, counts) {
 		field := w.random.IntN(len(testFields))

@@ -12,7 +12,7 @@ import (
 // Latest implements state.Reader. It goes from new to old, so the first head
 // that it meets of a record is the present one, wherever it then has to stop.
 func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
-	r, err := s.read(shard)
+	r, err := s.read(shard, (*view).ofSlot)
 	if err != nil {
 		return nil, err
 	}
@@ -21,14 +21,15 @@ func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
 	for _, b := range r.backlogs {
 		l.addBacklog(b)
 	}
-	c := newHeadCursor(r.iter)
-	for _, segment := range slices.Backward(r.view.heads) {
+	for _, segment := range r.segments {
 		if l.left <= 0 {
 			break
 		}
-		for ok := c.seek(segment, &head{slot: r.slot}); ok && c.slot == r.slot && l.left > 0; ok = c.next() {
+		var c headCursor
+		for ok := c.start(s, segment, slotSpan(r.slot)); ok && c.slot == r.slot && l.left > 0; ok = c.next() {
 			l.add(c.key, c.value)
 		}
+		c.close()
 		if err := c.err(); err != nil {
 			return nil, err
 		}

@@ -12,19 +12,22 @@ import (
 )
 
 const (
-	formatVersion = 4
+	formatVersion = 5
+	// pebbleVersion is that of the stores which package legacy reads.
+	pebbleVersion = 4
 
 	markPrefix = "waybill-"
 	markFormat = markPrefix + "format-%d-epoch-%d"
 )
 
 // The mark is an empty file whose name has the disk format's version and an
-// epoch that the database has reached. Pebble takes damage to its manifest for
-// a torn write and quietly opens an older state; the mark shows that it did.
+// epoch that the store has reached. Damage to the manifest looks like a torn
+// write, and leaves an older state; the mark shows that it has.
 type mark struct {
-	fs    vfs.FS
-	dir   string
-	epoch uint64
+	fs      vfs.FS
+	dir     string
+	version int
+	epoch   uint64
 }
 
 // CheckFormat refuses a store that this program can't read. It changes nothing.
@@ -44,10 +47,12 @@ func (m *mark) read() (names []string, found bool, err error) {
 		if _, err := fmt.Sscanf(name, markFormat, &version, &epoch); err != nil {
 			continue
 		}
-		if version != formatVersion {
-			return nil, false, fmt.Errorf("%w: it is %d, and this program reads only %d", ErrFormat, version, formatVersion)
+		if version != formatVersion && version != pebbleVersion {
+			return nil, false, fmt.Errorf("%w: it is %d, and this program reads only %d and %d", ErrFormat, version, pebbleVersion, formatVersion)
 		}
-		m.epoch, found = max(m.epoch, epoch), true
+		if !found || epoch > m.epoch {
+			m.version, m.epoch, found = version, epoch, true
+		}
 	}
 	return names, found, nil
 }
@@ -57,7 +62,7 @@ var ErrFormat = errors.New("the store has another format")
 
 // openMark reads the mark, or makes one in a directory without a database.
 func openMark(fs vfs.FS, dir string) (*mark, error) {
-	m := &mark{fs: fs, dir: dir}
+	m := &mark{fs: fs, dir: dir, version: formatVersion}
 	names, found, err := m.read()
 	if err != nil {
 		return nil, err
@@ -65,25 +70,29 @@ func openMark(fs vfs.FS, dir string) (*mark, error) {
 	if found {
 		return m, nil
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST") }) {
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, manifestName) }) {
 		return nil, damaged("there is a database, but no file named %s*", markPrefix)
 	}
-	file, err := fs.Create(m.path(0), vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(m.path(formatVersion, 0), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	return m, errors.Join(file.Sync(), file.Close(), durable.SyncOn(fs, dir))
 }
 
-func (m *mark) path(epoch uint64) string {
-	return m.fs.PathJoin(m.dir, fmt.Sprintf(markFormat, formatVersion, epoch))
+func (m *mark) path(version int, epoch uint64) string {
+	return m.fs.PathJoin(m.dir, fmt.Sprintf(markFormat, version, epoch))
 }
 
 // advance follows a commit that the store's caller is about to rely on.
 func (m *mark) advance(epoch uint64) error {
-	if err := m.fs.Rename(m.path(m.epoch), m.path(epoch)); err != nil {
+	if err := m.fs.Rename(m.path(m.version, m.epoch), m.path(formatVersion, epoch)); err != nil {
 		return err
 	}
-	m.epoch = epoch
+	m.version, m.epoch = formatVersion, epoch
 	return durable.SyncOn(m.fs, m.dir)
+}
+
+func (m *mark) wentBack(to uint64) error {
+	return damaged("the store had reached epoch %d, and is back at %d", m.epoch, to)
 }

@@ -1,61 +1,99 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
-func (c *recordCursor) order() (slot, []byte, uint64) { return c.slot, c.client, c.seq }
+// errEnough ends a walk early.
+var errEnough = errors.New("enough")
 
-// order puts the newer of a record's heads first.
-func (c *headCursor) order() (slot, []byte, uint64) { return c.slot, c.key, ^c.epoch }
-
-// eachRecord visits the completion records of some segments in order, in the slots from first to last.
-func eachRecord(iter *pebble.Iterator, segments []*segment, first, last slot, visit func(*record) error) (err error) {
-	var cursors []*recordCursor
-	for _, segment := range segments {
-		c := &recordCursor{}
-		if c.iter, err = iter.Clone(pebble.CloneOptions{}); err != nil {
-			return err
-		}
-		defer finish(c.iter, &err)
-		if c.seek(segment, &record{slot: first}) {
-			cursors = append(cursors, c)
-		} else if err := c.err(); err != nil {
-			return err
-		}
-	}
-	for t := newTournament(cursors); err == nil && t.more(last); {
-		if err = visit(&t.first().record); err == nil {
-			err = t.advance()
-		}
-	}
-	return err
+// A rowCursor walks a segment's heads, and its events in step with them.
+type rowCursor struct {
+	headCursor
+	events eventCursor
+	// age is the segment's place among those that are merged.
+	age int
 }
 
-// eachHead visits in order the sum of each record's heads, in the slots from first to last.
-func eachHead(iter *pebble.Iterator, segments []*segment, first, last slot, visit func(*head) error) (err error) {
-	var cursors []*headCursor
-	for _, segment := range segments {
-		c := &headCursor{}
-		if c.iter, err = iter.Clone(pebble.CloneOptions{}); err != nil {
+// rank puts the newer of a record's heads first.
+func (c *rowCursor) rank(r *rank) { r.set(c.slot, 0, c.key, uint64(len(c.key))<<32|uint64(c.age)) }
+
+// A row is the sum of what some segments have of one record.
+type row struct {
+	head
+	histories
+}
+
+const headsOnly, withEvents = false, true
+
+// eachRow visits in order the records that some segments, newest first, have in a span.
+func (s *Store) eachRow(segments []*segment, wanted span, events bool, visit func(*row) error) error {
+	return inSteps(segments, wanted, func(segments []*segment, step span) error {
+		return s.mergeRows(segments, step, events, visit)
+	})
+}
+
+// inSteps divides a span so that each step has few segments, as a large shard has thousands side by side.
+func inSteps(segments []*segment, all span, take func([]*segment, span) error) error {
+	const startsPerStep = 32
+	var ends []point
+	for _, s := range segments {
+		if all.has(s.start) {
+			ends = append(ends, s.start)
+		}
+	}
+	slices.SortFunc(ends, point.compare)
+	ends = append(ends, all.end)
+	for some := range slices.Chunk(ends, startsPerStep) {
+		step := span{all.start, some[len(some)-1]}
+		if err := take(those(segments, func(s *segment) bool { return s.overlaps(step) }), step); err != nil {
 			return err
 		}
-		defer finish(c.iter, &err)
-		if c.seek(segment, &head{slot: first}) {
+		all.start = step.end
+	}
+	return nil
+}
+
+func (s *Store) mergeRows(segments []*segment, wanted span, events bool, visit func(*row) error) (err error) {
+	var cursors []*rowCursor
+	for age, segment := range segments {
+		c := &rowCursor{age: age}
+		defer c.close()
+		if c.start(s, segment, wanted) {
 			cursors = append(cursors, c)
 		} else if err := c.err(); err != nil {
 			return err
 		}
+		if events {
+			c.events.source = s.eventPacks(segment, wanted)
+			defer c.events.close()
+		}
 	}
-	var sum head
-	for t := newTournament(cursors); err == nil && t.more(last); {
-		sum.copyFrom(&t.first().head)
-		for err = t.advance(); err == nil && t.more(last) && t.first().compare(&sum) == 0; err = t.advance() {
-			sum.addOlder(&t.first().head)
+	var sum row
+	for t := newTournament(cursors); err == nil && t.more(noSlot) && t.first().compare(wanted.end) < 0; {
+		newest := t.first()
+		sum.slot, sum.key, sum.value = newest.slot, append(sum.key[:0], newest.key...), append(sum.value[:0], newest.value...)
+		sum.histories = histories{sources: sum.sources[:0]}
+		err = cmp.Or(sum.addOlder(&newest.events, &sum.point), t.advance())
+		for err == nil && t.more(noSlot) && t.first().slot == sum.slot && bytes.Equal(t.first().key, sum.key) {
+			sum.value = fields.Under(sum.value, t.first().value)
+			err = cmp.Or(sum.addOlder(&t.first().events, &sum.point), t.advance())
 		}
 		if err == nil {
 			err = visit(&sum)
 		}
 	}
 	return err
+}
+
+func (s *Store) eventPacks(in *segment, wanted span) packs {
+	if in.old != nil {
+		return s.oldEvents(in, wanted)
+	}
+	return s.packsOf(in.events, eventsKey(nil, wanted.start, nil, 0), eventsKey(nil, wanted.end, nil, 0))
 }

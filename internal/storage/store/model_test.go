@@ -18,18 +18,27 @@ import (
 
 // TestAgreesWithMemory runs random calls on a store and on the model, with
 // crashes between any two operations on the disk, also during tidying.
-func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false, false) }
+func TestAgreesWithMemory(t *testing.T) { agreeWithMemory(t, false, false, nil) }
 
-func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true, false) }
+func TestAgreesWithMemoryWhileRecordsExpire(t *testing.T) { agreeWithMemory(t, true, false, nil) }
 
-func TestAgreesWithMemoryWhileHistoriesAreTrimmed(t *testing.T) { agreeWithMemory(t, true, true) }
+func TestAgreesWithMemoryWhileHistoriesAreTrimmed(t *testing.T) { agreeWithMemory(t, true, true, nil) }
 
-func agreeWithMemory(t *testing.T, expiring, dropping bool) {
+func TestAgreesWithMemoryWhileItIsConverted(t *testing.T) {
+	agreeWithMemory(t, true, true, readOldSample(t))
+}
+
+func agreeWithMemory(t *testing.T, expiring, dropping bool, old oldSample) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
 		m.expiring, m.dropping = expiring, dropping
-		m.start(t, newMemDisk())
+		m.stepwise = rapid.Bool().Draw(t, "stepwise")
+		disk := newMemDisk()
+		if old != nil {
+			disk, m.model, m.now = old.disk(t), old.model(t), afterOldSample
+		}
+		m.start(t, disk)
 		defer func() { m.close(t) }()
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":            m.apply,
@@ -38,6 +47,7 @@ func agreeWithMemory(t *testing.T, expiring, dropping bool) {
 			"begin checkpoint": m.beginCheckpoint,
 			"end checkpoint":   m.endCheckpoint,
 			"many checkpoints": m.manyCheckpoints,
+			"tidy":             m.tidy,
 			"export":           m.export,
 			"stage":            m.stage,
 			"discard":          m.discard,
@@ -53,6 +63,8 @@ func agreeWithMemory(t *testing.T, expiring, dropping bool) {
 
 type machine struct {
 	*writer
+	// stepwise keeps the store from tidying unasked, so that calls meet it at every stage of that.
+	stepwise bool
 	disk     *crashingDisk
 	store    *Store
 	model    *state.Memory
@@ -93,7 +105,11 @@ func (d *crashingDisk) beforeOp(op errorfs.Op) error {
 
 func (m *machine) start(t *rapid.T, disk *memDisk) (checkpoint state.Checkpoint) {
 	m.disk = &crashingDisk{memDisk: disk}
-	m.store, checkpoint = mustOpen(t, testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(m.disk.beforeOp))))
+	config := testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(m.disk.beforeOp)))
+	if m.stepwise {
+		config = stepwise(config)
+	}
+	m.store, checkpoint = mustOpen(t, config)
 	m.keptFrom = keptFroms(checkpoint)
 	m.noteDurable()
 	return checkpoint
@@ -135,6 +151,13 @@ func (m *machine) read(t *rapid.T) {
 	require.NoError(t, m.compare(m.store, m.model, shard, m.keptFrom[shard]))
 }
 
+func (m *machine) tidy(t *rapid.T) {
+	for range rapid.IntRange(1, 12).Draw(t, "chores") {
+		_, err := m.store.Tidy()
+		require.NoError(t, err)
+	}
+}
+
 func (m *machine) summary(shard uint32) state.Summary {
 	m.now++
 	return state.Summary{Shard: shard, KeptFrom: m.keptFrom[shard], Data: fmt.Append(nil, m.now)}
@@ -164,7 +187,7 @@ func (m *machine) endCheckpoint(t *rapid.T) {
 	}
 }
 
-// manyCheckpoints makes enough segments and sublevels for merges and compactions.
+// manyCheckpoints makes enough segments for merges.
 func (m *machine) manyCheckpoints(t *rapid.T) {
 	for range rapid.IntRange(1, fanIn).Draw(t, "checkpoints") {
 		m.write(m.store, m.model, m.random.Uint32N(testShards), 2)

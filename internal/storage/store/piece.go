@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
@@ -17,37 +19,104 @@ type piece struct {
 	done chan error
 }
 
-// A home says in which epoch a snapshot's packs of texts were put, from one number on.
-type home struct{ firstPack, epoch uint64 }
+func (s *staged) newPiece() *piece { return &piece{staged: s, done: make(chan error, 1)} }
+
+// sharedCommit is the size at which a commit takes no more pieces. If it took all,
+// their snapshots would end together, and the disk would idle while the next ones came.
+const sharedCommit = 32 << 20
+
+// pieces wait for a commit. A commit costs several syncs, and a node that
+// starts empty takes thousands of small snapshots, so those that wait share one.
+type pieces struct {
+	// turn is full while one of the waiting snapshots commits for the others.
+	turn chan struct{}
+
+	// held is the bytes in all pieces. Once that is memory, each snapshot commits what it has before it takes another frame.
+	held   atomic.Int64
+	memory int64
+
+	mu      sync.Mutex
+	waiting []*piece
+}
+
+func (ps *pieces) add(p *piece) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.waiting = append(ps.waiting, p)
+}
+
+// take returns the oldest pieces, in order of slot. A snapshot has only one at a time.
+func (ps *pieces) take() (taken []*piece) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	size := 0
+	for _, p := range ps.waiting {
+		if size < sharedCommit {
+			taken, size = append(taken, p), size+p.size
+		}
+	}
+	ps.waiting = slices.Delete(ps.waiting, 0, len(taken))
+	slices.SortFunc(taken, func(a, b *piece) int { return cmp.Compare(a.slot, b.slot) })
+	return taken
+}
+
+func (s *Store) stagePiece(p *piece) error {
+	if p.size == 0 {
+		return nil
+	}
+	s.pieces.add(p)
+	for len(p.done) == 0 {
+		select {
+		case err := <-p.done:
+			return err
+		case s.pieces.turn <- struct{}{}:
+		}
+		s.commitPieces()
+		<-s.pieces.turn
+	}
+	return <-p.done
+}
+
+func (s *Store) commitPieces() {
+	var taken []*piece
+	size := 0
+	for _, p := range s.pieces.take() {
+		if p.fits(size + p.size) {
+			taken, size = append(taken, p), size+p.size
+		} else {
+			p.done <- ErrNoRoom
+		}
+	}
+	b := s.newBatch()
+	for _, p := range taken {
+		b.addPiece(p)
+	}
+	result := s.commitStaged(b.end())
+	for _, p := range taken {
+		p.done <- result
+	}
+}
+
+// commitStaged takes the result of a writer. Until its tables are whole, a snapshot can fail without harm to the store.
+func (s *Store) commitStaged(added []*segment, err error) error {
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	return s.exclusively(func() error { return s.commit(&edit{added: s.asNewest(added)}) })
+}
 
 // addPiece writes frames that an inspector has passed. Slots must come in rising order.
 func (b *batch) addPiece(p *piece) {
-	b.slot = p.slot
 	var writes []chunk
 	for _, f := range p.frames {
 		switch r := codec.NewReader(f.items); f.part {
-		case partTexts:
-			b.addTexts(p.staged, &r)
-		case partHeads:
-			for h := (head{slot: p.slot}); r.More(); {
-				h.read(&r)
-				h.stretches = b.rehoused(p.homes, h.stretches)
-				b.heads.add(&h)
-			}
 		case partRecords:
 			for record := (record{slot: p.slot}); r.More(); {
 				record.readNext(&r)
 				b.records.add(&record)
 			}
-		case partLists:
-			for r.More() {
-				b.key = append(listPrefix(b.key[:0], p.slot), r.Bytes()...)
-				b.lists.set(b.key, b.rehoused(p.homes, r.Bytes()))
-			}
-		case partCuts:
-			for r.More() {
-				b.takeCuts(r.Bytes(), r.Bytes())
-			}
+		case partRows:
+			b.rows.addFrame(p.slot, f.items)
 		default:
 			writes = append(writes, f.items)
 		}
@@ -57,35 +126,13 @@ func (b *batch) addPiece(p *piece) {
 	}
 }
 
-// addTexts lets each pack keep its number. Only its epoch is new.
-func (b *batch) addTexts(to *staged, r *codec.Reader) {
-	for r.More() {
-		number, pack := r.Uint(), r.Bytes()
-		if n := len(to.homes); n == 0 || to.homes[n-1].epoch != b.epoch {
-			to.homes = append(to.homes, home{number, b.epoch})
-		}
-		b.setTexts(number, pack)
-		b.packNumber = max(b.packNumber, number+1)
-	}
-}
-
-// takeCuts keeps later packs above the cuts, which would otherwise cover them.
-func (b *batch) takeCuts(key, value []byte) {
-	cuts, _ := parseCuts(value)
-	for _, c := range cuts {
-		b.packNumber = max(b.packNumber, c.pack)
-	}
-	b.garbage.set(cutKey(b.slot, key), value)
-}
-
-// rehoused returns stretches with the epochs that their packs have here. The result is good until the next call.
-func (b *batch) rehoused(homes []home, stretches []byte) []byte {
-	b.value = b.value[:0]
-	for r := codec.NewReader(stretches); r.More(); {
-		s := readStretch(&r)
-		after, _ := slices.BinarySearchFunc(homes, s.pack+1, func(h home, pack uint64) int { return cmp.Compare(h.firstPack, pack) })
-		s.epoch = homes[after-1].epoch
-		b.value = s.appendTo(b.value)
-	}
-	return b.value
+func (w *rowWriter) addFrame(slot slot, items []byte) {
+	readRows(items, func(h *head) bool {
+		h.slot = slot
+		w.addHead(h, nil)
+		return true
+	}, func(s *stretch) bool {
+		w.addStretch(s)
+		return true
+	})
 }

@@ -1,154 +1,103 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-// An erased record's bytes stay in old tables, which on a quiet node nothing
-// else would ever rewrite. So an erasure leaves litter that says where they are,
-// and the purge goes round and round the litter, a step at a time.
+// An erased record's bytes stay in old segments, which on a quiet node nothing else would ever
+// rewrite. So a segment is tainted from when it has cuts, or bytes that are no longer wanted. A merge hands
+// the earliest such time on, for as long as cuts remain. When that is overdue, the purge takes them to the bottom.
 
-const (
-	// purgeRest is how many times longer than a step took the purge then rests.
-	// The more there is to rewrite, the more erasures share each rewrite.
-	purgeRest    = 20
-	maxPurgeRest = time.Hour
-	// slotsPerPurge bounds the lists that one step compacts.
-	slotsPerPurge = 64
-)
+// cheapPurge is how many bytes a second a store may rewrite to purge sooner than it must.
+const cheapPurge = 256 << 10
 
-// purging belongs to the tidier.
-type purging struct {
-	from      []byte
-	restUntil time.Time
+// now is in milliseconds, or in epochs for a simulation. It is never 0. The caller holds s.writing.
+func (s *Store) now() uint64 {
+	if s.simulation != nil {
+		return s.view.epoch + 1
+	}
+	return uint64(time.Now().UnixMilli())
 }
 
-// purge takes the next step, if there is litter and the rest is over.
-func (s *Store) purge(ctx context.Context, v *survey) (more bool, err error) {
-	began, p := time.Now(), &s.purging
-	if began.Before(p.restUntil) {
-		return false, nil
+// earlier takes 0 for never.
+func earlier(a, b uint64) uint64 { return min(a-1, b-1) + 1 }
+
+func firstTainted(segments []*segment) (at uint64) {
+	for _, s := range segments {
+		at = earlier(at, s.taintedAt)
 	}
-	if s.slots.vacated.Load() {
-		// A compaction drops a slot's lists only once they are deleted.
-		return true, nil
+	return at
+}
+
+// grace is how long a taint may wait, in the units of now. The longer it is, the more erasures share each
+// rewrite. It leaves half of the time allowed for the work, which may be to rewrite the whole store.
+func (s *Store) grace(all []*segment) (grace, allowed uint64) {
+	if s.simulation != nil {
+		return uint64(s.simulation.FanIn - 2), 0
 	}
-	iter, err := v.iter.Clone(pebble.CloneOptions{})
-	if err != nil {
-		return false, err
+	grace = uint64(totalWeight(all)) * 1000 / cheapPurge
+	if allowed = uint64(s.purgeWithin.Load()); allowed > 0 {
+		grace = min(grace, allowed/2)
 	}
-	defer finish(iter, &err)
-	// The cuts come before and the lists next, and both may be full of tombstones.
-	iter.SetBounds([]byte{kindErasedHeads}, []byte{kindHole + 1})
-	if !iter.SeekGE(p.from) {
-		more, p.from = p.from != nil, nil
-		return more, nil
-	}
-	start := slices.Clone(iter.Key())
-	switch start[0] {
-	case kindErasedHeads:
-		p.from = []byte{kindErasedHeads + 1}
-		if len(v.heads) > 0 {
-			err = s.rewrite(ctx, v, v.heads)
+	return grace, allowed
+}
+
+// PurgeWithin sets how soon bytes must leave the disk, once a checkpoint or a Replace has given them up.
+func (s *Store) PurgeWithin(limit time.Duration) { s.purgeWithin.Store(max(limit.Milliseconds(), 1)) }
+
+// taint notes which segments may have bytes of vacated slots, or expired completion records. The caller holds s.writing.
+func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
+	var e edit
+	for _, in := range all {
+		left := anyBetween(vacated, in.start.slot, in.end.slot)
+		if left {
+			in.vacated, in.vacatedMeanwhile = live.vacatedShare(in), in.busy
 		}
-	case kindErased:
-		first := keySlot(start)
-		p.from = erasedKey(first+slotsPerPurge, 0)
-		err = cmp.Or(
-			s.db.Compact(ctx, cutPrefix(first), cutPrefix(first+slotsPerPurge), false),
-			s.db.Compact(ctx, listPrefix(nil, first), listPrefix(nil, first+slotsPerPurge), false))
-	default:
-		p.from, err = s.purgeTexts(ctx, v, packEpoch(start))
+		expiring := in.level == recordsLevel && in.lowest < live.highest && in.siftedAt != live.progress
+		if (left || expiring) && in.taintedAt == 0 {
+			in.taintedAt, e.tainted = s.now(), append(e.tainted, in)
+		}
 	}
-	if err != nil {
-		return false, err
-	}
-	s.tidied.purges.Add(1)
-	if more = s.simulation != nil; !more {
-		rest := min(purgeRest*time.Since(began), maxPurgeRest)
-		p.restUntil = time.Now().Add(rest)
-		time.AfterFunc(rest, s.wakeTidier)
-	}
-	return more, s.deleteLitter(iter, start, p.from)
-}
-
-// purgeTexts rewrites the segment with an epoch's texts, and returns where the next segment's holes start.
-func (s *Store) purgeTexts(ctx context.Context, v *survey, epoch uint64) (next []byte, err error) {
-	i := slices.IndexFunc(v.texts, func(t *segment) bool { return t.first <= epoch && epoch <= t.last })
-	if i >= 0 {
-		epoch, err = v.texts[i].last, s.rewrite(ctx, v, v.texts[i:i+1])
-	}
-	return packPrefix(nil, kindHole, epoch+1, 0), err
-}
-
-// litterSlots has every table purged that some slots may be in. For a segment of texts, one hole of no events is enough.
-func (s *Store) litterSlots(slots []slot) (litter edits) {
-	if len(slots) == 0 {
+	if len(e.tainted) == 0 {
 		return nil
 	}
-	litter.add(erasedHeadsKey(s.epoch), []byte{})
-	for _, slot := range slots {
-		litter.add(erasedKey(slot, s.epoch), []byte{})
-	}
-	for _, segment := range s.view.texts {
-		litter.add(holeKey(slots[0], stretch{epoch: segment.first}), codec.AppendUint(nil, 0))
-	}
-	return litter
+	return s.commit(&e)
 }
 
-// deleteLitter deletes the very keys that iter sees, since checkpoints may have added others among them.
-func (s *Store) deleteLitter(iter *pebble.Iterator, start, end []byte) error {
-	w := s.newTableWriter(kindHole)
-	iter.SetBounds(start, end)
-	for iter.First(); iter.Valid(); iter.Next() {
-		w.delete(iter.Key())
+// planPurge adds the chores for overdue taints. When there are none, it clears the manifest of what they replaced.
+func (s *Store) planPurge(v *survey, all []*segment) error {
+	now := s.now()
+	grace, allowed := s.grace(all)
+	// A taint from the future means that the clock was set back, and then its age is not known.
+	overdue := func(taintedAt uint64) bool { return taintedAt != 0 && now-taintedAt >= grace }
+	due := those(all, func(in *segment) bool { return overdue(in.taintedAt) })
+	if len(due) > 0 && allowed > 0 {
+		// It hurries more and more from the half of the time allowed to three quarters.
+		age := min(now-firstTainted(due), allowed)
+		v.urgency = max(v.urgency, int(4*maxUrgency*age/allowed)-2*maxUrgency)
 	}
-	w.fail(iter.Error())
-	paths, err := closeTables(w)
-	if err != nil {
-		return err
+	first := len(v.chores)
+	for _, in := range due {
+		if in.cuts == 0 && in.old == nil {
+			v.addAlone(in)
+		}
 	}
-	return s.commitDeletions(paths)
-}
-
-// blankHoles returns a pack of texts with zeros for its erased events, or nil if
-// it has no others. The others keep their offsets, and the zeros compress away.
-// Holes must be at the pack's first hole or before, and is left after its last.
-//
-// Zeros read as the shortest of events, so blanking a hole again harms nothing.
-func blankHoles(holes *pebble.Iterator, key, pack []byte) ([]byte, error) {
-	blanked := false
-	for ; holes.Valid(); holes.Next() {
-		hole := holes.Key()
-		if order := bytes.Compare(hole[1:len(key)], key[1:]); order > 0 {
-			break
-		} else if order < 0 {
-			continue
+	// Cuts can't be dropped above records that are not converted yet.
+	for level := 0; len(due) > 0 && v.old == nil && level <= bottomLevel; level++ {
+		for _, c := range v.levels[level] {
+			if slices.ContainsFunc(c.segments, func(in *segment) bool { return in.cuts > 0 && overdue(in.taintedAt) }) {
+				v.addCell(c)
+			}
 		}
-		if !blanked {
-			pack, blanked = slices.Clone(pack), true
-		}
-		rest := pack[min(binary.BigEndian.Uint64(hole[len(key):]), uint64(len(pack))):]
-		count, events := codec.NewReader(holes.Value()), codec.NewReader(rest)
-		for range count.Uint() {
-			_, _, _ = events.Bytes(), events.Fixed(), events.Bytes()
-		}
-		if err := cmp.Or(count.Err(), events.Err()); err != nil {
-			return nil, damaged("the hole at %q: %v", hole, err)
-		}
-		clear(rest[:len(rest)-events.Len()])
 	}
-	if blanked && bytes.Count(pack, []byte{0}) == len(pack) {
-		pack = nil
+	for _, c := range v.chores[first:] {
+		c.purges = true
 	}
-	return pack, holes.Error()
+	// A purge that never pauses must not keep the manifest waiting, nor have it written after each step.
+	m := &s.manifest
+	if overdue(m.taintedAt) && (len(due) == 0 || now-m.writtenAt >= grace/4) {
+		return s.writeManifest(s.view)
+	}
+	return nil
 }

@@ -2,6 +2,5 @@
 
 package store
 
-// Under the race detector Pebble also checks its own invariants, and runs some
-// thirty times slower. So the long tests try only one case in this many.
+// Under the race detector the long tests try only one case in this many.
 const thinning = 10

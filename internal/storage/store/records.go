@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -52,54 +50,67 @@ func (r *record) readNext(pack *codec.Reader) {
 	r.Fingerprint, r.Answer = pack.Fixed(), pack.Bytes()
 }
 
-// recordWriter packs records that come in order.
+// recordWriter makes a segment of records that come in order.
 type recordWriter struct {
-	*segmentWriter
-	pack, key []byte
-	// last has the id of the last record added.
-	last record
+	packer
+	censusTaker
+	// latest has the id of the last record added.
+	latest record
+}
+
+func (s *Store) newRecordWriter() *recordWriter {
+	return &recordWriter{packer: packer{store: s}, censusTaker: newCensusTaker()}
 }
 
 func (w *recordWriter) add(r *record) {
-	sameClient := r.slot == w.last.slot && bytes.Equal(r.client, w.last.client)
-	if sameClient && r.seq <= w.last.seq {
+	sameClient := r.slot == w.latest.slot && bytes.Equal(r.client, w.latest.client)
+	if sameClient && r.seq <= w.latest.seq {
 		// Only a faulty snapshot can bring this. It must not break the order of keys.
 		return
 	}
-	if r.slot != w.last.slot || len(w.pack) >= w.sizes.pack {
+	if r.slot != w.latest.slot || len(w.pack) >= w.store.sizes.widePack {
 		w.flush()
+		w.first = recordsKey(w.first[:0], r.slot, r.client, r.seq)
 	}
 	before := len(w.pack)
-	w.pack = r.appendAfter(w.pack, &w.last, sameClient && before > 0)
+	w.pack = r.appendAfter(w.pack, &w.latest, sameClient && before > 0)
 	w.count(sample{r.slot, r.seq}, len(w.pack)-before)
+	w.items, w.lowest, w.highest = w.items+1, min(w.lowest, r.seq), max(w.highest, r.seq)
 }
 
 func (w *recordWriter) flush() {
 	if len(w.pack) > 0 {
-		w.key = recordsKey(w.key[:0], w.segment.last, w.last.slot, w.last.client, w.last.seq)
-		w.set(w.key, w.pack)
-		w.pack = w.pack[:0]
+		w.last = recordsKey(w.last[:0], w.latest.slot, w.latest.client, w.latest.seq)
+		w.endPack()
 	}
 }
 
-// recordCursor walks the records of a segment. The present record's bytes are
-// good until the cursor moves.
+// end returns the segment, or none if there were no records.
+func (w *recordWriter) end() ([]*segment, error) {
+	w.flush()
+	t, err := w.finish()
+	if t == nil {
+		return nil, err
+	}
+	w.mainSize = w.size
+	return []*segment{w.store.newSegment(recordsLevel, w.census, t, nil)}, nil
+}
+
+// recordCursor walks the records of a segment. The present record's bytes are good until the cursor moves.
 type recordCursor struct {
 	record
 	packCursor
 }
 
-func newRecordCursor(iter *pebble.Iterator) *recordCursor {
-	return &recordCursor{packCursor: packCursor{iter: iter}}
-}
-
-// seek moves to the first record at or after an id, and reports whether the segment has one.
-func (c *recordCursor) seek(s *segment, target *record) bool {
-	if !c.seekPack(recordsKey(nil, s.last, target.slot, target.client, target.seq)) {
-		return false
+// start moves to the first record at or after an id, and reports whether there is one. The cursor may pass the key end.
+func (c *recordCursor) start(s *Store, in *segment, from *record, end []byte) bool {
+	if start := recordsKey(nil, from.slot, from.client, from.seq); in.old != nil {
+		c.source = s.oldRecords(in, start, end)
+	} else {
+		c.source = s.packsOf(in.main, start, end)
 	}
 	for c.next() {
-		if c.compare(target) >= 0 {
+		if c.compare(from) >= 0 {
 			return true
 		}
 	}
@@ -113,4 +124,26 @@ func (c *recordCursor) next() bool {
 	c.slot = c.packSlot
 	c.readNext(&c.pack)
 	return c.pack.Err() == nil
+}
+
+func (c *recordCursor) rank(r *rank) { r.set(c.slot, len(c.client), c.client, c.seq) }
+
+// eachRecord visits the completion records of some segments in order, in the slots from first to last.
+func (s *Store) eachRecord(segments []*segment, first, last slot, visit func(*record) error) (err error) {
+	var cursors []*recordCursor
+	for _, segment := range segments {
+		c := &recordCursor{}
+		defer c.close()
+		if c.start(s, segment, &record{slot: first}, slotKey(nil, last+1)) {
+			cursors = append(cursors, c)
+		} else if err := c.err(); err != nil {
+			return err
+		}
+	}
+	for t := newTournament(cursors); err == nil && t.more(last); {
+		if err = visit(&t.first().record); err == nil {
+			err = t.advance()
+		}
+	}
+	return err
 }

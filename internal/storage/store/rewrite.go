@@ -3,21 +3,16 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
+	"math"
+	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// itemEffort is how many bytes could be copied in the time of merging one head or record.
-const itemEffort = 100
-
-// A rewrite replaces neighbouring segments with one that has what is live in them.
+// A rewrite is the work of one chore.
 type rewrite struct {
-	*survey
+	*chore
 	store *Store
 	ctx   context.Context
-	out   *segmentWriter
 	keeps func(slot, uint64) bool
 
 	effort      int
@@ -25,130 +20,117 @@ type rewrite struct {
 	freeAtFirst uint64
 }
 
-func (s *Store) rewrite(ctx context.Context, v *survey, inputs []*segment) error {
-	first, last := inputs[0], inputs[len(inputs)-1]
-	if first.isPutOff() {
-		return ErrNoRoom
-	}
-	began := time.Now()
-	r := &rewrite{survey: v, store: s, ctx: ctx, keeps: v.live.keeper(), pace: pacer{began}}
+// rewrite returns the segments that are to replace a chore's inputs.
+func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
+	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}}
 	r.freeAtFirst, _ = s.space()
-	r.out = s.newSegmentWriter(first.kind, first.first, last.last)
-	// The oldest heads are those that most reads go to.
-	hasOldestHeads := len(v.heads) > 0 && v.heads[0] == first
-	if first.kind != kindTexts && totalSize(inputs) < uint64(s.sizes.lasting) && !hasOldestHeads {
-		r.out.forMerging()
-	}
-	switch first.kind {
-	case kindHeads:
-		r.out.fail(r.mergeHeads(inputs))
-	case kindRecords:
-		r.out.fail(r.mergeRecords(inputs))
+	switch inputs := those(c.inputs, c.live.anyIn); {
+	case len(inputs) == 0:
+		return nil, nil
+	case c.level == recordsLevel:
+		return r.mergeRecords(inputs)
+	case inputs[0].level == oldLevel:
+		return r.convert(inputs[0])
 	default:
-		r.out.fail(r.copyTexts())
+		slices.Reverse(inputs)
+		w := r.newRowWriter()
+		return w.endUnless(s.eachRow(inputs, c.span, withEvents, r.copyTo(w)))
 	}
-	output := r.out.end()
-	paths, err := closeTables(r.out.tableWriter)
-	if errors.Is(err, ErrNoRoom) {
-		s.putOff(first, time.Since(began))
-	}
-	if err != nil {
-		return err
-	}
-	if err := s.interleave(); err != nil {
-		return err
-	}
-	s.tidied.count(first.kind)
-	return s.swap(inputs, output, paths)
 }
 
-func (r *rewrite) mergeHeads(inputs []*segment) error {
-	items := 0
-	for _, input := range inputs {
-		items += input.items
+func (r *rewrite) newRowWriter() *rowWriter {
+	w := r.store.newRowWriter(r.level)
+	if r.piece == 0 {
+		return w
 	}
-	w := headWriter{segmentWriter: r.out}
-	w.filter.words = make(filter, r.store.filterWords(items))
-	// An erased record's head must stay while it has older ones to hide.
-	nothingOlder := inputs[0] == r.heads[0]
-	err := eachHead(r.iter, inputs, 0, noSlot, func(h *head) error {
-		if r.keeps(h.slot, neverExpires) && !(nothingOlder && h.empty()) {
-			w.add(h)
+	w.borders = &borders{weight: r.piece}
+	if !r.inPlace() {
+		w.borders.cells = r.levels[r.level].within(r.span)
+	}
+	if r.level == bottomLevel {
+		if w.borders.staged = r.live.staged; len(w.borders.cells) == 0 || r.inputs[0].level == oldLevel {
+			w.asOldest()
 		}
-		return r.did(len(h.value) + len(h.stretches) + itemEffort)
-	})
-	w.close()
-	return err
+	}
+	return w
 }
 
-func (r *rewrite) mergeRecords(inputs []*segment) error {
-	w := recordWriter{segmentWriter: r.out}
-	defer w.flush()
-	return eachRecord(r.iter, inputs, 0, noSlot, func(record *record) error {
+// endUnless is end, or abort after an error.
+func (w *rowWriter) endUnless(err error) ([]*segment, error) {
+	if err != nil {
+		w.abort()
+		return nil, err
+	}
+	return w.end()
+}
+
+// copyTo returns a visitor that writes what is live of each row.
+func (r *rewrite) copyTo(w *rowWriter) func(*row) error {
+	copyStretch := func(s *stretch) error {
+		w.addStretch(s)
+		return r.did(len(s.events))
+	}
+	return func(sum *row) error {
+		if err := cmp.Or(w.err, r.did(len(sum.value)+itemWeight)); err != nil || !r.keeps(sum.slot, math.MaxUint64) {
+			return err
+		}
+		// Cuts and an erased record's head must stay while they have something older to hide.
+		if len(sum.cuts) > 0 && !r.mayHaveOlder(sum.point) {
+			if sum.cuts = nil; len(sum.value) == 0 {
+				return nil
+			}
+		}
+		w.addHead(&sum.head, sum.cuts)
+		return sum.eachStretch(copyStretch)
+	}
+}
+
+// mayHaveOlder reports whether a segment below the inputs may have a record. Other chores only ever move such a one further down.
+func (r *rewrite) mayHaveOlder(record point) bool {
+	oldest := r.inputs[0]
+	return slices.ContainsFunc(r.mayHave(record), func(s *segment) bool {
+		return s.level > oldest.level || s.level == oldest.level && s.rank <= oldest.rank && !slices.Contains(r.inputs, s)
+	})
+}
+
+func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {
+	w := r.store.newRecordWriter()
+	// A smaller one will soon be merged again.
+	w.options.Compress = totalWeight(inputs) >= r.sizes.fullCell()
+	err := r.store.eachRecord(inputs, r.start.slot, r.end.slot, func(record *record) error {
 		if r.keeps(record.slot, record.seq) {
 			w.add(record)
 		}
-		return r.did(len(record.Answer) + itemEffort)
+		return r.did(len(record.Answer) + itemWeight)
 	})
-}
-
-func (r *rewrite) copyTexts() (err error) {
-	holes, err := r.iter.Clone(pebble.CloneOptions{})
 	if err != nil {
-		return err
+		w.abort()
+		return nil, err
 	}
-	defer finish(holes, &err)
-	out := r.out
-	holes.SetBounds(packPrefix(nil, kindHole, out.segment.first, 0), packPrefix(nil, kindHole, out.segment.last+1, 0))
-	holes.First()
-	for key := range span(r.iter, packPrefix(nil, kindTexts, out.segment.first, 0), out.segment.key()) {
-		if slot := packSlot(key); r.keeps(slot, neverExpires) {
-			if pack, err := blankHoles(holes, key, r.iter.Value()); err != nil {
-				return err
-			} else if pack != nil {
-				out.set(key, pack)
-				out.count(sample{slot, neverExpires}, len(pack))
-			}
-		}
-		if err := r.did(len(r.iter.Value())); err != nil {
-			return err
-		}
-	}
-	return r.iter.Error()
+	return w.end()
 }
 
-// did counts work, in bytes, and rests after each stint. It returns an error if the work should stop.
+// did counts work, in bytes. It returns an error if the work should stop.
 func (r *rewrite) did(effort int) error {
-	r.effort += effort
-	if r.effort < r.store.sizes.glance {
+	if r.effort += effort; r.effort < r.sizes.glance {
 		return nil
 	}
+	return r.glance()
+}
+
+// glance rests after each stint.
+func (r *rewrite) glance() error {
 	r.effort = 0
 	if r.store.simulation != nil {
-		return cmp.Or(r.store.interleave(), r.out.err, r.giveWay())
+		if err := r.store.interleave(); err != nil {
+			return err
+		}
+		return r.store.runBeside(r.ctx)
 	}
 	if !r.pace.due() {
 		return nil
 	}
-	err := cmp.Or(r.ctx.Err(), r.out.err, r.giveWay(), r.checkRoom())
-	r.pace.rest(r.waiting - 1)
+	err := cmp.Or(r.ctx.Err(), r.store.failure.check(), r.checkRoom())
+	r.pace.rest(int(r.store.urgency.Load()))
 	return err
-}
-
-// giveWay tidies the segments that have come since the rewrite began. A large
-// one takes minutes, and reads would slow down if those piled up meanwhile.
-func (r *rewrite) giveWay() error {
-	select {
-	case <-r.store.wake:
-	default:
-		return nil
-	}
-	return r.store.withSurvey(func(now *survey) error {
-		r.waiting = lateness(r.store.chores(now, 0))
-		now.waiting = r.waiting
-		if chores := r.store.chores(now, r.epoch); len(chores) > 0 {
-			return r.store.rewrite(r.ctx, now, chores[0])
-		}
-		return nil
-	})
 }

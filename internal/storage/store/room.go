@@ -53,12 +53,14 @@ func (r *rewrite) checkRoom() error {
 	return nil
 }
 
-// putOff leaves a segment out of the chores for a while, so that the tidier goes on to those that fit.
+// putOff leaves a segment out of the chores for a while, so that the tidier goes on to those that fit. The caller holds s.writing.
 func (s *Store) putOff(first *segment, ran time.Duration) {
 	wait := max(putOffFactor*ran, minPutOff)
-	s.failure.log.Warn("the disk is nearly full, so a merge in the store is put off", "for", wait.Round(time.Second))
+	s.log.Warn("the disk is nearly full, so a merge in the store is put off", "for", wait.Round(time.Second))
 	first.putOffUntil = time.Now().Add(wait)
-	time.AfterFunc(wait, s.wakeTidier)
 }
 
-func (s *segment) isPutOff() bool { return time.Now().Before(s.putOffUntil) }
+// taken reports whether a new chore must leave the segment alone.
+func (s *segment) taken() bool {
+	return s.busy || !s.putOffUntil.IsZero() && time.Now().Before(s.putOffUntil)
+}

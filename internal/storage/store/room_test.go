@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // onSmallDisk opens a store that does no tidying unasked, and has one shard with some checkpoints.
-func onSmallDisk(t *testing.T, size uint64, free func() uint64) *Store {
+func onSmallDisk(t *testing.T, size uint64, free func() uint64) (_ *Store, compare func() error) {
 	config := testConfig(newMemDisk())
 	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: size, AvailBytes: free()}, nil }
 	s, _ := mustOpen(t, config)
@@ -24,13 +25,13 @@ func onSmallDisk(t *testing.T, size uint64, free func() uint64) *Store {
 		w.write(s, model, 0, 10)
 		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	}
-	return s
+	return s, func() error { return w.compare(s, model, 0, 0) }
 }
 
 func TestSnapshotLeavesTheDisksReserve(t *testing.T) {
 	var free atomic.Uint64
 	for size, reserve := range map[uint64]uint64{100 << 20: 16 << 20, 20 << 30: 1 << 30, 100 << 30: 2 << 30} {
-		s := onSmallDisk(t, size, free.Load)
+		s, _ := onSmallDisk(t, size, free.Load)
 		stream, err := export(s, 0)
 		require.NoError(t, err)
 
@@ -51,16 +52,16 @@ func TestSnapshotLeavesTheDisksReserve(t *testing.T) {
 }
 
 func TestMergesGoOnOnADiskThatSeemsTooFull(t *testing.T) {
-	s := onSmallDisk(t, 100<<20, func() uint64 { return 1 })
-	before := len(s.current().heads)
+	s, _ := onSmallDisk(t, 100<<20, func() uint64 { return 1 })
+	before := len(s.current().all())
 	tidyFully(t, s)
-	require.Less(t, len(s.current().heads), before)
+	require.Less(t, len(s.current().all()), before)
 }
 
 func TestAMergeThatWouldFillTheDiskIsPutOff(t *testing.T) {
 	var tight atomic.Bool
 	looks := 0
-	s := onSmallDisk(t, 100<<20, func() uint64 {
+	s, compare := onSmallDisk(t, 100<<20, func() uint64 {
 		if !tight.Load() {
 			return minReserve
 		}
@@ -71,25 +72,21 @@ func TestAMergeThatWouldFillTheDiskIsPutOff(t *testing.T) {
 	})
 	sizes := *s.sizes
 	sizes.glance, s.sizes = 1, &sizes
-	before, oldest := len(s.current().heads), s.current().heads[0]
-	stream, err := export(s, 0)
-	require.NoError(t, err)
+	before, oldest := len(s.current().all()), s.current().levels[topLevel][0].segments[0]
 
 	tight.Store(true)
 	tidyFully(t, s)
 	require.NoError(t, s.failure.check())
-	require.Contains(t, s.current().heads, oldest)
-	left, err := s.fs.List(s.fs.PathJoin(s.dir, scratchDir))
+	require.Contains(t, s.current().all(), oldest)
+	left, err := s.strays(slices.Sorted(slices.Values(files(t, s.fs))))
 	require.NoError(t, err)
 	require.Empty(t, left)
 
 	tight.Store(false)
-	for _, segment := range s.current().heads {
+	for _, segment := range s.current().all() {
 		segment.putOffUntil = time.Time{}
 	}
 	tidyFully(t, s)
-	require.Less(t, len(s.current().heads), before)
-	after, err := export(s, 0)
-	require.NoError(t, err)
-	require.Equal(t, stream, after)
+	require.Less(t, len(s.current().all()), before)
+	require.NoError(t, compare())
 }

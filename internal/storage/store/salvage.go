@@ -1,178 +1,147 @@
 package store
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/storage/legacy"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
-// A bad block in a segment costs only the shards whose packs were in it. Whoever
-// meets one gives its table a second name, and the store fails. The next Open
-// marks those shards as lost, and puts all that can be read in the table's place.
-// So no code that runs in between has to work around a hole.
+// A bad block costs only the shards whose packs were in it. Whoever meets one gives its table
+// a second name, and the store fails. The next Open reads all of that table, and marks those shards as lost.
+// Nothing reads a lost shard but merges and the scrub, which pass over its bad packs.
 //
-// The second name keeps the old table on the disk until no shard is lost.
-const suspectPrefix = "damaged-"
+// The second name keeps the table on the disk until no shard is lost.
+const (
+	suspectPrefix = "damaged-"
+	// suspectSlot names an empty file, for a bad block in an older layout.
+	suspectSlot = suspectPrefix + "slot-%d"
+)
 
-// inSegment reports whether the table that starts at a key is part of a segment.
-// Damage elsewhere, in the lists or the notes, costs the whole store.
-func inSegment(smallest []byte) bool { return len(smallest) > 0 && smallest[0] >= kindHeads }
-
-// suspect has the next Open salvage a table, and returns the error for the store to fail with.
-func (s *Store) suspect(path string, cause error) error {
-	err := s.fs.Link(path, s.fs.PathJoin(s.dir, suspectPrefix+s.fs.PathBase(path)))
-	if err == nil {
-		err = durable.SyncOn(s.fs, s.dir)
-	} else if errors.Is(err, fs.ErrExist) {
-		err = nil
+// blame makes the store fail if err is damage, and returns the error for the store's caller.
+func (s *Store) blame(err error) error {
+	var naming error
+	if damage, ok := errors.AsType[*table.Damage](err); ok {
+		naming = s.fs.Link(s.tables.Path(damage.Number), s.fs.PathJoin(s.dir, suspectPrefix+table.Name(damage.Number)))
+	} else if damage, ok := errors.AsType[*legacy.Damage](err); ok {
+		var file vfs.File
+		if file, naming = s.fs.Create(s.fs.PathJoin(s.dir, fmt.Sprintf(suspectSlot, damage.Slot)), vfs.WriteCategoryUnspecified); naming == nil {
+			naming = errors.Join(file.Sync(), file.Close())
+		}
+	} else {
+		return err
 	}
-	return errors.Join(badBlock(path, cause), err)
+	if naming == nil || errors.Is(naming, fs.ErrExist) {
+		naming = durable.SyncOn(s.fs, s.dir)
+	}
+	err = errors.Join(fmt.Errorf("%w: %s: %v", state.ErrBadBlock, s.dir, err), naming)
+	s.failure.report(err)
+	return err
 }
 
-func badBlock(path string, cause error) error {
-	return fmt.Errorf("%w: %s: %v", state.ErrBadBlock, path, cause)
+func mayHold(damage *table.Damage, slot slot) bool {
+	return keySlot(damage.From) <= slot && slot <= keySlot(damage.To)
 }
 
-func (s *Store) suspects() ([]string, error) {
-	names, err := s.fs.List(s.dir)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, suspectPrefix) }), err
+// harmless reports whether err is damage to nothing but slots that are lost or vacated.
+func (s *Store) harmless(err error) bool {
+	damage, ok := errors.AsType[*table.Damage](err)
+	if !ok {
+		return false
+	}
+	// Between its claim and its commit, nothing else shows a slot to be in use.
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	inUse := append(s.view.soundSlots(), s.slots.live(s.view).staged...)
+	return !slices.ContainsFunc(inUse, func(slot slot) bool { return mayHold(damage, slot) })
 }
 
-func tableName(table *pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+// soundSlots returns in order those of the shards that are not lost.
+func (v *view) soundSlots() (sound []slot) {
+	for _, t := range v.shards {
+		if !t.lost {
+			sound = append(sound, t.slot)
+		}
+	}
+	slices.Sort(sound)
+	return sound
+}
 
-// salvage replaces the suspects that are still part of the database.
-func (s *Store) salvage(suspects []string) error {
-	if len(suspects) == 0 {
+// salvage marks the shards that the suspects have lost, in a view that is not yet in use.
+func (s *Store) salvage(names []string) error {
+	s.salvaged = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, suspectPrefix) })
+	if len(s.salvaged) == 0 {
 		return nil
 	}
-	levels, err := s.db.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if err == nil && slices.Contains(suspects, suspectPrefix+tableName(&table)) {
-			err = s.salvageTable(&table)
+	sound := len(s.view.soundSlots())
+	for _, in := range s.view.all() {
+		for _, t := range in.tables() {
+			if !slices.Contains(s.salvaged, suspectPrefix+table.Name(t.Number)) {
+				continue
+			}
+			err := checkTable(t, nil, func(damage *table.Damage) bool {
+				s.view.markLost(func(slot slot) bool { return mayHold(damage, slot) })
+				return true
+			})
+			if err != nil {
+				return err
+			}
 		}
 	}
-	if errors.Is(err, state.ErrBadBlock) || pebble.IsCorruptionError(err) {
-		// Another start would get no further.
-		return damaged("a table cannot be salvaged: %v", err)
-	}
-	return err
-}
-
-func (s *Store) salvageTable(table *pebble.SSTableInfo) error {
-	first, last := table.Smallest.UserKey, table.Largest.UserKey
-	w := s.newTableWriter(first[0])
-	missing, err := s.copyReadable(tableName(table), w, gap{first, last})
-	w.fail(err)
-	paths, err := closeTables(w)
-	if err == nil && missing != nil {
-		// This comes first. After it a crash may leave the table as it was or as it will be.
-		err = s.markLost(*missing)
-	}
-	if err != nil {
+	if err := s.salvageOld(); err != nil {
 		return err
 	}
-	span := pebble.KeyRange{Start: first, End: append(slices.Clone(last), 0)}
-	_, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, span)
-	return err
+	if lost := sound - len(s.view.soundSlots()); lost > 0 {
+		s.log.Warn("a block of the store cannot be read, so its shards will be copied from other nodes", "shards", lost)
+	}
+	return s.forgetSalvaged()
 }
 
-// A gap is two keys between which others may be missing. So may the two themselves.
-type gap struct{ from, to []byte }
-
-func (g gap) mayHold(slot slot) bool {
-	return packEpoch(g.from) != packEpoch(g.to) || packSlot(g.from) <= slot && slot <= packSlot(g.to)
+// salvageOld reads each suspect slot of an older layout, and those that follow it for as long as they fail too.
+func (s *Store) salvageOld() error {
+	failing := false
+	for _, tried := range s.view.soundSlots() {
+		if !failing && !slices.Contains(s.salvaged, fmt.Sprintf(suspectSlot, tried)) {
+			continue
+		}
+		old := those(append(s.view.ofSlot(tried), s.view.recordsOf(tried, 0)...), func(in *segment) bool { return in.old != nil })
+		all := &snapshot{reading: reading{store: s, tenancy: tenancy{slot: tried}, segments: old}}
+		out := newFrameWriter(io.Discard, s.sizes.frame)
+		err := errors.Join(all.writeRecords(out), all.writeRows(out))
+		if _, failing = errors.AsType[*legacy.Damage](err); failing {
+			s.view.markLost(func(slot slot) bool { return slot == tried })
+		} else if err != nil {
+			return err
+		}
+	}
+	s.old.slots = s.view.soundSlots()
+	return nil
 }
 
-// copyReadable reads a table from each end until it meets a bad block. It returns nil if it met none.
-func (s *Store) copyReadable(name string, w *tableWriter, all gap) (missing *gap, err error) {
-	file, err := s.fs.Open(s.fs.PathJoin(s.dir, name))
-	if err != nil {
-		return nil, err
-	}
-	reader, err := s.newTableReader(context.Background(), file)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return nil, err
-	}
-	defer iter.Close()
-
-	missing = &gap{slices.Clone(all.from), slices.Clone(all.to)}
-	for kv := iter.First(); kv != nil; kv = iter.Next() {
-		w.set(kv.K.UserKey, kv.InPlaceValue())
-		missing.from = append(missing.from[:0], kv.K.UserKey...)
-	}
-	if err := iter.Error(); !pebble.IsCorruptionError(err) {
-		return nil, err
-	}
-	var resume []byte
-	for kv := iter.Last(); kv != nil && bytes.Compare(kv.K.UserKey, missing.from) > 0; kv = iter.Prev() {
-		resume = append(resume[:0], kv.K.UserKey...)
-	}
-	if err := iter.Error(); err != nil && !pebble.IsCorruptionError(err) {
-		return nil, err
-	}
-	if resume == nil {
-		return missing, nil
-	}
-	missing.to = resume
-	for kv := iter.SeekGE(resume, 0); kv != nil; kv = iter.Next() {
-		w.set(kv.K.UserKey, kv.InPlaceValue())
-	}
-	return missing, iter.Error()
-}
-
-// markLost durably marks the shards that may have had packs in a gap.
-func (s *Store) markLost(missing gap) (err error) {
-	// Without the bounds, a step past the last key could land in the very block.
-	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{kindSlot}, UpperBound: []byte{kindSlot + 1}})
-	if err != nil {
-		return err
-	}
-	defer finish(iter, &err)
-	w, count := s.newTableWriter(kindSlot), 0
-	for iter.First(); iter.Valid(); iter.Next() {
-		value := codec.NewReader(iter.Value())
-		if t := readTenancy(&value); missing.mayHold(t.slot) {
+func (v *view) markLost(isLost func(slot) bool) {
+	for shard, t := range v.shards {
+		if isLost(t.slot) {
 			t.lost = true
-			w.set(iter.Key(), t.encode())
-			count++
+			v.shards[shard] = t
 		}
 	}
-	w.fail(iter.Error())
-	paths, err := closeTables(w)
-	if err != nil || count == 0 {
-		return err
-	}
-	s.failure.log.Warn("a block of the store cannot be read, so its shards will be copied from other nodes", "shards", count)
-	return s.db.Ingest(context.Background(), paths)
 }
 
-// forgetSalvaged deletes the tables that Open replaced, unless they may be the best copy of something.
-// Other suspects stay: Pebble looks at its tables in the background, and may have found one since.
-func (s *Store) forgetSalvaged(v *view) (err error) {
-	for _, t := range v.shards {
-		if t.lost {
-			return nil
-		}
-	}
-	for _, name := range s.salvaged {
-		err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.dir, name)))
+// forgetSalvaged deletes the suspects that Open has dealt with, unless they may be the best copy of something.
+func (s *Store) forgetSalvaged() error {
+	salvaged := s.salvaged
+	if len(salvaged) == 0 || s.view.anyLost() {
+		return nil
 	}
 	s.salvaged = nil
-	return err
+	return s.remove(salvaged)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 const manyShards = 200
@@ -34,21 +34,20 @@ func crowdedDisk(t *testing.T, w *writer) (*memDisk, *state.Memory) {
 // quietConfig has ordinary packs, and no background work.
 func quietConfig(disk vfs.FS) Config {
 	config := testConfig(disk)
-	config.Simulation = &Simulation{Pack: defaultSizes.pack * 256, FanIn: fanIn, Interleave: func() error { return nil }}
-	return config
+	config.sizes = new(defaultSizes)
+	return stepwise(config)
 }
 
-// tableOf returns the name of the first table of a kind.
-func tableOf(t *testing.T, s *Store, kind byte) string {
-	levels, err := s.db.SSTables()
-	require.NoError(t, err)
-	for _, table := range slices.Concat(levels...) {
-		if table.Smallest.UserKey[0] == kind {
-			return tableName(&table)
-		}
-	}
-	require.FailNow(t, "no such table")
-	return ""
+const headsTable, eventsTable, recordsTable, kindsOfTable = 0, 1, 2, 3
+
+// tableOf returns the name of a table in a store of one checkpoint.
+func tableOf(s *Store, kind int) string {
+	all := s.current().all()
+	return table.Name(append(all[0].tables(), all[1].main)[kind].Number)
+}
+
+func suspectsOn(t *testing.T, disk vfs.FS) []string {
+	return slices.DeleteFunc(files(t, disk), func(name string) bool { return !strings.HasPrefix(name, suspectPrefix) })
 }
 
 // requireFewLost opens a store that has met a bad block. All other shards must be whole, and a snapshot must mend the rest.
@@ -76,20 +75,17 @@ func requireFewLost(t *testing.T, w *writer, disk vfs.FS, model *state.Memory) {
 			require.NoError(t, w.compare(s, model, shard, 0))
 		}
 	}
-	suspects, _ := s.suspects()
-	require.Len(t, suspects, 1, "the old table stays while it may be the best copy")
+	require.Len(t, suspectsOn(t, disk), 1, "the old table stays while it may be the best copy")
 
 	for _, summary := range lost {
 		require.NoError(t, s.Replace([]state.Replacement{{Summary: summary}}))
 	}
-	suspects, _ = s.suspects()
-	require.Empty(t, suspects, "a node may not start again for months")
+	require.Empty(t, suspectsOn(t, disk), "a node may not start again for months")
 	require.NoError(t, s.Close())
 	s, checkpoint := mustOpen(t, quietConfig(disk))
 	defer s.Close()
 	require.False(t, slices.ContainsFunc(checkpoint.Summaries, func(summary state.Summary) bool { return summary.Lost }))
-	suspects, _ = s.suspects()
-	require.Empty(t, suspects)
+	require.Empty(t, suspectsOn(t, disk))
 }
 
 func readAll(s *Store) (err error) {
@@ -103,11 +99,11 @@ func TestBadBlockCostsOnlyItsShards(t *testing.T) {
 	t.Parallel()
 	w := newWriter(8)
 	original, model := crowdedDisk(t, w)
-	for _, kind := range segmentKinds {
+	for kind := range kindsOfTable {
 		for _, meet := range []func(*Store) error{(*Store).Scrub, readAll} {
 			disk := original.CrashClone(vfs.CrashCloneCfg{})
 			s, _ := mustOpen(t, quietConfig(disk))
-			name := tableOf(t, s, kind)
+			name := tableOf(s, kind)
 			require.NoError(t, s.Close())
 			flipBit(t, disk, name, 8*len(readFile(t, disk, name))/3)
 
@@ -121,23 +117,44 @@ func TestBadBlockCostsOnlyItsShards(t *testing.T) {
 	}
 }
 
+// badSectors fails every read that touches a range of one file.
+type badSectors struct {
+	vfs.FS
+	name     string
+	from, to int64
+}
+
+type fileWithBadSectors struct {
+	vfs.File
+	from, to int64
+}
+
+func (d badSectors) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err == nil && strings.HasSuffix(name, d.name) {
+		file = fileWithBadSectors{file, d.from, d.to}
+	}
+	return file, err
+}
+
+func (f fileWithBadSectors) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < f.to && f.from < offset+int64(len(p)) {
+		return 0, durable.ErrBadSector
+	}
+	return f.File.ReadAt(p, offset)
+}
+
 // A real disk more often refuses to return a sector than returns wrong bytes.
 func TestUnreadableSectorCostsOnlyItsShards(t *testing.T) {
 	t.Parallel()
 	w := newWriter(9)
 	disk, model := crowdedDisk(t, w)
 	s, _ := mustOpen(t, quietConfig(disk))
-	name := tableOf(t, s, kindTexts)
+	name := tableOf(s, eventsTable)
 	require.NoError(t, s.Close())
 	size := int64(len(readFile(t, disk, name)))
 	for _, meet := range []func(*Store) error{(*Store).Scrub, readAll} {
-		failing := errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, name) && size/3 < op.Offset && op.Offset < size/3+size/20 {
-				return durable.ErrBadSector
-			}
-			return nil
-		}))
-
+		failing := badSectors{disk.CrashClone(vfs.CrashCloneCfg{}), name, size / 3, size/3 + size/20}
 		s, _ = mustOpen(t, quietConfig(failing))
 		require.ErrorIs(t, meet(s), state.ErrBadBlock)
 		require.NoError(t, s.Close())
@@ -171,7 +188,7 @@ func TestSpaceComesBackWhenAQuarterOfTheShardsLeave(t *testing.T) {
 	disk, model := crowdedDisk(t, w)
 	s, _ := mustOpen(t, quietConfig(disk))
 	defer s.Close()
-	size := func() uint64 { return totalSize(slices.Concat(s.view.heads, s.view.records, s.view.texts)) }
+	size := func() uint64 { return uint64(totalWeight(s.view.all())) }
 	before := size()
 	var leaving []state.Replacement
 	for _, shard := range w.random.Perm(manyShards)[:manyShards/4] {
@@ -186,40 +203,48 @@ func TestSpaceComesBackWhenAQuarterOfTheShardsLeave(t *testing.T) {
 	}
 }
 
-// The notes are then followed directly by the bad block.
-func TestBadBlockInAStoreWithoutShards(t *testing.T) {
+func TestBadBlockInAVacatedSlotIsHarmless(t *testing.T) {
 	disk := newMemDisk()
 	s, _ := mustOpen(t, quietConfig(disk))
-	_, err := s.Stage(0, bytes.NewReader(sampleSnapshot(t)))
-	require.NoError(t, err)
-	name := tableOf(t, s, kindHeads)
+	require.NoError(t, newWriter(1).fill(s, state.NewMemory(), 5))
+	name := tableOf(s, headsTable)
+	for shard := range uint32(testShards) {
+		require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: shard}}}))
+	}
 	require.NoError(t, s.Close())
 	flipBit(t, disk, name, 80)
 
-	_, _, err = Open(quietConfig(disk))
-	require.ErrorIs(t, err, state.ErrBadBlock)
 	s, _ = mustOpen(t, quietConfig(disk))
+	require.NoError(t, s.Scrub())
+	tidyFully(t, s)
 	require.NoError(t, s.Close())
+	require.NotContains(t, files(t, disk), name)
 }
 
-// Pebble reads its tables in the background as soon as it is open, and may name a suspect while the store starts.
-func TestSuspectFoundDuringAStartIsKept(t *testing.T) {
+func TestMergesGoOnAroundALostShard(t *testing.T) {
 	t.Parallel()
-	original, _ := filledDisk(t, newWriter(11), 1)
-	s, _ := mustOpen(t, quietConfig(original))
-	name := tableOf(t, s, kindTexts)
-	require.NoError(t, s.Close())
+	w := newWriter(11)
+	original, model := crowdedDisk(t, w)
+	for kind := range kindsOfTable {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		s, _ := mustOpen(t, quietConfig(disk))
+		name := tableOf(s, kind)
+		flipBit(t, disk, name, 8*len(readFile(t, disk, name))/3)
+		require.ErrorIs(t, s.Scrub(), state.ErrBadBlock)
+		require.NoError(t, s.Close())
 
-	disk := original.CrashClone(vfs.CrashCloneCfg{})
-	suspect := disk.PathJoin(testDir, suspectPrefix+name)
-	s, _ = mustOpen(t, quietConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		// With no suspects, the first read of a table comes after the salvage.
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
-			_ = disk.Link(disk.PathJoin(testDir, name), suspect)
+		s, checkpoint := mustOpen(t, quietConfig(disk))
+		for _, in := range s.view.all() {
+			in.vacated = 1
 		}
-		return nil
-	}))))
-	defer s.Close()
-	_, err := disk.Stat(suspect)
-	require.NoError(t, err)
+		tidyFully(t, s)
+		require.NotContains(t, files(t, disk), name)
+		require.Equal(t, []string{suspectPrefix + name}, suspectsOn(t, disk))
+		for i := 0; i < manyShards; i += thinning {
+			if summary := checkpoint.Summaries[i]; !summary.Lost {
+				require.NoError(t, w.compare(s, model, summary.Shard, 0))
+			}
+		}
+		require.NoError(t, s.Close())
+	}
 }

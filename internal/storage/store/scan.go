@@ -11,7 +11,7 @@ import (
 )
 
 // Scan visits the heads in what Export returned, for the records with keys after the given one.
-// Shorter keys come first, and every store has the same order, so a scan can be resumed elsewhere.
+// They come in the order of their bytes, so a scan can be resumed elsewhere.
 func (s *Store) Scan(pinned state.Snapshot, after string, visit func(key, head []byte) error) error {
 	p := pinned.(*snapshot)
 	if p.err != nil {
@@ -27,18 +27,18 @@ func (s *Store) Scan(pinned state.Snapshot, after string, visit func(key, head [
 			buffered[string(w.Key)] = w.Head
 		}
 	}
-	compare := func(a, b string) int { return compareNames(codec.View(a), codec.View(b)) }
-	keys := slices.SortedFunc(maps.Keys(buffered), compare)
+	keys := slices.Sorted(maps.Keys(buffered))
 
 	emit := func(key string, head []byte) error {
-		if len(head) == 0 || compare(key, after) <= 0 {
+		if len(head) == 0 || key <= after {
 			return nil
 		}
 		return visit(codec.View(key), head)
 	}
-	err := eachHead(p.iter, p.view.heads, p.slot, p.slot, func(h *head) error {
+	rest := span{point{p.slot, []byte(after)}, point{slot: p.slot + 1}}
+	err := s.eachRow(p.heads(), rest, headsOnly, func(h *row) error {
 		key, value := codec.ViewString(h.key), h.value
-		for ; len(keys) > 0 && compare(keys[0], key) <= 0; keys = keys[1:] {
+		for ; len(keys) > 0 && keys[0] <= key; keys = keys[1:] {
 			if keys[0] == key {
 				value = fields.Under(buffered[key], value)
 			} else if err := emit(keys[0], buffered[keys[0]]); err != nil {
@@ -50,5 +50,5 @@ func (s *Store) Scan(pinned state.Snapshot, after string, visit func(key, head [
 	for ; err == nil && len(keys) > 0; keys = keys[1:] {
 		err = emit(keys[0], buffered[keys[0]])
 	}
-	return classify(err)
+	return s.blame(err)
 }

@@ -4,23 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 const (
 	scrubBytesPerSecond = 8 << 20
 	scrubBurst          = 256 << 10
-	scrubPause          = 24 * time.Hour
+	// scrubSaving is how much is checked between two commits that only save how far the scrub has got.
+	scrubSaving = 256 << 20
+	scrubPause  = 24 * time.Hour
 )
 
 // scrubbing is how far the scrub has got.
@@ -29,18 +26,23 @@ type scrubbing struct {
 	calm atomic.Bool
 	// unchecked is the size of the tables that the present scrub has yet to read.
 	unchecked atomic.Uint64
+	// reached is the id of the segment that was checked last. Commits save it, and the next scrub begins behind it.
+	reached atomic.Uint64
 }
 
 // Checked reports whether the store has searched all the tables that it opened with, and found no damage.
-func (s *Store) Checked() bool { return s.scrubbing.calm.Load() && s.failure.check() == nil }
+// The search of an older layout is its conversion.
+func (s *Store) Checked() bool {
+	return s.scrubbing.calm.Load() && s.old.segments.Load() == 0 && s.failure.check() == nil
+}
 
 // keepScrubbing checks every table at once and then now and again, until ctx
-// ends. Most tables are never compacted and followers never read, so damage
+// ends. Most tables are seldom merged and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
 	throttle := newThrottle(ctx, s.pace, &s.scrubbing.calm)
 	for {
-		err := s.scrub(ctx, throttle)
+		err := s.scrub(throttle)
 		if ctx.Err() != nil {
 			return
 		}
@@ -52,59 +54,55 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 	}
 }
 
-func (s *Store) scrub(ctx context.Context, throttle *throttle) error {
-	levels, err := s.db.SSTables()
-	if err != nil {
-		return err
-	}
-	// A node that restarts often must not always check the same tables.
-	tables := slices.Concat(levels...)
-	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
-	// Heads go first. After a loss of power every write waits for one, and this brings them into the kernel's cache in bulk.
-	slices.SortStableFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(scrubRank(a), scrubRank(b)) })
-	var unchecked uint64
-	for _, table := range tables {
-		unchecked += table.Size
-	}
-	for _, table := range tables {
+// scrub checks the present segments, in the order of their ids and round from where the last scrub stopped.
+func (s *Store) scrub(throttle *throttle) error {
+	segments, from := s.current().all(), s.scrubbing.reached.Load()+1
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.id-from, b.id-from) })
+	unchecked, unsaved := fileSize(segments...), uint64(0)
+	for _, next := range segments {
 		s.scrubbing.unchecked.Store(unchecked)
-		unchecked -= table.Size
-		path := s.fs.PathJoin(s.dir, tableName(&table))
-		file, err := s.fs.Open(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // It has been compacted since.
-		}
-		if err != nil {
+		if err := s.scrubSegment(next, throttle); err != nil {
 			return err
 		}
-		if err := s.scrubTable(ctx, throttledFile{file, throttle}); pebble.IsCorruptionError(err) && inSegment(table.Smallest.UserKey) {
-			return s.suspect(path, err)
-		} else if err != nil {
-			return err
+		s.scrubbing.reached.Store(next.id)
+		if unchecked, unsaved = unchecked-fileSize(next), unsaved+fileSize(next); unsaved >= scrubSaving {
+			if err := s.exclusively(func() error { return s.commit(&edit{}) }); err != nil {
+				return err
+			}
+			unsaved = 0
 		}
 	}
 	s.scrubbing.unchecked.Store(0)
 	return nil
 }
 
-func scrubRank(table pebble.SSTableInfo) int {
-	if table.Smallest.UserKey[0] == kindHeads {
-		return 0
+func (s *Store) scrubSegment(checked *segment, throttle *throttle) error {
+	if !checked.holdUnlessGone() {
+		return nil // A merge has read it.
 	}
-	return 1
+	defer s.release([]*segment{checked})
+	for _, t := range checked.tables() {
+		err := checkTable(t, throttle, func(damage *table.Damage) bool { return s.harmless(damage) })
+		if err != nil {
+			return s.blame(err)
+		}
+	}
+	return nil
 }
 
-// scrubTable checks the checksum of every block, and closes the file.
-func (s *Store) scrubTable(ctx context.Context, file vfs.File) error {
-	// The kernel may have had the table since it was written, and its copy says nothing of the disk's.
-	if err := durable.DropCache(file); err != nil {
-		return errors.Join(err, file.Close())
+// checkTable reads all of a table from the disk. It goes on past the damage that passes accepts.
+func checkTable(t *table.Table, throttle *throttle, passes func(*table.Damage) bool) error {
+	for offset := int64(0); offset < t.Size; {
+		next, err := t.Check(offset, scrubBurst)
+		if damage, ok := errors.AsType[*table.Damage](err); err != nil && (!ok || !passes(damage)) {
+			return err
+		}
+		if err := throttle.read(int(next - offset)); err != nil {
+			return err
+		}
+		offset = next
 	}
-	reader, err := s.newTableReader(ctx, file)
-	if err != nil {
-		return err
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return nil
 }
 
 // throttle has the scrub rest after each scrubBurst. A nil one never does.
@@ -137,16 +135,4 @@ func (t *throttle) read(size int) error {
 		return t.ctx.Err()
 	}
 	return t.pace(t.ctx, time.Since(t.since))
-}
-
-type throttledFile struct {
-	vfs.File
-	throttle *throttle
-}
-
-func (f throttledFile) ReadAt(p []byte, offset int64) (int, error) {
-	if err := f.throttle.read(len(p)); err != nil {
-		return 0, err
-	}
-	return f.File.ReadAt(p, offset)
 }

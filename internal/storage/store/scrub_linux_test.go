@@ -31,7 +31,7 @@ func TestScrubAsksTheDisk(t *testing.T) {
 	require.NoError(t, newWriter(13).fill(s, state.NewMemory(), 500))
 
 	// This leaves the table in the kernel's cache, and shows what it takes to get it there.
-	file, err := vfs.Default.Open(vfs.Default.PathJoin(config.Dir, tableOf(t, s, kindTexts)))
+	file, err := vfs.Default.Open(vfs.Default.PathJoin(config.Dir, tableOf(s, eventsTable)))
 	require.NoError(t, err)
 	defer file.Close()
 	info, err := file.Stat()

@@ -1,143 +1,240 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
-// A segment is the packs of one kind from a range of epochs. It has its tables
-// to itself, and is never changed, only replaced whole. Heads and records are keyed
-// by the segment's last epoch. Texts keep their own, since stretches point at them.
+// A segment is what a checkpoint or a merge has written of one span: a table of heads with one
+// of their events, or a table of completion records. Its contents never change.
 type segment struct {
-	kind        byte
-	first, last uint64
-	// size is the bytes of the packs, and items what they hold.
-	size, items int
-	maxSeq      uint64
-	// samples are evenly spaced through the packs. They tell how much of the
-	// segment is garbage, without a count for each shard.
-	samples []sample
-	// vacated is their share in slots that have gone, as of vacatedAt. Only the tidier uses these.
-	vacated   float64
-	vacatedAt vacancies
-	// putOffUntil is the tidier's too. No rewrite begins with the segment before then.
-	putOffUntil time.Time
+	span
+	// main has the heads or the completion records. A segment without events has no table for them.
+	main, events *table.Table
+	// old takes the place of both until the segment is converted.
+	old *oldPart
 
-	// Heads have a filter. The one in memory may have been folded to fewer words than are on disk.
-	// That takes Store.writing, and readers use their view's.
-	filter      filter
-	filterWords int
+	id uint64
+	// level is recordsLevel for completion records. Within a level, the higher rank is newer.
+	level int
+	rank  uint64
+	census
+
+	// holders are the view and the readings. The last to let go deletes the files.
+	holders atomic.Int32
+
+	// Store.writing guards the rest.
+
+	// taintedAt is since when the segment has had cuts, or bytes that must leave the disk. It is 0 if it has neither.
+	taintedAt uint64
+	// vacated is the share of the segment in slots that have gone.
+	vacated float64
+	// busy is set while a chore replaces the segment, and vacatedMeanwhile if a slot in it goes then.
+	busy, vacatedMeanwhile bool
+	// siftedAt is the liveSlots.progress by which a merge has left out completion records.
+	siftedAt    uint64
+	putOffUntil time.Time
 }
 
-// A sample is the slot and seq of a record, or the slot of a head or a text.
+// A census is what the tidier knows of a segment without reading it.
+type census struct {
+	// size is the bytes of the packs before compression, and mainSize those in the main table.
+	size, mainSize int
+	// items are heads or completion records.
+	items, slots int
+	// cuts counts the records that have any, and erasures those that were erased.
+	cuts, erasures int
+	// lowest and highest bound the deadlines of heads, or the seqs of completion records.
+	lowest, highest uint64
+	// samples are evenly spaced through the packs. They tell how much is garbage, without a count for each shard.
+	samples []sample
+}
+
+// A sample is the slot and seq of a completion record, or the slot of a head.
 type sample struct {
 	slot slot
 	seq  uint64
 }
 
-// neverExpires is the seq in the sample of a head or a text.
-const neverExpires = math.MaxUint64
-
 const maxSamples = 64
 
-func (s *segment) key() []byte { return packPrefix(nil, s.kind, s.last, noSlot) }
+// itemWeight stands for the time and the memory that a merge spends on an item, whatever its size.
+const itemWeight = 64
 
-// garbageShare counts expired records, and what vacatedShare does.
-func (s *segment) garbageShare(v *survey) float64 {
-	if s.kind != kindRecords {
-		return s.vacatedShare(v)
+func (c *census) weight() int { return c.size + itemWeight*c.items }
+
+func totalWeight(segments []*segment) (weight int) {
+	for _, s := range segments {
+		weight += s.weight()
 	}
-	return s.shareNotKept(v.live.keeper())
+	return weight
 }
 
-// vacatedShare counts the items of slots that are no longer in use. A large store has
-// many thousands of segments, and the tidier asks after every commit, so the answer is kept.
-func (s *segment) vacatedShare(v *survey) float64 {
-	if s.vacatedAt != v.vacancies {
-		keeps := v.live.keeper()
-		s.vacatedAt, s.vacated = v.vacancies, s.shareNotKept(func(slot slot, _ uint64) bool { return keeps(slot, neverExpires) })
+func hull(segments []*segment) span {
+	all := segments[0].span
+	for _, s := range segments[1:] {
+		all = all.join(s.span)
 	}
-	return s.vacated
+	return all
 }
 
-func (s *segment) shareNotKept(keeps func(slot, uint64) bool) float64 {
-	garbage := 0
-	for _, sample := range s.samples {
-		if !keeps(sample.slot, sample.seq) {
-			garbage++
+// shareOf estimates how much of the segment is like some of its samples.
+func (c *census) shareOf(counts func(sample) bool) float64 {
+	count := 0
+	for _, sample := range c.samples {
+		if counts(sample) {
+			count++
 		}
 	}
-	return float64(garbage) / float64(len(s.samples))
+	return float64(count) / float64(max(len(c.samples), 1))
 }
 
-func (s *segment) encode() []byte {
-	buf := codec.AppendUint(codec.AppendUint(nil, s.first), s.last)
-	buf = codec.AppendUint(codec.AppendUint(buf, s.size), s.maxSeq)
-	buf = codec.AppendUint(codec.AppendUint(buf, s.items), s.filterWords)
-	for _, sample := range s.samples {
-		buf = codec.AppendUint(codec.AppendUint(buf, sample.slot), sample.seq)
-	}
-	return buf
-}
-
-// loadSegments hops backwards from the end of each segment to the end of the one before.
-func loadSegments(iter *pebble.Iterator, kind byte) ([]*segment, error) {
-	var segments []*segment
-	for end := []byte{kind + 1}; iter.SeekLT(end) && iter.Key()[0] == kind; {
-		r := codec.NewReader(iter.Value())
-		s := &segment{kind: kind, first: r.Uint(), last: r.Uint(), size: int(r.Uint()), maxSeq: r.Uint()}
-		s.items, s.filterWords = int(r.Uint()), int(r.Uint())
-		for r.More() {
-			s.samples = append(s.samples, sample{slot(r.Uint()), r.Uint()})
-		}
-		if r.Err() != nil || s.first > s.last || !slices.Equal(iter.Key(), s.key()) {
-			return nil, damaged("%q does not end a segment", iter.Key())
-		}
-		segments = append(segments, s)
-		end = packPrefix(nil, kind, s.first, 0)
-	}
-	slices.Reverse(segments)
-	return segments, iter.Error()
-}
-
-type segmentWriter struct {
-	*tableWriter
-	segment *segment
+// A censusTaker counts what a writer packs.
+type censusTaker struct {
+	census
+	slot slot
 	// spacing is the bytes from one sample to the next.
 	spacing int
 }
 
-func (s *Store) newSegmentWriter(kind byte, first, last uint64) *segmentWriter {
-	return &segmentWriter{s.newTableWriter(kind), &segment{kind: kind, first: first, last: last}, 1}
+func newCensusTaker() censusTaker {
+	return censusTaker{census: census{lowest: math.MaxUint64}, spacing: 1}
 }
 
-// count notes that an item of some size was packed.
-func (w *segmentWriter) count(item sample, size int) {
-	s := w.segment
-	s.size += size
-	s.items++
-	s.maxSeq = max(s.maxSeq, item.seq)
-	for len(s.samples)*w.spacing < s.size {
-		s.samples = append(s.samples, item)
-		if len(s.samples) == maxSamples {
+// count notes that some bytes were packed.
+func (c *censusTaker) count(item sample, size int) {
+	if c.size += size; item.slot != c.slot {
+		c.slot, c.slots = item.slot, c.slots+1
+	}
+	for len(c.samples)*c.spacing < c.size {
+		c.samples = append(c.samples, item)
+		if len(c.samples) == maxSamples {
 			for i := range maxSamples / 2 {
-				s.samples[i] = s.samples[2*i]
+				c.samples[i] = c.samples[2*i]
 			}
-			s.samples, w.spacing = s.samples[:maxSamples/2], 2*w.spacing
+			c.samples, c.spacing = c.samples[:maxSamples/2], 2*c.spacing
 		}
 	}
 }
 
-// end follows the last pack. It returns the segment, or none if there were no packs.
-func (w *segmentWriter) end() []*segment {
-	if w.segment.size == 0 {
-		return nil
+// newSegment takes finished tables.
+func (s *Store) newSegment(level int, c census, main, events *table.Table) *segment {
+	if level != recordsLevel && c.slots == 1 {
+		c.samples = slices.Clone(c.samples[:1])
 	}
-	w.set(w.segment.key(), w.segment.encode())
-	return []*segment{w.segment}
+	return &segment{span: tableSpan(main), main: main, events: events, id: main.Number, level: level, census: c}
+}
+
+func tableSpan(t *table.Table) span { return span{keyPoint(t.First), keyPoint(t.Last).next()} }
+
+func (s *segment) tables() []*table.Table {
+	return slices.DeleteFunc([]*table.Table{s.main, s.events}, func(t *table.Table) bool { return t == nil })
+}
+
+func fileSize(segments ...*segment) (size uint64) {
+	for _, s := range segments {
+		for _, t := range s.tables() {
+			size += uint64(t.Size)
+		}
+	}
+	return size
+}
+
+// mayHave never waits for the disk, and needs no hold on the segment.
+func (s *segment) mayHave(p point, hash uint64) bool {
+	if s.old != nil {
+		return s.has(p) && s.old.MayHave(uint32(p.slot), p.key)
+	}
+	return s.main.MayHave(hash) && s.has(p)
+}
+
+// hold is called under Store.mu or Store.writing, for segments of the present view.
+func hold(segments []*segment) []*segment {
+	for _, s := range segments {
+		s.holders.Add(1)
+	}
+	return segments
+}
+
+func (s *segment) holdUnlessGone() bool {
+	for {
+		if holders := s.holders.Load(); holders == 0 || s.holders.CompareAndSwap(holders, holders+1) {
+			return holders > 0
+		}
+	}
+}
+
+func (s *Store) release(segments []*segment) {
+	for _, held := range segments {
+		if held.holders.Add(-1) == 0 {
+			s.failure.report(s.delete(held))
+		}
+	}
+}
+
+// delete is for a segment that the manifest does not name.
+func (s *Store) delete(gone *segment) error {
+	if gone.old != nil {
+		s.leaveOld()
+	}
+	for _, t := range gone.tables() {
+		if err := t.Remove(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abandon deletes segments that were never committed.
+func (s *Store) abandon(segments []*segment) {
+	for _, unused := range segments {
+		_ = s.delete(unused) // The next Open removes what is left.
+	}
+}
+
+func (s *segment) appendTo(buf []byte) []byte {
+	buf = codec.AppendUints(buf, uint64(s.level), s.rank, s.taintedAt, s.lowest, s.highest)
+	for _, n := range [...]int{s.size, s.mainSize, s.items, s.slots, s.cuts, s.erasures, len(s.samples)} {
+		buf = codec.AppendUint(buf, n)
+	}
+	for _, sample := range s.samples {
+		buf = codec.AppendUints(buf, uint64(sample.slot), sample.seq)
+	}
+	buf = codec.AppendUint(buf, len(s.tables()))
+	for _, t := range s.tables() {
+		buf = t.AppendTo(buf)
+	}
+	if s.old != nil {
+		buf = codec.AppendBytes(codec.AppendUints(buf, s.old.epoch, uint64(s.end.slot), uint64(s.start.slot)), s.start.key)
+	}
+	return buf
+}
+
+func (s *Store) readSegment(id uint64, r *codec.Reader) *segment {
+	read := &segment{id: id, level: int(r.Uint()), rank: r.Uint(), taintedAt: r.Uint()}
+	c := &read.census
+	c.lowest, c.highest = r.Uint(), r.Uint()
+	for _, n := range [...]*int{&c.size, &c.mainSize, &c.items, &c.slots, &c.cuts, &c.erasures} {
+		*n = int(r.Uint())
+	}
+	for range r.Count() {
+		c.samples = append(c.samples, sample{slot(r.Uint()), r.Uint()})
+	}
+	tables := r.Uint()
+	if tables == 0 {
+		read.old = &oldPart{epoch: r.Uint()}
+		read.end.slot, read.start = slot(r.Uint()), point{slot(r.Uint()), bytes.Clone(r.Bytes())}
+		return read
+	}
+	read.main = s.tables.Open(table.ReadInfo(r))
+	if read.span = tableSpan(read.main); tables > 1 {
+		read.events = s.tables.Open(table.ReadInfo(r))
+	}
+	return read
 }

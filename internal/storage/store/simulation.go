@@ -18,22 +18,17 @@ type Simulation struct {
 
 func (sim *Simulation) sizes() *sizes {
 	return &sizes{
-		pack:             sim.Pack,
-		listTable:        4 * sim.Pack,
-		packTable:        8 * sim.Pack,
-		decoded:          sim.Pack / 32,
-		lasting:          16 * sim.Pack,
-		lately:           2 * sim.Pack,
-		stagePiece:       8 * sim.Pack,
-		frame:            2 * sim.Pack,
-		glance:           8 * sim.Pack,
-		minSegment:       4 * sim.Pack,
-		maxTextSegment:   64 * sim.Pack,
-		maxRecordSegment: 256 * sim.Pack,
-		settle:           sim.FanIn,
-		vainHops:         sim.FanIn,
-		fanIn:            sim.FanIn,
-		minGrowth:        max(sim.FanIn/2, 2),
+		pack:       sim.Pack,
+		widePack:   2 * sim.Pack,
+		segment:    8*sim.Pack + 2*itemWeight,
+		minSegment: 4 * sim.Pack,
+		lately:     2 * sim.Pack,
+		stagePiece: 8 * sim.Pack,
+		frame:      2 * sim.Pack,
+		glance:     8 * sim.Pack,
+		decoded:    sim.Pack / 32,
+		spread:     max(sim.FanIn/2, 2),
+		fanIn:      sim.FanIn,
 	}
 }
 
@@ -44,30 +39,18 @@ func (s *Store) interleave() error {
 	return s.simulation.Interleave()
 }
 
-// midEpoch reports whether a simulated tidier runs in the midst of an epoch, where a real one would wait for its end.
-func (s *Store) midEpoch() bool {
-	if s.simulation == nil {
-		return false
-	}
-	if !s.building.TryLock() {
-		return true
-	}
-	s.building.Unlock()
-	return false
-}
-
-// compactLists stands in for the compactions that Pebble would have started by itself.
-func (s *Store) compactLists() error {
-	if s.simulation == nil || s.countSublevels() < compactAtSublevels {
+// runBeside stands in for a second goroutine of the tidier. It does a whole chore in the midst of another.
+func (s *Store) runBeside(ctx context.Context) error {
+	if len(s.running) > 1 || len(s.wake) == 0 {
 		return nil
 	}
-	return s.db.Compact(context.Background(), []byte{kindCut}, []byte{kindHeads}, false)
+	<-s.wake
+	_, err := s.tidy(ctx)
+	return err
 }
 
 // Tidy does one piece of a simulated store's tidying, and reports whether there may be more.
 func (s *Store) Tidy() (more bool, err error) { return s.tidy(context.Background()) }
 
 // Scrub checks all of a simulated store's tables.
-func (s *Store) Scrub() error {
-	return classify(s.scrub(context.Background(), nil))
-}
+func (s *Store) Scrub() error { return s.scrub(nil) }

@@ -2,8 +2,9 @@ package store
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // slots hands out slots, and knows which are held by staged snapshots. Every
@@ -12,12 +13,8 @@ type slots struct {
 	mu     sync.Mutex
 	last   slot
 	staged map[slot]bool
-	// vacated is set when a slot may have been left with lists in it.
-	vacated atomic.Bool
-
-	// surveyed were in use at the last survey.
-	surveyed   liveSlots
-	departures int
+	// loose are those that may have data and no shard, until the tidier has tainted their segments. Commits save them too.
+	loose []slot
 }
 
 func (s *slots) allocate() slot {
@@ -27,19 +24,19 @@ func (s *slots) allocate() slot {
 	return s.last
 }
 
-func (s *slots) lastAllocated() slot {
+func (s *slots) toSave() (last slot, loose []slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.last
+	return s.last, slices.Clone(s.loose)
 }
 
 // stage returns a new slot, which stays in use until it is claimed.
 func (s *slots) stage() slot {
-	slot := s.allocate()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.staged[slot] = true
-	return slot
+	s.last++
+	s.staged[s.last], s.loose = true, append(s.loose, s.last)
+	return s.last
 }
 
 func (s *slots) anyStaged() bool {
@@ -59,45 +56,84 @@ func (s *slots) claim(slot slot) error {
 	return nil
 }
 
-// liveSlots maps each slot in use to the lowest seq that it must keep.
-type liveSlots map[slot]uint64
-
-// live returns the slots in use in v. The caller holds Store.writing.
-func (s *slots) live(v *view) liveSlots {
-	live := make(liveSlots, len(v.shards))
-	for _, t := range v.shards {
-		live[t.slot] = t.keptFrom
-	}
+// leave comes before the commit that takes a slot from its shard.
+func (s *slots) leave(slot slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for slot := range s.staged {
-		live[slot] = 0
+	s.loose = append(s.loose, slot)
+}
+
+// takeVacated returns in order the slots that have gone out of use since its last call. The caller holds Store.writing.
+func (s *slots) takeVacated(v *view) (vacated []slot, _ *liveSlots) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	live := s.liveLocked(v)
+	vacated = slices.DeleteFunc(s.loose, live.has)
+	s.loose = slices.Clone(live.staged)
+	slices.Sort(vacated)
+	return vacated, live
+}
+
+// liveSlots are the slots in use at one moment.
+type liveSlots struct {
+	// keptFrom has for each the lowest seq that it must keep.
+	keptFrom map[slot]uint64
+	// staged is in order.
+	staged []slot
+	// highest is the highest keptFrom, and progress changes whenever any of them does.
+	highest, progress uint64
+}
+
+func (s *slots) live(v *view) *liveSlots {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.liveLocked(v)
+}
+
+func (s *slots) liveLocked(v *view) *liveSlots {
+	live := &liveSlots{keptFrom: make(map[slot]uint64, len(v.shards)), staged: slices.Sorted(maps.Keys(s.staged))}
+	for _, t := range v.shards {
+		live.keptFrom[t.slot] = t.keptFrom
+		live.highest, live.progress = max(live.highest, t.keptFrom), live.progress+t.keptFrom
+	}
+	for _, slot := range live.staged {
+		live.keptFrom[slot] = 0
 	}
 	return live
 }
 
-// vacancies changes whenever a slot has gone out of use, and is never 0.
-type vacancies int
+func (l *liveSlots) has(slot slot) bool {
+	_, ok := l.keptFrom[slot]
+	return ok
+}
 
-// vacancies is called for each survey. The caller holds Store.writing.
-func (s *slots) vacancies(live liveSlots) vacancies {
-	for slot := range s.surveyed {
-		if _, ok := live[slot]; !ok {
-			s.departures++
+func (l *liveSlots) anyIn(s *segment) bool {
+	for slot := range l.keptFrom {
+		if s.overlaps(slotSpan(slot)) {
+			return true
 		}
 	}
-	s.surveyed = live
-	return vacancies(1 + s.departures)
+	return false
+}
+
+func (l *liveSlots) vacatedShare(s *segment) float64 {
+	return s.shareOf(func(item sample) bool { return !l.has(item.slot) })
 }
 
 // keeper returns a test of whether an item must be kept. It is quickest for items in order of slot.
-func (l liveSlots) keeper() func(slot, uint64) bool {
+func (l *liveSlots) keeper() func(slot, uint64) bool {
 	last, keptFrom, live := noSlot, uint64(0), false
 	return func(slot slot, seq uint64) bool {
 		if slot != last {
 			last = slot
-			keptFrom, live = l[slot]
+			keptFrom, live = l.keptFrom[slot]
 		}
 		return live && seq >= keptFrom
 	}
+}
+
+// anyBetween reports whether some sorted slots have one from first to last.
+func anyBetween(sorted []slot, first, last slot) bool {
+	at, _ := slices.BinarySearch(sorted, first)
+	return at < len(sorted) && sorted[at] <= last
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,15 +57,37 @@ func TestBrokenSnapshotIsRefused(t *testing.T) {
 	}
 }
 
+// withItems returns a snapshot that has other items in the frames of one part, and true checksums.
+func withItems(t *testing.T, stream []byte, changed part, items []byte) (framed []byte) {
+	var checksum uint32
+	require.NoError(t, readFrames(bytes.NewReader(stream), func(f frame) error {
+		if f.part == changed {
+			f.items = items
+		}
+		framed = appendFrame(framed, &checksum, stream[4], f)
+		return nil
+	}))
+	return appendFrame(framed, &checksum, stream[4], frame{})
+}
+
+func appendFrame(stream []byte, checksum *uint32, version byte, f frame) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte{4: version, 5: byte(f.part)}, uint32(len(f.items)))
+	*checksum = extendChecksum(*checksum, header, f.items)
+	binary.LittleEndian.PutUint32(header, *checksum)
+	return slices.Concat(stream, header, f.items)
+}
+
 // FuzzStage gives the store any bytes as a snapshot, and also as the items of each
 // part, in frames with true checksums. Whatever it takes in, it must be able to send on.
 func FuzzStage(f *testing.F) {
-	sample := sampleSnapshot(f)
-	f.Add(sample)
-	require.NoError(f, readFrames(bytes.NewReader(sample), func(frame frame) error {
-		f.Add(frame.items)
-		return nil
-	}))
+	sample, old := sampleSnapshot(f), readOldSample(f).snapshot(0)
+	for _, stream := range [][]byte{sample, old} {
+		f.Add(stream)
+		require.NoError(f, readFrames(bytes.NewReader(stream), func(frame frame) error {
+			f.Add(frame.items)
+			return nil
+		}))
+	}
 	var writes []byte
 	for w, model := newWriter(1), state.NewMemory(); len(writes) < 2000; {
 		writes = entry.AppendWrite(writes, w.next(model, 0))
@@ -71,21 +95,8 @@ func FuzzStage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		streams := [][]byte{data}
-		for fuzzed := range partWrites + 1 {
-			// The sample's other parts give the stretches something to point at.
-			var framed bytes.Buffer
-			frames := newFrameWriter(&framed, defaultSizes.frame)
-			require.NoError(t, readFrames(bytes.NewReader(sample), func(f frame) error {
-				if f.part < fuzzed {
-					frames.begin(f.part)
-					frames.frame = append(frames.frame, f.items...)
-				}
-				return nil
-			}))
-			frames.begin(fuzzed)
-			frames.frame = append(frames.frame, data...)
-			require.NoError(t, frames.end())
-			streams = append(streams, framed.Bytes())
+		for fuzzed := range partWrites + 2 {
+			streams = append(streams, withItems(t, sample, fuzzed, data), withItems(t, old, fuzzed, data))
 		}
 
 		s, _ := mustOpen(t, testConfig(vfs.NewMem()))
@@ -119,8 +130,9 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	s.building.Lock()
-	before := s.epoch
+	tidyFully(t, s)
+	s.pieces.turn <- struct{}{}
+	before := s.current().epoch
 	replacements := make([]state.Replacement, count)
 	var staging errgroup.Group
 	for shard := range uint32(count) {
@@ -135,31 +147,12 @@ func TestSnapshotsThatWaitTogetherShareACommit(t *testing.T) {
 		defer s.pieces.mu.Unlock()
 		return len(s.pieces.waiting) == count
 	}, time.Minute, time.Millisecond)
-	s.building.Unlock()
+	<-s.pieces.turn
 	require.NoError(t, staging.Wait())
-	require.NoError(t, s.holding(&s.building, func() error {
-		assert.Equal(t, before+1, s.epoch)
-		return nil
-	}))
+	require.Equal(t, before+1, s.current().epoch)
 
 	require.NoError(t, s.Replace(replacements))
 	for shard := range uint32(count) {
 		require.NoError(t, w.compare(s, model, shard, 0))
 	}
-}
-
-// With no cache, Pebble uses a block's memory again as soon as an iterator leaves it.
-func TestSnapshotOfManyEpochsWithNoCache(t *testing.T) {
-	t.Parallel()
-	config := testConfig(vfs.NewMem())
-	config.sizes, config.CacheSize = nil, 1
-	s, _ := mustOpen(t, config)
-	defer s.Close()
-	w, model := newWriter(1), state.NewMemory()
-	for range fanIn - 1 {
-		w.write(s, model, 0, 40)
-		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
-	}
-	require.NoError(t, copyShard(s, 0, state.Summary{Shard: 0}))
-	require.NoError(t, w.compare(s, model, 0, 0))
 }

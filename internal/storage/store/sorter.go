@@ -7,19 +7,23 @@ import (
 )
 
 // sorter puts writes in order of a name, and those of one name in the order that they
-// were added. It sorts by eight bytes of the names at a time, and by counting, since
+// were added. It sorts by seven bytes of the names at a time, and by counting, since
 // the processor guesses half of all comparisons wrong.
 type sorter struct {
-	// names has each name as appendName encodes it, so none is a prefix of another, and then a word of zeros.
+	// bytewise is for the order of keys. Otherwise it is that of compareNames.
+	bytewise bool
+	// names has each name as appendName encodes it, and then a word of zeros.
 	names        []byte
 	items, spare []sortItem
 }
 
 type sortItem struct {
-	// word is the part of the name that is being sorted by.
+	// word has the part of the name that is being sorted by, and then how many bytes there are from its start on, up to wordSize.
 	word          uint64
 	start, number uint32
 }
+
+const wordSize = 8
 
 func (s *sorter) reset() { s.names, s.items = s.names[:0], s.items[:0] }
 
@@ -36,23 +40,19 @@ func doubled[T any](s []T) []T { return slices.Grow(s, len(s)) }
 
 // each visits the writes in order, and says which is the last of its name.
 func (s *sorter) each(visit func(number int, last bool)) {
-	if len(s.items) > 0 {
-		s.spare = slices.Grow(s.spare[:0], len(s.items))
-		s.sortFrom(0, s.items, visit)
+	depth := uint32(0)
+	if s.bytewise {
+		depth = 2
 	}
+	s.spare = slices.Grow(s.spare[:0], len(s.items))
+	s.sortFrom(depth, s.items, visit)
 }
 
-// sortFrom sorts and visits writes whose names agree in their first depth bytes.
-// After the first step that includes their lengths.
+// sortFrom sorts and visits writes whose names agree up to a depth.
 func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(number int, last bool)) {
-	if length := binary.BigEndian.Uint16(s.names[items[0].start:]); depth >= 2+uint32(length) {
-		for i, item := range items {
-			visit(int(item.number), i == len(items)-1)
-		}
-		return
-	}
 	for i, item := range items {
-		items[i].word = binary.BigEndian.Uint64(s.names[item.start+depth:])
+		left := 2 + uint32(binary.BigEndian.Uint16(s.names[item.start:])) - depth
+		items[i].word = binary.BigEndian.Uint64(s.names[item.start+depth:])&^0xff | uint64(min(left, wordSize))
 	}
 	sortByWord(items, s.spare[:len(items)])
 	for len(items) > 0 {
@@ -60,10 +60,12 @@ func (s *sorter) sortFrom(depth uint32, items []sortItem, visit func(number int,
 		for same < len(items) && items[same].word == items[0].word {
 			same++
 		}
-		if same == 1 {
-			visit(int(items[0].number), true)
+		if same > 1 && byte(items[0].word) == wordSize {
+			s.sortFrom(depth+wordSize-1, items[:same], visit)
 		} else {
-			s.sortFrom(depth+8, items[:same], visit)
+			for i, item := range items[:same] {
+				visit(int(item.number), i == same-1)
+			}
 		}
 		items = items[same:]
 	}

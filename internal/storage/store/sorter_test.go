@@ -18,13 +18,16 @@ func TestSorterAgreesWithAStableSort(t *testing.T) {
 		})
 		count := rapid.IntRange(0, 400).Draw(t, "count")
 		names := rapid.SliceOfN(name, count, count).Draw(t, "names")
-		var s sorter
+		s, compare := sorter{bytewise: rapid.Bool().Draw(t, "bytewise")}, compareNames
+		if s.bytewise {
+			compare = bytes.Compare
+		}
 		var want []int
 		for i, name := range names {
 			s.add(name, i)
 			want = append(want, i)
 		}
-		slices.SortStableFunc(want, func(a, b int) int { return compareNames(names[a], names[b]) })
+		slices.SortStableFunc(want, func(a, b int) int { return compare(names[a], names[b]) })
 		s.each(func(at int, last bool) {
 			require.Equal(t, want[0], at)
 			want = want[1:]

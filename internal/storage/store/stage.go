@@ -1,13 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"github.com/parcelwise/waybill/internal/storage/legacy"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -15,8 +13,6 @@ import (
 type staged struct {
 	store *Store
 	slot  slot
-	// homes has one for each piece with texts.
-	homes []home
 	// newcomer is set if the shard has its replicas elsewhere.
 	newcomer bool
 }
@@ -24,7 +20,6 @@ type staged struct {
 // Discard implements state.Staged.
 func (s *staged) Discard() {
 	if s.store.slots.claim(s.slot) == nil {
-		s.store.slots.vacated.Store(true)
 		s.store.wakeTidier()
 	}
 }
@@ -45,27 +40,14 @@ func (s *Store) stage(shard uint32, r io.Reader, newcomer bool) (state.Staged, e
 		return nil, fmt.Errorf("staging shard %d: %w", shard, ErrNoRoom)
 	}
 	result.slot = s.slots.stage()
-	p := result.newPiece()
-	defer func() { s.pieces.held.Add(-int64(p.size)) }()
-	var in inspector
-	err := readFrames(r, func(f frame) error {
-		firstWrites := f.part == partWrites && in.part != partWrites
-		if !in.passes(f) {
-			return errCorruptSnapshot
-		}
-		if firstWrites || p.size >= s.sizes.stagePiece || s.pieces.held.Load() >= s.pieces.memory {
-			if err := s.stagePiece(p); err != nil {
-				return err
-			}
-			s.pieces.held.Add(-int64(p.size))
-			p = result.newPiece()
-		}
-		s.pieces.held.Add(int64(len(f.items)))
-		p.frames, p.size = append(p.frames, f), p.size+len(f.items)
-		return nil
-	})
+	in := &intake{staged: result, piece: result.newPiece()}
+	defer in.close()
+	err := readFrames(r, in.takeAnyVersion)
 	if err == nil {
-		err = s.stagePiece(p)
+		err = in.endOldParts()
+	}
+	if err == nil {
+		err = in.commit()
 	}
 	if err != nil {
 		result.Discard()
@@ -74,98 +56,100 @@ func (s *Store) stage(shard uint32, r io.Reader, newcomer bool) (state.Staged, e
 	return result, nil
 }
 
-func (s *staged) newPiece() *piece { return &piece{staged: s, done: make(chan error, 1)} }
-
-// sharedCommit is the size at which a commit takes no more pieces. If it took all,
-// their snapshots would end together, and the disk would idle while the next ones came.
-const sharedCommit = 32 << 20
-
-// pieces wait for a commit. A commit costs several syncs, and a node that
-// starts empty takes thousands of small snapshots, so those that wait share one.
-type pieces struct {
-	// turn is full while one of the waiting snapshots commits for the others.
-	turn chan struct{}
-
-	// held is the bytes in all pieces. Once that is memory, each snapshot commits what it has before it takes another frame.
-	held   atomic.Int64
-	memory int64
-
-	mu      sync.Mutex
-	waiting []*piece
+// An intake takes a snapshot's frames to the disk.
+type intake struct {
+	*staged
+	inspector
+	piece *piece
+	// rows is set for a large shard, whose records go straight to segments of their own on the bottom level.
+	rows *rowWriter
+	// unmeasured bytes have gone there since the last look at the disk's room.
+	unmeasured int
+	// spool is set while an old snapshot's records arrive.
+	spool *legacy.Spool
 }
 
-func (ps *pieces) add(p *piece) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	ps.waiting = append(ps.waiting, p)
-}
-
-// take returns the oldest pieces, in order of slot. A snapshot has only one at a time.
-func (ps *pieces) take() (taken []*piece) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	size := 0
-	for _, p := range ps.waiting {
-		if size < sharedCommit {
-			taken, size = append(taken, p), size+p.size
-		}
+func (in *intake) take(f frame) error {
+	s := in.store
+	firstWrites := f.part == partWrites && in.part != partWrites
+	if !in.passes(f) {
+		return errCorruptSnapshot
 	}
-	ps.waiting = slices.Delete(ps.waiting, 0, len(taken))
-	slices.SortFunc(taken, func(a, b *piece) int { return cmp.Compare(a.slot, b.slot) })
-	return taken
-}
-
-func (s *Store) stagePiece(p *piece) error {
-	if p.size == 0 {
-		return nil
+	full := in.piece.size >= s.sizes.stagePiece || s.pieces.held.Load() >= s.pieces.memory
+	var err error
+	switch {
+	case f.part == partRows && full && in.rows == nil:
+		err = in.goStraight()
+	case f.part != partRows && (full || firstWrites):
+		err = in.commit()
 	}
-	s.pieces.add(p)
-	for len(p.done) == 0 {
-		select {
-		case err := <-p.done:
-			return err
-		case s.pieces.turn <- struct{}{}:
-		}
-		err := s.holding(&s.building, s.commitPieces)
-		<-s.pieces.turn
-		if err != nil {
-			return err
-		}
-	}
-	return <-p.done
-}
-
-// commitPieces returns an error only if the store must fail, which all that wait will then find.
-func (s *Store) commitPieces() error {
-	var taken []*piece
-	size := 0
-	for _, p := range s.pieces.take() {
-		if p.fits(size + p.size) {
-			taken, size = append(taken, p), size+p.size
-		} else {
-			p.done <- ErrNoRoom
-		}
-	}
-	if len(taken) == 0 {
-		return nil
-	}
-	next := s.planEpoch()
-	b, err := s.newBatch()
 	if err != nil {
 		return err
 	}
-	for _, p := range taken {
-		b.addPiece(p)
+	if in.rows != nil {
+		return in.addStraight(f)
 	}
-	// Until its tables are whole, a snapshot can fail without harm to the store.
-	paths, result := closeTables(append(b.end(next), s.writeNotes(next, nil))...)
-	if result == nil {
-		if err := s.exclusively(func() error { return s.commit(paths, next, nil) }); err != nil {
-			return err
+	s.pieces.held.Add(int64(len(f.items)))
+	in.piece.frames, in.piece.size = append(in.piece.frames, f), in.piece.size+len(f.items)
+	return nil
+}
+
+// goStraight commits the piece, less its rows. Those begin the shard's own segments, as no record may be split between two.
+func (in *intake) goStraight() error {
+	frames := in.piece.frames
+	first := slices.IndexFunc(frames, func(f frame) bool { return f.part == partRows })
+	if first < 0 {
+		return in.commit()
+	}
+	in.piece.frames = frames[:first]
+	err := in.commit()
+	in.rows = in.store.newRowWriter(bottomLevel)
+	in.rows.asOldest()
+	in.rows.borders = &borders{weight: in.store.sizes.bottomSegment()}
+	for _, f := range frames[first:] {
+		if err == nil {
+			err = in.addStraight(f)
 		}
 	}
-	for _, p := range taken {
-		p.done <- result
+	return err
+}
+
+func (in *intake) addStraight(f frame) error {
+	if err := in.claimRoom(len(f.items)); err != nil {
+		return err
+	}
+	in.rows.addFrame(in.slot, f.items)
+	return in.rows.err
+}
+
+// claimRoom comes before bytes are written other than by a piece.
+func (in *intake) claimRoom(size int) error {
+	if in.unmeasured += size; in.unmeasured >= in.store.sizes.stagePiece/16 {
+		if !in.fits(in.unmeasured) {
+			return ErrNoRoom
+		}
+		in.unmeasured = 0
 	}
 	return nil
+}
+
+// commit makes all that was taken part of the store.
+func (in *intake) commit() error {
+	s, p, rows := in.store, in.piece, in.rows
+	if in.rows = nil; rows != nil {
+		return s.commitStaged(rows.end())
+	}
+	in.piece = in.newPiece()
+	defer s.pieces.held.Add(-int64(p.size))
+	return s.stagePiece(p)
+}
+
+func (in *intake) close() {
+	in.store.pieces.held.Add(-int64(in.piece.size))
+	if in.rows != nil {
+		in.rows.abort()
+	}
+	if in.spool != nil {
+		in.spool.Close()
+	}
 }

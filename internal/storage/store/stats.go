@@ -4,72 +4,65 @@ import "sync/atomic"
 
 // Stats are a store's sizes, in bytes.
 type Stats struct {
-	// HeadBytes, EventBytes and RecordBytes estimate the disk space of heads,
-	// event texts and completion records, with what is not yet tidied away.
-	// They are before compression, but for the heads' lists.
+	// HeadBytes, EventBytes and RecordBytes are the disk space of heads, events and completion records, with what is not yet tidied away.
 	HeadBytes, EventBytes, RecordBytes uint64
 	// BufferedBytes are in memory, waiting for a checkpoint to begin or end.
 	BufferedBytes uint64
-	// CompactionDebt is what Pebble's compactions have yet to rewrite.
+	// CompactionDebt is the weight of the merges that are running or due, and of what is not converted yet.
 	CompactionDebt uint64
 	// UncheckedBytes is what the present scrub has yet to read.
 	UncheckedBytes uint64
 }
 
-// Tidied counts what has been done in the background since the store was opened.
+// Tidied counts the chores that have been done since the store was opened.
 type Tidied struct {
-	// Heads, Records and Texts count rewritten runs of segments, and Purges the steps of the purge.
-	Heads, Records, Texts, Purges uint64
+	// Heads and Records count merges within a level, Descents those into a lower one, and Purges any that were for an erasure.
+	Heads, Records, Descents, Purges uint64
 }
 
-type tidied struct{ heads, records, texts, purges atomic.Uint64 }
+type tidied struct{ heads, records, descents, purges atomic.Uint64 }
 
-func (t *tidied) count(kind byte) {
-	switch kind {
-	case kindHeads:
-		t.heads.Add(1)
-	case kindRecords:
+func (t *tidied) count(c *chore) {
+	switch {
+	case c.level == recordsLevel:
 		t.records.Add(1)
+	case c.inPlace():
+		t.heads.Add(1)
 	default:
-		t.texts.Add(1)
+		t.descents.Add(1)
+	}
+	if c.purges {
+		t.purges.Add(1)
 	}
 }
 
 // Tidied returns the counts so far.
 func (s *Store) Tidied() Tidied {
 	t := &s.tidied
-	return Tidied{t.heads.Load(), t.records.Load(), t.texts.Load(), t.purges.Load()}
+	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load()}
 }
 
 // Stats returns the store's present sizes, or zeros after a failure.
 func (s *Store) Stats() Stats {
-	s.mu.RLock()
-	stats := Stats{
-		HeadBytes:      totalSize(s.view.heads),
-		EventBytes:     totalSize(s.view.texts),
-		RecordBytes:    totalSize(s.view.records),
-		BufferedBytes:  uint64(s.Buffered() + s.frozen.size.Load()),
-		UncheckedBytes: s.scrubbing.unchecked.Load(),
-	}
-	s.mu.RUnlock()
 	if s.failure.check() != nil {
 		return Stats{}
 	}
-	err := s.failure.guard(func() error {
-		stats.CompactionDebt = s.db.Metrics().Compact.EstimatedDebt
-		lists, err := s.db.EstimateDiskUsage([]byte{kindList}, []byte{kindList + 1})
-		stats.HeadBytes += lists
-		return err
-	})
-	if err != nil {
-		return Stats{}
+	s.mu.RLock()
+	v, buffered := s.view, s.Buffered()+s.frozen.size.Load()
+	s.mu.RUnlock()
+	stats := Stats{BufferedBytes: uint64(buffered), CompactionDebt: s.debt.Load(), UncheckedBytes: s.scrubbing.unchecked.Load()}
+	for _, counted := range v.all() {
+		main, all := uint64(counted.mainSize), uint64(counted.size)
+		if counted.old == nil {
+			main, all = uint64(counted.main.Size), fileSize(counted)
+		} else {
+			stats.UncheckedBytes += all
+		}
+		if counted.level == recordsLevel {
+			stats.RecordBytes += main
+		} else {
+			stats.HeadBytes, stats.EventBytes = stats.HeadBytes+main, stats.EventBytes+all-main
+		}
 	}
 	return stats
-}
-
-func totalSize(segments []*segment) (size uint64) {
-	for _, s := range segments {
-		size += uint64(s.size)
-	}
-	return size
 }

@@ -6,19 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
-
-// scratchDir holds tables until they are ingested.
-const scratchDir = "scratch"
 
 const defaultFilterMemory, defaultStageMemory = 64 << 20, 128 << 20
 
@@ -28,9 +26,9 @@ var errClosed = errors.New("the store is closed")
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// CacheSize bounds the cache of disk blocks, in bytes.
+	// CacheSize bounds the cache of an older layout's blocks, until that is converted, in bytes.
 	CacheSize int64
-	// FilterMemory bounds the filters that spare reads of absent heads the disk, in bytes.
+	// FilterMemory bounds the tables' filters and indexes, in bytes.
 	FilterMemory int64
 	// StageMemory bounds what all snapshots that are being staged hold together, but for a frame or two each.
 	StageMemory int64
@@ -53,26 +51,21 @@ type Store struct {
 	fs      vfs.FS
 	dir     string
 	sizes   *sizes
-	options *pebble.Options
-	db      *pebble.DB
+	tables  *table.Set
+	log     *slog.Logger
 	failure *failure
 
-	filterMemory int
-	simulation   *Simulation
-	pace         func(context.Context, time.Duration) error
-	usage        func() (vfs.DiskUsage, error)
+	simulation *Simulation
+	pace       func(context.Context, time.Duration) error
+	usage      func() (vfs.DiskUsage, error)
 
-	// building is held by whoever makes an epoch. It is taken before writing.
-	building sync.Mutex
-	epoch    uint64
+	// writing is held by whoever commits or chooses a chore. It is taken before mu.
+	writing  sync.Mutex
+	manifest manifest
 	mark     *mark
-	// spareHashes is room for the next epoch's filter to be made from.
-	spareHashes []uint64
+	running  []*chore
 	// salvaged are the suspects that Open has dealt with, and that are still on the disk.
 	salvaged []string
-
-	// writing is held by whoever changes the database, and so the view. It is taken before mu.
-	writing sync.Mutex
 
 	// The store's contents are view, then frozen, then active. They change together, under mu.
 	mu     sync.RWMutex
@@ -80,20 +73,23 @@ type Store struct {
 	frozen *tape
 	active atomic.Pointer[tape]
 
+	// lastNumber was given to a table, or as an id or a rank.
+	lastNumber atomic.Uint64
+	// purgeWithin is in milliseconds, or 0 if there is no limit.
+	purgeWithin atomic.Int64
+	// urgency is that of the last survey, and debt the weight of its chores.
+	urgency atomic.Int32
+	debt    atomic.Uint64
+
 	slots     slots
 	pieces    pieces
-	lastTable atomic.Uint64
-	// plainTexts is how many more tables of new texts go uncompressed.
-	plainTexts atomic.Int32
-	purging    purging
-	// settleFrom is where the tidier goes on among the cuts, or nil for their start.
-	settleFrom []byte
-	tidied     tidied
-	// sublevels is Pebble's count at the last commit.
-	sublevels atomic.Int32
+	agendas   agendas
+	old       oldStore
+	tidied    tidied
 	scrubbing scrubbing
 
 	wake       chan struct{}
+	ctx        context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -103,101 +99,147 @@ var _ state.Store = (*Store)(nil)
 // Open opens or creates a store, and returns its last checkpoint.
 func Open(config Config) (*Store, state.Checkpoint, error) {
 	s := newStore(config)
-	var checkpoint state.Checkpoint
-	err := s.failure.guard(func() (err error) {
-		checkpoint, err = s.open()
-		return err
-	})
-	if err != nil {
+	if err := s.open(); err != nil {
+		_ = s.Close() // The first error says more.
 		return nil, state.Checkpoint{}, fmt.Errorf("opening the store in %s: %w", config.Dir, err)
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	checkpoint := s.view.checkpoint()
 	if s.simulation == nil {
-		s.background.Go(func() { s.keepTidy(ctx) })
-		s.background.Go(func() { s.keepScrubbing(ctx) })
+		s.background.Go(func() { s.keepTidy(s.ctx) })
+		s.background.Go(func() { s.keepScrubbing(s.ctx) })
 	}
 	return s, checkpoint, nil
 }
 
 func newStore(config Config) *Store {
-	failure := &failure{log: cmp.Or(config.Logger, slog.Default()), notify: config.OnFailure, halted: make(chan struct{})}
+	stageMemory := cmp.Or(config.StageMemory, defaultStageMemory)
 	s := &Store{
-		dir:          config.Dir,
-		sizes:        cmp.Or(config.sizes, &defaultSizes),
-		failure:      failure,
-		pace:         config.Pace,
-		usage:        config.Usage,
-		filterMemory: int(cmp.Or(config.FilterMemory, defaultFilterMemory)),
-		frozen:       newTape(),
-		wake:         make(chan struct{}, 1),
+		fs:      cmp.Or(config.FS, vfs.Default),
+		dir:     config.Dir,
+		sizes:   cmp.Or(config.sizes, sizesFor(stageMemory)),
+		log:     cmp.Or(config.Logger, slog.Default()),
+		failure: &failure{notify: config.OnFailure},
+		pace:    config.Pace,
+		usage:   config.Usage,
+		view:    &view{},
+		frozen:  newTape(),
+		wake:    make(chan struct{}, 1),
 	}
-	if s.simulation = config.Simulation; s.simulation != nil {
+	if s.simulation = config.Simulation; s.simulation != nil && config.sizes == nil {
 		s.sizes = s.simulation.sizes()
 	}
-	s.fs = disk{cmp.Or(config.FS, vfs.Default), failure, &s.sublevels}
-	s.options = s.pebbleOptions(config.CacheSize)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.tables = table.NewSet(table.Config{FS: s.fs, Dir: s.dir, Memory: cmp.Or(config.FilterMemory, defaultFilterMemory)})
 	s.active.Store(newTape())
-	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), cmp.Or(config.StageMemory, defaultStageMemory)
+	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), stageMemory
+	// A deadline takes about 100 bytes, and a node owns a third of its shards.
+	s.agendas.pool, s.agendas.byShard = int(stageMemory/64), map[uint32]*agenda{}
 	s.slots.staged = map[slot]bool{}
-	// A crash may have left staged snapshots behind.
-	s.slots.vacated.Store(true)
+	s.old.cacheSize = config.CacheSize
 	s.wakeTidier()
 	return s
 }
 
-func (s *Store) open() (c state.Checkpoint, err error) {
+// open reads the manifest and the names of the files, and no table.
+func (s *Store) open() (err error) {
 	if err := s.fs.MkdirAll(s.dir, 0o755); err != nil {
-		return c, err
+		return err
 	}
 	if err := durable.SyncOn(s.fs, s.fs.PathDir(s.dir)); err != nil {
-		return c, err
+		return err
 	}
 	if s.mark, err = openMark(s.fs, s.dir); err != nil {
-		return c, err
+		return err
 	}
-	if s.db, err = s.openPebble(); err != nil {
-		return c, err
+	if err := s.load(); err != nil {
+		return err
 	}
-	if c, err = s.recover(); err != nil {
-		return c, errors.Join(err, s.db.Close())
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
 	}
-	return c, nil
+	slices.Sort(names)
+	strays, err := s.strays(names)
+	if err != nil {
+		return err
+	}
+	if err := s.salvage(names); err != nil {
+		return err
+	}
+	// The last edit that was read may not have been synced. It must be, before what it replaced is deleted.
+	if err := s.syncManifest(); err != nil {
+		return err
+	}
+	if err := s.remove(strays); err != nil {
+		return err
+	}
+	if err := s.writeManifest(s.view); err != nil || s.mark.version == formatVersion {
+		return err
+	}
+	return s.mark.advance(s.view.epoch)
 }
 
-func (s *Store) recover() (state.Checkpoint, error) {
-	scratch := s.fs.PathJoin(s.dir, scratchDir)
-	if err := errors.Join(s.fs.RemoveAll(scratch), s.fs.MkdirAll(scratch, 0o755)); err != nil {
-		return state.Checkpoint{}, err
+func (s *Store) load() error {
+	read := s.readManifest
+	if s.mark.version != formatVersion {
+		read = s.adoptOld
 	}
-	var err error
-	if s.salvaged, err = s.suspects(); err == nil {
-		err = s.salvage(s.salvaged)
-	}
+	v, err := read()
 	if err != nil {
-		return state.Checkpoint{}, err
+		return err
 	}
-	v, c, err := s.load()
-	if err != nil {
-		return c, err
+	if s.view = v; v.epoch < s.mark.epoch {
+		return s.mark.wentBack(v.epoch)
 	}
-	if s.epoch < s.mark.epoch {
-		return c, damaged("the database had reached epoch %d, and is back at %d", s.mark.epoch, s.epoch)
+	live := s.slots.live(v)
+	for _, loaded := range hold(v.all()) {
+		loaded.vacated = live.vacatedShare(loaded)
 	}
-	if err := s.forgetSalvaged(v); err != nil {
-		return c, err
+	return s.openOld()
+}
+
+// strays returns those of the files that are tables of no segment. It also sees that no table is missing.
+func (s *Store) strays(names []string) (strays []string, _ error) {
+	wanted := map[uint64]bool{}
+	for _, loaded := range s.view.all() {
+		for _, t := range loaded.tables() {
+			if _, found := slices.BinarySearch(names, table.Name(t.Number)); !found {
+				return nil, damaged("%s is missing", table.Name(t.Number))
+			}
+			wanted[t.Number] = true
+		}
 	}
-	return c, s.publish(v, nil)
+	for _, name := range names {
+		if number, ok := table.ParseName(name); ok && !wanted[number] {
+			strays = append(strays, name)
+		}
+	}
+	return strays, nil
+}
+
+func (s *Store) remove(names []string) error {
+	for _, name := range names {
+		if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close frees the store, without a checkpoint. Its snapshots must be closed,
-// and no other call may be running; later ones fail. After a failed sync it may
-// have to leave the files open and locked until the process ends.
+// and no other call may be running; later ones fail.
 func (s *Store) Close() error {
 	s.failure.first.CompareAndSwap(nil, &errClosed)
 	s.stop()
-	return s.failure.guard(func() error {
-		s.background.Wait()
-		return errors.Join(s.view.pin.Close(), s.db.Close())
-	})
+	s.background.Wait()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.tables.Close()
+	err := errors.Join(s.manifest.close(), s.old.close())
+	for _, open := range s.view.all() {
+		for _, t := range open.tables() {
+			err = errors.Join(err, t.Close())
+		}
+	}
+	return err
 }

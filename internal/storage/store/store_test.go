@@ -28,7 +28,7 @@ func numbered(n uint64, text string) []byte {
 	})
 }
 
-// requireGone waits for Pebble to delete the files that have some bytes.
+// requireGone waits for the store to delete the files that have some bytes.
 func requireGone(t *testing.T, disk *memDisk, text string) {
 	require.Eventually(t, func() bool { return !onDisk(t, disk, text) }, time.Minute, time.Millisecond, text)
 }
@@ -38,8 +38,7 @@ func onDisk(t *testing.T, disk *memDisk, text string) bool {
 	names, err := image.List(testDir)
 	require.NoError(t, err)
 	for _, name := range names {
-		if _, err := disk.Stat(disk.PathJoin(testDir, name)); err == nil && strings.HasSuffix(name, ".sst") &&
-			bytes.Contains(readFile(t, image, name), []byte(text)) {
+		if _, err := disk.Stat(disk.PathJoin(testDir, name)); err == nil && bytes.Contains(readFile(t, image, name), []byte(text)) {
 			return true
 		}
 	}
@@ -93,7 +92,7 @@ func TestVacatedSlotsLeaveTheDisk(t *testing.T) {
 	require.Zero(t, stats.EventBytes+stats.RecordBytes)
 }
 
-func TestSegmentsStayFewAndOnTheBottomLevel(t *testing.T) {
+func TestSegmentsStayFew(t *testing.T) {
 	t.Parallel()
 	config := testConfig(vfs.NewMem())
 	config.sizes = &sizes{}
@@ -107,18 +106,7 @@ func TestSegmentsStayFewAndOnTheBottomLevel(t *testing.T) {
 	}
 	tidyFully(t, s)
 	require.Less(t, len(s.view.records), 2*fanIn)
-	require.Less(t, len(s.view.heads), 2*minGrowth)
-	require.Less(t, len(s.view.texts), 2*fanIn)
-	levels, err := s.db.SSTables()
-	require.NoError(t, err)
-	for level, tables := range levels {
-		for _, table := range tables {
-			if kind := table.Largest.UserKey[0]; kind >= kindHeads {
-				require.Equal(t, 6, level)
-				require.Equal(t, kind, table.Smallest.UserKey[0])
-			}
-		}
-	}
+	require.Less(t, len(s.view.ofSlot(1)), 2*spread)
 	page, err := s.Events(0, "key", "field", 1, 300)
 	require.NoError(t, err)
 	require.Len(t, page, 300)
@@ -216,7 +204,7 @@ func TestReadingKeepsItsBlocksFromReuse(t *testing.T) {
 		}
 	}
 	fill(1, "a")
-	r, err := s.read(0)
+	r, err := s.read(0, (*view).ofSlot)
 	require.NoError(t, err)
 	before := r.backlogs[0].gather(nil)
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
@@ -224,26 +212,4 @@ func TestReadingKeepsItsBlocksFromReuse(t *testing.T) {
 	require.True(t, bytes.Equal(before, r.backlogs[0].gather(nil)))
 	r.finish(&err)
 	require.NoError(t, err)
-}
-
-// Each table of lists overlaps only the one before, as when shard after shard arrives. That
-// makes a sublevel each, though no key is in more than two, which is what Pebble goes by.
-func TestAStaircaseOfTablesDoesNotStopCommits(t *testing.T) {
-	t.Parallel()
-	s, _ := mustOpen(t, testConfig(vfs.NewMem()))
-	defer s.Close()
-	for step := range uint32(3 * maxSublevels) {
-		for _, shard := range []uint32{step, step + 1} {
-			for i, key := range []string{"a", "z"} {
-				s.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
-					Client: []byte("client"), Seq: uint64(2*int(step) + i + 1), Key: []byte(key), Head: []byte("head"),
-					Events: []entry.Event{{Field: []byte("field"), Position: earlyEvents + 1 + uint64(step)}},
-				}))
-			}
-		}
-		done := make(chan error, 1)
-		go func() { done <- s.BeginCheckpoint(state.Checkpoint{})() }()
-		require.NoError(t, await(t, done))
-	}
-	require.Eventually(t, func() bool { return s.countSublevels() < maxSublevels }, time.Minute, time.Millisecond)
 }

@@ -3,10 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
+	"time"
 )
+
+// surveyPeriod is how soon the tidier sees what only the passing of time has made due.
+const surveyPeriod = time.Second
 
 func (s *Store) wakeTidier() {
 	select {
@@ -15,119 +18,139 @@ func (s *Store) wakeTidier() {
 	}
 }
 
-// keepTidy tidies after each change to the database, until ctx ends.
+// keepTidy starts chores, each on a goroutine of its own, until ctx ends.
 func (s *Store) keepTidy(ctx context.Context) {
+	ticker := time.NewTicker(surveyPeriod)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.wake:
+		case <-ticker.C:
 		}
-		switch more, err := s.tidy(ctx); {
-		case errors.Is(err, context.Canceled):
+		c, err := s.takeChore()
+		if err != nil {
 			return
-		case err != nil:
-			s.failure.report(err)
-			return
-		case more:
+		}
+		if c != nil {
+			s.background.Go(func() { _ = s.do(ctx, c) }) // The store has failed with any error that matters.
 			s.wakeTidier()
 		}
 	}
 }
 
-// tidy does one piece of work, and reports whether there may be more. Only one may run at a time.
+// tidy does one chore, and reports whether there was one.
 func (s *Store) tidy(ctx context.Context) (more bool, err error) {
-	vacated := s.slots.vacated.Swap(false)
-	err = s.withSurvey(func(v *survey) (err error) {
-		chores := s.chores(v, 0)
-		more, v.waiting = true, lateness(chores)
-		switch emptier := mostVacated(v); {
-		case vacated:
-			err = s.deleteVacatedLists(v.iter, v.live)
-		case len(chores) > 0:
-			err = s.rewrite(ctx, v, chores[0])
-		case emptier != nil:
-			err = s.rewrite(ctx, v, emptier)
-		default:
-			if more, err = s.settle(ctx, v); !more && err == nil {
-				more, err = s.purge(ctx, v)
-			}
-		}
-		return err
-	})
-	if errors.Is(err, ErrNoRoom) {
-		return more, nil
+	c, err := s.takeChore()
+	if c == nil {
+		return false, err
 	}
-	return more, err
+	return true, s.do(ctx, c)
 }
 
-// A survey is the database as one piece of tidying sees it.
-type survey struct {
-	view
-	live      liveSlots
-	vacancies vacancies
-	iter      *pebble.Iterator
-	// waiting is the lateness of the chores. The higher it is, the less the tidier rests.
-	waiting int
-}
-
-func (s *Store) withSurvey(work func(*survey) error) (err error) {
-	v, err := s.survey()
-	if err != nil {
-		return err
-	}
-	defer finish(v.iter, &err)
-	return work(v)
-}
-
-// survey pins the view afresh, which frees the tables that compactions have replaced.
-func (s *Store) survey() (*survey, error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err := s.failure.check(); err != nil {
-		return nil, err
-	}
-	v := *s.view
-	if err := s.publish(&v, nil); err != nil {
-		return nil, err
-	}
-	iter, err := v.pin.Clone(pebble.CloneOptions{})
-	live := s.slots.live(&v)
-	return &survey{view: v, live: live, vacancies: s.slots.vacancies(live), iter: iter}, err
-}
-
-// deleteVacatedLists hops from slot to slot, and covers the unused ones with tombstones.
-func (s *Store) deleteVacatedLists(iter *pebble.Iterator, live liveSlots) error {
-	w := s.newTableWriter(kindList)
-	for next := listPrefix(nil, 0); iter.SeekGE(next) && iter.Key()[0] == kindList; {
-		slot := keySlot(iter.Key())
-		next = listPrefix(nil, slot+1)
-		if _, ok := live[slot]; !ok {
-			w.deleteRange(listPrefix(nil, slot), next)
-		}
-	}
-	paths, err := closeTables(w)
-	if err != nil || len(paths) == 0 {
-		return err
-	}
-	return s.commitDeletions(paths)
-}
-
-// swap puts the output of a rewrite, which may be nothing, in the place of its inputs.
-func (s *Store) swap(inputs, output []*segment, paths []string) error {
-	first, last := inputs[0], inputs[len(inputs)-1]
-	span := pebble.KeyRange{
-		Start: packPrefix(nil, first.kind, first.first, 0),
-		End:   packPrefix(nil, last.kind, last.last+1, 0),
-	}
-	return s.exclusively(func() error {
-		if _, err := s.db.IngestAndExcise(context.Background(), paths, nil, nil, span); err != nil {
+// takeChore returns the most pressing chore that may start now, if there is one. It must then be done.
+func (s *Store) takeChore() (taken *chore, err error) {
+	err = s.exclusively(func() error {
+		v, err := s.survey()
+		if err != nil {
 			return err
 		}
-		next := s.view.next()
-		segments := next.segments(first.kind)
-		at := slices.Index(*segments, first)
-		*segments = slices.Replace(*segments, at, at+len(inputs), output...)
-		return s.publish(next, nil)
+		s.urgency.Store(int32(min(v.urgency, maxUrgency)))
+		debt := 0
+		for _, c := range slices.Concat(v.chores, s.running) {
+			debt += totalWeight(c.inputs)
+		}
+		s.debt.Store(uint64(debt))
+		if at := slices.IndexFunc(v.chores, s.mayStart); at >= 0 {
+			taken, v.chores = v.chores[at], nil
+			s.running = append(s.running, taken)
+			for _, in := range hold(taken.inputs) {
+				in.busy, in.vacatedMeanwhile = true, false
+			}
+		}
+		return nil
 	})
+	return taken, err
+}
+
+// mayStart keeps places for the merges of checkpoints, as reads slow down if those pile up.
+func (s *Store) mayStart(c *chore) bool {
+	places := 2
+	if s.simulation == nil {
+		places = min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	}
+	if level := c.inputs[0].level; level == topLevel || level == recordsLevel {
+		places++
+	}
+	return len(s.running) < places
+}
+
+// survey is called under s.writing.
+func (s *Store) survey() (*survey, error) {
+	all := s.view.all()
+	vacated, live := s.slots.takeVacated(s.view)
+	if err := s.taint(all, vacated, live); err != nil {
+		return nil, err
+	}
+	v := &survey{view: s.view, sizes: s.sizes, live: live}
+	for _, c := range s.running {
+		if c.inputs[0].level < bottomLevel && c.level == bottomLevel {
+			v.landings = append(v.landings, c.span)
+		}
+	}
+	v.planMerges()
+	v.planConversion()
+	if err := s.planPurge(v, all); err != nil {
+		return nil, err
+	}
+	v.planGarbage(all)
+	v.planJoins()
+	return v, s.forgetOld()
+}
+
+// do carries a chore out. It makes the store fail with any error but that of ctx.
+func (s *Store) do(ctx context.Context, c *chore) error {
+	// This hold is usually the last, so the files are deleted outside the lock.
+	defer s.release(c.inputs)
+	defer s.wakeTidier()
+	began := time.Now()
+	output, err := s.rewrite(ctx, c)
+	if err = s.blame(err); err == nil {
+		err = s.interleave()
+	}
+	return s.exclusively(func() error {
+		s.running = slices.DeleteFunc(s.running, func(other *chore) bool { return other == c })
+		for _, in := range c.inputs {
+			in.busy = false
+		}
+		switch {
+		case err == nil:
+			return s.swap(c, output)
+		case errors.Is(err, ErrNoRoom):
+			s.putOff(c.inputs[0], time.Since(began))
+		case !errors.Is(err, context.Canceled):
+			return err
+		}
+		return nil
+	})
+}
+
+// swap puts the output of a chore, which may be nothing, in the place of its inputs.
+func (s *Store) swap(c *chore, output []*segment) error {
+	newest := c.inputs[len(c.inputs)-1]
+	vacated := slices.ContainsFunc(c.inputs, func(in *segment) bool { return in.vacatedMeanwhile })
+	for _, out := range s.asNewest(output) {
+		if out.siftedAt = c.live.progress; c.inPlace() || newest.level == oldLevel {
+			out.rank = newest.rank
+		}
+		if out.cuts > 0 || vacated {
+			out.taintedAt = firstTainted(c.inputs)
+		}
+		if vacated {
+			out.vacated = s.slots.live(s.view).vacatedShare(out)
+		}
+	}
+	s.tidied.count(c)
+	return s.commit(&edit{added: output, removed: c.inputs})
 }

@@ -11,14 +11,14 @@ import (
 type cursor interface {
 	next() bool
 	err() error
-	// order returns what the present item is sorted by.
-	order() (slot slot, name []byte, tie uint64)
+	// rank sets what the present item is sorted by.
+	rank(*rank)
 }
 
 // A rank is an item's order as one long number, so that comparing takes no
 // branch. The processor would guess half of those wrong.
 type rank struct {
-	// group has the slot and the name's length.
+	// group has the slot, and the name's length if shorter ones come first.
 	group uint64
 	start [rankedBytes / 8]uint64
 	tie   uint64
@@ -31,9 +31,9 @@ const rankedBytes = 32
 // finished is the group of a cursor that has no more items.
 const finished = math.MaxUint64
 
-func (r *rank) set(slot slot, name []byte, tie uint64) {
+func (r *rank) set(slot slot, length int, name []byte, tie uint64) {
 	var padded [rankedBytes]byte
-	r.group, r.tie, r.rest = uint64(slot)<<32|uint64(len(name)), tie, name[copy(padded[:], name):]
+	r.group, r.tie, r.rest = uint64(slot)<<32|uint64(length), tie, name[copy(padded[:], name):]
 	for i := range r.start {
 		r.start[i] = binary.BigEndian.Uint64(padded[8*i:])
 	}
@@ -42,7 +42,7 @@ func (r *rank) set(slot slot, name []byte, tie uint64) {
 // before returns 1 or 0.
 func (r *rank) before(other *rank) uint64 {
 	_, borrow := bits.Sub64(r.tie, other.tie, 0)
-	if len(r.rest) > 0 {
+	if len(r.rest)|len(other.rest) > 0 {
 		if order := bytes.Compare(r.rest, other.rest); order != 0 {
 			borrow = uint64(order) >> 63
 		}
@@ -69,7 +69,7 @@ type tournament[C cursor] struct {
 func newTournament[C cursor](cursors []C) *tournament[C] {
 	t := &tournament[C]{cursors: cursors, ranks: make([]rank, len(cursors)), losers: make([]int, len(cursors))}
 	for i, c := range cursors {
-		t.ranks[i].set(c.order())
+		c.rank(&t.ranks[i])
 	}
 	if len(cursors) > 0 {
 		t.winner = t.play(1)
@@ -101,7 +101,7 @@ func (t *tournament[C]) first() C { return t.cursors[t.winner] }
 func (t *tournament[C]) advance() error {
 	winner := t.winner
 	if c := t.cursors[winner]; c.next() {
-		t.ranks[winner].set(c.order())
+		c.rank(&t.ranks[winner])
 	} else if err := c.err(); err != nil {
 		return err
 	} else {

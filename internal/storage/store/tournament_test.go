@@ -19,9 +19,7 @@ func (c *listCursor) next() bool {
 
 func (c *listCursor) err() error { return nil }
 
-func (c *listCursor) order() (slot, []byte, uint64) {
-	return c.records[0].slot, c.records[0].client, c.records[0].seq
-}
+func (c *listCursor) rank(r *rank) { (&recordCursor{record: c.records[0]}).rank(r) }
 
 func TestTournamentAgreesWithASort(t *testing.T) {
 	t.Parallel()
@@ -44,5 +42,21 @@ func TestTournamentAgreesWithASort(t *testing.T) {
 			got = append(got, merge.first().records[0])
 		}
 		require.Equal(t, want, got)
+	})
+}
+
+func TestHeadsRankByTheBytesOfTheirKeys(t *testing.T) {
+	t.Parallel()
+	key := rapid.Custom(func(t *rapid.T) []byte {
+		start := make([]byte, rapid.SampledFrom([]int{1, rankedBytes - 1, rankedBytes}).Draw(t, "start"))
+		return append(start, rapid.SliceOfN(rapid.ByteMax(1), 0, 3).Draw(t, "end")...)
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		var a, b rowCursor
+		var first, second rank
+		a.key, b.key, b.age = key.Draw(t, "a"), key.Draw(t, "b"), 1
+		a.rank(&first)
+		b.rank(&second)
+		require.Equal(t, bytes.Compare(a.key, b.key) <= 0, first.before(&second) == 1)
 	})
 }

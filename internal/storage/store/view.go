@@ -1,98 +1,129 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
-	"iter"
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// A view is the database as one commit left it. It never changes once published.
+// A view is the store as one commit left it. It never changes once published.
 type view struct {
-	// pin holds Pebble's tables of that moment. It is only ever cloned, under
-	// Store.mu, and is closed when the next view is published.
-	pin *pebble.Iterator
-
 	shards map[uint32]tenancy
-	// The segments, in order of epoch.
-	heads, records, texts []*segment
-	// filters are those of heads, side by side, so that a test of them all waits for memory about twice.
-	filters           []filter
+	levels [bottomLevel + 1]level
+	// old, if set, lies below all levels.
+	old *segment
+	// records has the segments of completion records, oldest first.
+	records           []*segment
 	epoch, replayFrom uint64
-	// nextPack is above the number of every pack of texts. So the numbers rise
-	// with the epochs in each slot, and a pack can keep its number in another store.
-	nextPack uint64
 }
 
-// tenancy is a shard's slot, and the KeptFrom of its durable summary.
+// tenancy is a shard's slot, and its durable summary.
 type tenancy struct {
-	slot     slot
-	keptFrom uint64
+	slot slot
 	// lost means that some of the slot's packs are missing: see salvage.go.
 	lost bool
+
+	summarized bool
+	keptFrom   uint64
+	summary    string
 }
 
-// encode leaves keptFrom to the summary.
-func (t tenancy) encode() []byte { return codec.AppendBool(codec.AppendUint(nil, t.slot), t.lost) }
-
-func readTenancy(r *codec.Reader) tenancy { return tenancy{slot: slot(r.Uint()), lost: r.Bool()} }
-
-// next returns a copy of v to be changed and published.
-func (v *view) next() *view {
-	return &view{
-		shards:     maps.Clone(v.shards),
-		heads:      slices.Clone(v.heads),
-		records:    slices.Clone(v.records),
-		texts:      slices.Clone(v.texts),
-		epoch:      v.epoch,
-		replayFrom: v.replayFrom,
-		nextPack:   v.nextPack,
-	}
+func (t tenancy) with(summary state.Summary) tenancy {
+	t.summarized, t.keptFrom, t.summary = true, summary.KeptFrom, string(summary.Data)
+	return t
 }
 
-var segmentKinds = []byte{kindHeads, kindRecords, kindTexts}
-
-func (v *view) segments(kind byte) *[]*segment {
-	switch kind {
-	case kindHeads:
-		return &v.heads
-	case kindRecords:
-		return &v.records
-	default:
-		return &v.texts
+// with returns the view that follows v.
+func (v *view) with(e *edit) *view {
+	next := *v
+	if next.epoch++; e.replayFrom != nil {
+		next.replayFrom = *e.replayFrom
 	}
+	if len(e.shards) > 0 {
+		next.shards = maps.Clone(v.shards)
+		maps.Copy(next.shards, e.shards)
+	}
+	on := func(level int, segments []*segment) []*segment {
+		return those(segments, func(s *segment) bool { return s.level == level })
+	}
+	for i, l := range v.levels {
+		next.levels[i] = l.with(on(i, e.added), on(i, e.removed))
+	}
+	next.records = append(without(v.records, e.removed), on(recordsLevel, e.added)...)
+	sortByAge(next.records)
+	if slices.Contains(e.removed, v.old) {
+		next.old = nil
+	}
+	for _, rest := range on(oldLevel, e.added) {
+		next.old = rest
+	}
+	return &next
 }
 
-// publish makes v the view of the database as it is now. The buffers that v has
-// made needless must go in the same step, which is what dropBuffers is for.
-// The caller holds s.writing.
-func (s *Store) publish(v *view, dropBuffers func()) (err error) {
-	if v.pin, err = s.db.NewIter(nil); err != nil {
-		return err
+// within returns the segments of heads that overlap a span. Of two that share a record, the newer comes first.
+func (v *view) within(wanted span) (segments []*segment) {
+	for _, l := range v.levels {
+		for _, c := range l.within(wanted) {
+			for _, s := range slices.Backward(c.segments) {
+				if s.overlaps(wanted) {
+					segments = append(segments, s)
+				}
+			}
+		}
 	}
-	s.fitFilters(v.heads)
-	v.filters = make([]filter, len(v.heads))
-	for i, segment := range v.heads {
-		v.filters[i] = segment.filter
+	if v.old != nil && v.old.overlaps(wanted) {
+		segments = append(segments, v.old)
 	}
-	s.mu.Lock()
-	old := s.view
-	s.view = v
-	if dropBuffers != nil {
-		dropBuffers()
+	return segments
+}
+
+func (v *view) ofSlot(slot slot) []*segment { return v.within(slotSpan(slot)) }
+
+func (v *view) recordsOf(slot slot, from uint64) []*segment {
+	return those(v.records, func(s *segment) bool { return s.highest >= from && s.overlaps(slotSpan(slot)) })
+}
+
+func (v *view) all() []*segment {
+	return append(v.within(span{end: point{slot: noSlot}}), v.records...)
+}
+
+// mayHave returns the segments whose filters admit a record, newest first.
+func (v *view) mayHave(p point) (segments []*segment) {
+	hash := p.hash()
+	for _, l := range v.levels {
+		if at := l.from(p); at < len(l) {
+			for _, s := range slices.Backward(l[at].segments) {
+				if s.mayHave(p, hash) {
+					segments = append(segments, s)
+				}
+			}
+		}
 	}
-	s.mu.Unlock()
-	if old == nil {
-		return nil
+	if v.old != nil && v.old.mayHave(p, hash) {
+		segments = append(segments, v.old)
 	}
-	return old.pin.Close()
+	return segments
+}
+
+func (v *view) anyLost() bool {
+	for _, t := range v.shards {
+		if t.lost {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *view) checkpoint() state.Checkpoint {
+	c := state.Checkpoint{ReplayFrom: v.replayFrom}
+	for _, shard := range slices.Sorted(maps.Keys(v.shards)) {
+		if t := v.shards[shard]; t.summarized {
+			data := append([]byte(nil), t.summary...)
+			c.Summaries = append(c.Summaries, state.Summary{Shard: shard, KeptFrom: t.keptFrom, Data: data, Lost: t.lost})
+		}
+	}
+	return c
 }
 
 func (s *Store) current() *view {
@@ -101,35 +132,24 @@ func (s *Store) current() *view {
 	return s.view
 }
 
-// pinned returns the present view, and an iterator on it.
-func (s *Store) pinned() (*view, *pebble.Iterator, error) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	iter, err := s.view.pin.Clone(pebble.CloneOptions{})
-	return s.view, iter, err
-}
-
 // A reading is one consistent look at one shard.
 type reading struct {
-	// backlogs follow on from the view, and the newest comes first.
-	backlogs []backlog
-	view     *view
+	store *Store
 	tenancy
-	iter *pebble.Iterator
+	// backlogs follow on from the segments, and the newest comes first.
+	backlogs []backlog
+	segments []*segment
 }
 
-func (s *Store) read(shard uint32) (reading, error) {
-	return s.readIf(shard, func(*view, slot) bool { return true })
-}
-
-// readIf returns a reading that has an iterator only if it needs the disk.
-func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r reading, err error) {
+// read holds the segments that choose picks, until the reading is finished.
+func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
+	r.store = s
 	if err := s.failure.check(); err != nil {
 		return r, err
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.view.shards[shard].lost {
+	if r.tenancy = s.view.shards[shard]; r.lost {
 		return r, damaged("shard %d has lost some of its data", shard)
 	}
 	for _, tape := range []*tape{s.active.Load(), s.frozen} {
@@ -138,19 +158,16 @@ func (s *Store) readIf(shard uint32, needsDisk func(*view, slot) bool) (r readin
 			r.backlogs = append(r.backlogs, b)
 		}
 	}
-	r.view, r.tenancy = s.view, s.view.shards[shard]
-	if needsDisk(r.view, r.slot) {
-		r.iter, err = s.view.pin.Clone(pebble.CloneOptions{})
-	}
-	return r, err
+	r.segments = hold(choose(s.view, r.slot))
+	return r, nil
 }
 
-// finish ends a reading, and adds its error to the one that its user returns.
+// finish ends a reading, and deals with any damage in the error that its user returns.
 func (r *reading) finish(err *error) {
+	*err = r.store.blame(*err)
 	r.releaseBacklogs()
-	if r.iter != nil {
-		finish(r.iter, err)
-	}
+	r.store.release(r.segments)
+	r.segments = nil
 }
 
 func (r *reading) releaseBacklogs() {
@@ -158,79 +175,4 @@ func (r *reading) releaseBacklogs() {
 		b.tape.release()
 	}
 	r.backlogs = nil
-}
-
-// span moves cursor to each key from start up to end, and yields it.
-func span(cursor *pebble.Iterator, start, end []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for cursor.SeekGE(start); cursor.Valid() && bytes.Compare(cursor.Key(), end) < 0 && yield(cursor.Key()); {
-			cursor.Next()
-		}
-	}
-}
-
-// eachWithin visits a range with a clone of iter. It sets bounds, or its last step would pass the tombstones that follow.
-func eachWithin(iter *pebble.Iterator, start, end []byte, visit func(key, value []byte) error) (err error) {
-	if iter, err = iter.Clone(pebble.CloneOptions{}); err != nil {
-		return err
-	}
-	defer finish(iter, &err)
-	iter.SetBounds(start, end)
-	for iter.First(); iter.Valid() && err == nil; iter.Next() {
-		err = visit(iter.Key(), iter.Value())
-	}
-	return err
-}
-
-// finish closes an iterator, and adds its error to the one that its user returns.
-func finish(iter *pebble.Iterator, err *error) {
-	*err = classify(errors.Join(*err, iter.Close()))
-}
-
-// load reads the view and the checkpoint from a database that was just opened.
-func (s *Store) load() (v *view, c state.Checkpoint, err error) {
-	iter, err := s.db.NewIter(nil)
-	if err != nil {
-		return nil, c, err
-	}
-	defer finish(iter, &err)
-	v = &view{shards: map[uint32]tenancy{}}
-	for iter.SeekGE([]byte{kindProgress}); iter.Valid() && iter.Key()[0] <= kindSummary; iter.Next() {
-		key, value := iter.Key(), codec.NewReader(iter.Value())
-		switch key[0] {
-		case kindProgress:
-			s.epoch = value.Uint()
-			v.epoch = s.epoch
-			s.slots.last = slot(value.Uint())
-			v.replayFrom, v.nextPack = value.Uint(), value.Uint()
-		case kindSlot:
-			v.shards[binary.BigEndian.Uint32(key[1:])] = readTenancy(&value)
-		case kindSummary:
-			shard := binary.BigEndian.Uint32(key[1:])
-			summary := state.Summary{Shard: shard, KeptFrom: value.Uint(), Data: bytes.Clone(value.Bytes())}
-			t := v.shards[shard]
-			t.keptFrom, summary.Lost = summary.KeptFrom, t.lost
-			v.shards[shard] = t
-			c.Summaries = append(c.Summaries, summary)
-		}
-		if value.Err() != nil {
-			return nil, c, damaged("the value of %q: %v", key, value.Err())
-		}
-	}
-	if err := iter.Error(); err != nil {
-		return nil, c, err
-	}
-	c.ReplayFrom = v.replayFrom
-	for _, kind := range segmentKinds {
-		if *v.segments(kind), err = loadSegments(iter, kind); err != nil {
-			return nil, c, err
-		}
-	}
-	for i, segment := range v.heads {
-		if err := loadFilter(iter, segment, s.maxFilterWords()); err != nil {
-			return nil, c, err
-		}
-		s.fitFilters(v.heads[:i+1])
-	}
-	return v, c, nil
 }

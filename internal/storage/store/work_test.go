@@ -16,7 +16,7 @@ import (
 
 // These tests count work, which must grow in line with what is saved or read.
 
-// meteredStore counts the bytes that it reads from its disk. It has no background work, and a small cache.
+// meteredStore counts the bytes that it reads from its disk. It has no background work.
 type meteredStore struct {
 	*Store
 	t    *testing.T
@@ -43,12 +43,10 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-func openMetered(t *testing.T, cache int64) *meteredStore {
+func openMetered(t *testing.T) *meteredStore {
 	s := &meteredStore{t: t}
 	config := quietConfig(meteredDisk{vfs.NewMem(), &s.read})
-	config.CacheSize = cache
 	s.Store, _ = mustOpen(t, config)
-	s.sizes.pack, s.sizes.settle = defaultSizes.pack, defaultSizes.settle
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return s
 }
@@ -70,15 +68,6 @@ func (s *meteredStore) write(shard uint32, key string, events ...entry.Event) {
 
 func (s *meteredStore) save() { require.NoError(s.t, s.BeginCheckpoint(state.Checkpoint{})()) }
 
-func (s *meteredStore) settleAll() {
-	for more := true; more; {
-		require.NoError(s.t, s.withSurvey(func(v *survey) (err error) {
-			more, err = s.settle(s.t.Context(), v)
-			return err
-		}))
-	}
-}
-
 func scans(first, last uint64) (events []entry.Event) {
 	for n := first; n <= last; n++ {
 		events = append(events, entry.Event{Field: []byte("history"), Position: n, Text: []byte("scan")})
@@ -86,7 +75,7 @@ func scans(first, last uint64) (events []entry.Event) {
 	return events
 }
 
-// longKey makes a few records' tombstones outgrow the cache. It does not compress.
+// longKey does not compress.
 func longKey(n int) string {
 	var key strings.Builder
 	fmt.Fprintf(&key, "%06d", n)
@@ -103,11 +92,11 @@ func TestACheckpointReadsNoOldRecord(t *testing.T) {
 		"time to live": {Head: moved},
 		"erasure":      {},
 		"deletion":     {Head: moved, Events: []entry.Event{entry.Drop([]byte("history"), entry.All)}},
-		"trim":         {Head: moved, Events: []entry.Event{entry.Drop([]byte("history"), earlyEvents+2)}},
+		"trim":         {Head: moved, Events: []entry.Event{entry.Drop([]byte("history"), manyEvents+2)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := openMetered(t, 1)
+			s := openMetered(t)
 			saveAll := func(w entry.Write, was uint64, step int) {
 				for n := 0; n < records; n += step {
 					w.Key, w.Moved = []byte(longKey(n)), fields.Moved(was, w.Head)
@@ -115,10 +104,9 @@ func TestACheckpointReadsNoOldRecord(t *testing.T) {
 				}
 				s.save()
 			}
-			saveAll(entry.Write{Head: fields.AppendExpiry(nil, 0, was), Events: scans(1, earlyEvents+1)}, 0, 1)
-			// Pebble reads the ends of the tables that it is given.
-			const step, endsOfTables = 20, 100 << 10
-			require.Less(t, s.readBy(func() { saveAll(w, was, step) }), int64(endsOfTables))
+			saveAll(entry.Write{Head: fields.AppendExpiry(nil, 0, was), Events: scans(1, manyEvents+1)}, 0, 1)
+			const step = 20
+			require.Zero(t, s.readBy(func() { saveAll(w, was, step) }))
 			due, err := s.Due(0, state.Deadline{}, was, records)
 			require.NoError(t, err)
 			require.Len(t, due, records-records/step)
@@ -126,84 +114,74 @@ func TestACheckpointReadsNoOldRecord(t *testing.T) {
 	}
 }
 
-func TestRemovingLongHistoriesReadsEachBlockAFewTimes(t *testing.T) {
+func TestReadsPassNoOtherRecordsCuts(t *testing.T) {
+	t.Parallel()
+	const records = 2000
+	s := openMetered(t)
+	s.write(0, "a", scans(1, manyEvents)...)
+	for _, events := range [][]entry.Event{scans(1, manyEvents), nil} {
+		for n := range records {
+			s.write(1, longKey(n), events...)
+		}
+		s.save()
+	}
+	const aFewPacks = 64 << 10
+	require.Less(t, s.readBy(func() {
+		_, err := s.Events(0, "a", "history", 1, manyEvents)
+		require.NoError(t, err)
+	}), int64(aFewPacks))
+	require.Less(t, s.readBy(func() {
+		_, err := export(s, 0)
+		require.NoError(t, err)
+	}), int64(aFewPacks))
+}
+
+func TestAPurgeReadsEachByteAFewTimes(t *testing.T) {
 	const records = 2000
 	for name, removal := range map[string][]entry.Event{
 		"erasure":  nil,
 		"deletion": {entry.Drop([]byte("history"), entry.All)},
-		"trim":     {entry.Drop([]byte("history"), earlyEvents+2)},
+		"trim":     {entry.Drop([]byte("history"), manyEvents)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := openMetered(t, 1<<20)
-			for n := range records {
-				s.write(0, longKey(n), scans(1, earlyEvents+1)...)
-			}
-			s.save()
-			removeHalf := func(first int) {
-				for n := first; n < records; n += 2 {
-					s.write(0, longKey(n), removal...)
+			s := openMetered(t)
+			s.simulation.FanIn = 2
+			for step, events := range [][]entry.Event{scans(1, manyEvents), removal} {
+				for n := 0; n < records; n += 1 + step {
+					s.write(0, longKey(n), events...)
 				}
 				s.save()
-				s.settleAll()
 			}
-			first := s.readBy(func() { removeHalf(0) })
-			require.Less(t, s.readBy(func() { removeHalf(1) }), 3*first)
+			before := fileSize(s.view.all()...)
+			require.Less(t, s.readBy(func() { tidyFully(t, s.Store) }), int64(2*before))
+			require.Less(t, fileSize(s.view.all()...), before*3/4)
 		})
 	}
 }
 
-func TestReadsPassNoOtherRecordsTombstones(t *testing.T) {
+func TestAPageOfALongHistoryTakesAFewPacks(t *testing.T) {
 	t.Parallel()
-	const records = 2000
-	s := openMetered(t, 1)
-	s.write(0, "a", scans(1, earlyEvents+1)...)
-	for n := range records {
-		s.write(1, longKey(n), scans(1, earlyEvents+1)...)
+	const checkpoints, each = 5, 20_000
+	s := openMetered(t)
+	for n := range uint64(checkpoints) {
+		s.write(0, "a", scans(n*each+1, (n+1)*each)...)
+		s.save()
 	}
-	s.save()
-	for n := range records {
-		s.write(1, longKey(n))
-	}
-	s.save()
-	s.settleAll()
-	s.write(0, "a", scans(earlyEvents+2, earlyEvents+2)...)
-
-	const aFewBlocks = 200 << 10
 	require.Less(t, s.readBy(func() {
-		_, err := s.Events(0, "a", "history", earlyEvents+1, earlyEvents+2)
+		page, err := s.Events(0, "a", "history", 3*each-50, 3*each+49)
 		require.NoError(t, err)
-	}), int64(aFewBlocks))
-	require.Less(t, s.readBy(func() {
-		_, err := export(s, 0)
-		require.NoError(t, err)
-	}), int64(aFewBlocks))
+		require.Len(t, page, 100)
+	}), int64(3*checkpoints*2*s.sizes.widePack))
 }
 
-func TestSnapshotPassesNoPurgedHolesForEachEpoch(t *testing.T) {
+func TestAStartReadsNoTable(t *testing.T) {
 	t.Parallel()
-	const epochs, records = 20, 20_000
-	s := openMetered(t, 1)
-	for n := range uint64(epochs) {
-		s.write(0, "a", scans(n+1, n+1)...)
-		s.save()
-	}
-	exported := func() int64 {
-		return s.readBy(func() {
-			_, err := export(s, 0)
-			require.NoError(t, err)
-		})
-	}
-	for _, events := range [][]entry.Event{scans(1, 1), nil} {
-		for n := range records {
-			s.write(1, fmt.Sprint(n), events...)
-		}
-		s.save()
-	}
-	s.settleAll()
-	before := exported()
-	require.NoError(t, s.withSurvey(func(v *survey) error { return s.deleteLitter(v.iter, []byte{kindHole}, []byte{kindHole + 1}) }))
-	require.Less(t, exported(), 2*before)
+	disk, _ := filledDisk(t, newWriter(1), 20)
+	var read atomic.Int64
+	s, _ := mustOpen(t, quietConfig(meteredDisk{disk, &read}))
+	defer s.Close()
+	require.Zero(t, read.Load())
 }
 
 // The events are walked once, when the record's last write has been gathered.
@@ -219,34 +197,9 @@ func TestTrimsDoNotWalkTheGatheredEvents(t *testing.T) {
 	require.EqualValues(t, writes-kept+1, b.events[0].position)
 }
 
-func TestReplacedShardsShareTheirLitter(t *testing.T) {
+func TestSnapshotOfAQuietShardReadsNoMoreAsOthersGrow(t *testing.T) {
 	t.Parallel()
-	const shards, segments = 50, 5
-	s := openMetered(t, 1<<20)
-	for n := range uint64(segments) {
-		for shard := range uint32(shards) {
-			s.write(shard, "a", scans(n+1, n+1)...)
-		}
-		s.save()
-	}
-	var all []state.Replacement
-	for shard := range uint32(shards) {
-		all = append(all, state.Replacement{Summary: state.Summary{Shard: shard}, Purge: true})
-	}
-	require.NoError(t, s.Replace(all))
-	holes := 0
-	require.NoError(t, s.withSurvey(func(v *survey) error {
-		for range span(v.iter, []byte{kindHole}, []byte{kindHole + 1}) {
-			holes++
-		}
-		return nil
-	}))
-	require.Equal(t, segments, holes)
-}
-
-func TestSnapshotOfAQuietShardVisitsFewEpochs(t *testing.T) {
-	t.Parallel()
-	s, written := openMetered(t, 1), uint64(0)
+	s, written := openMetered(t), uint64(0)
 	exportedAfter := func(epochs int) int64 {
 		for range epochs {
 			written++
@@ -257,13 +210,13 @@ func TestSnapshotOfAQuietShardVisitsFewEpochs(t *testing.T) {
 		tidyFully(t, s.Store)
 		return s.readBy(func() { require.NoError(t, copyShard(s, 0, state.Summary{Shard: 2})) })
 	}
-	s.write(0, "a", scans(1, earlyEvents)...)
-	young := exportedAfter(2 * s.sizes.vainHops)
-	s.write(0, "a", scans(earlyEvents+1, earlyEvents+1)...)
+	s.write(0, "a", scans(1, manyEvents)...)
+	young := exportedAfter(2 * fanIn)
+	s.write(0, "a", scans(manyEvents+1, manyEvents+1)...)
 	s.write(0, "b", scans(1, 1)...)
-	require.Less(t, exportedAfter(20*s.sizes.vainHops), 2*young)
+	require.Less(t, exportedAfter(20*fanIn), 2*young)
 
-	for key, last := range map[string]uint64{"a": earlyEvents + 1, "b": 1} {
+	for key, last := range map[string]uint64{"a": manyEvents + 1, "b": 1} {
 		events, err := s.Events(2, key, "history", 1, last)
 		require.NoError(t, err)
 		require.Len(t, events, int(last))

@@ -58,13 +58,13 @@ var (
 )
 
 // storeMarks are those that only RealStoreSeeds reach.
-var storeMarks = []Mark{HeadsMerged, RecordsMerged, TextsMerged, Purged, StagingBroke, CutInStore, CutAfterCommit, TableSpoilt, ShardLost}
+var storeMarks = []Mark{HeadsMerged, RecordsMerged, CellDescended, Purged, StagingBroke, CutInStore, CutAfterCommit, TableSpoilt, ShardLost}
 
 // What the real store did, and met.
 const (
 	HeadsMerged    Mark = "segments of heads were rewritten"
 	RecordsMerged  Mark = "segments of completion records were rewritten"
-	TextsMerged    Mark = "segments of event texts were rewritten"
+	CellDescended  Mark = "a cell of segments was merged into a lower level"
 	Purged         Mark = "erased records were purged"
 	StagingBroke   Mark = "a snapshot broke off while it was being staged"
 	CutInStore     Mark = "a process ended in the midst of a change to the store"

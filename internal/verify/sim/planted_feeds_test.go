@@ -75,8 +75,8 @@ var plantedFeedBugs = []plantedBug{
 	},
 	{
 		name: "store-drops-a-stretch-too-many", breaks: TrueStore, seeds: FeedSeeds,
-		file: "storage/store/cut.go",
-		old:  "s.last() < c.before", new: "s.first < c.before",
+		file: "storage/store/histories.go",
+		old:  "if position > c.last() {", new: "if position > c.first {",
 	},
 	{
 		name: "end-of-a-history-not-noted", breaks: TrueCursors, seeds: FeedSeeds,

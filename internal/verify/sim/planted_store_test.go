@@ -14,53 +14,53 @@ var plantedStoreBugs = []plantedBug{
 	},
 	{
 		name: "store-forgets-its-last-slot", breaks: TrueStore,
-		file: "storage/store/view.go",
-		old:  "s.slots.last = slot(value.Uint())", new: "s.slots.last = slot(value.Uint()) / 2",
+		file: "storage/store/manifest.go",
+		old:  "s.slots.loose = slot(r.Uint()), nil", new: "s.slots.loose = slot(r.Uint())/2, nil",
 	},
 	{
 		name: "store-merges-the-older-head", breaks: TrueStore,
 		file: "storage/store/merge.go",
-		old:  "c.key, ^c.epoch", new: "c.key, c.epoch",
+		old:  "uint64(c.age)", new: "uint64(1000-c.age)",
 	},
 	{
 		name: "store-drops-an-erasure-above-older-heads", breaks: TrueStore,
 		file: "storage/store/rewrite.go",
-		old:  "nothingOlder := inputs[0] == r.heads[0]", new: "nothingOlder := true",
+		old:  " && !r.mayHaveOlder(sum.point)", new: "",
 	},
 	{
 		name: "store-drops-records-early", breaks: TrueStore,
 		file: "storage/store/slots.go",
-		old:  "live[t.slot] = t.keptFrom", new: "live[t.slot] = t.keptFrom + 500_000",
+		old:  "live.keptFrom[t.slot] = t.keptFrom", new: "live.keptFrom[t.slot] = t.keptFrom + 500_000",
 	},
 	{
 		name: "store-tidies-a-staged-snapshot-away", breaks: TrueStore,
 		file: "storage/store/slots.go",
-		old:  "live[slot] = 0", new: "_ = slot",
+		old:  "live.keptFrom[slot] = 0", new: "_ = slot",
 	},
 	{
-		name: "store-merge-forgets-what-came-meanwhile", breaks: TrueStore,
+		name: "store-merge-overtakes-what-came-meanwhile", breaks: TrueStore,
 		file: "storage/store/tidy.go",
-		old:  "slices.Replace(*segments, at, at+len(inputs), output...)", new: "append((*segments)[:at], output...)",
+		old:  "out.rank = newest.rank", new: "",
 	},
 	{
-		name: "store-purges-one-event-too-many", breaks: TrueStore,
-		file: "storage/store/purge.go",
-		old:  "clear(rest[:len(rest)-events.Len()])", new: "clear(rest)",
+		name: "store-merge-passes-a-level", breaks: TrueStore,
+		file: "storage/store/chores.go",
+		old:  "} else if cells > 0 {", new: "} else if cells > 0 && level == bottomLevel {",
 	},
 	{
 		name: "store-keeps-an-old-deadline", breaks: TrueStore,
-		file: "storage/store/expiry.go",
-		old:  "b.deadlines.add(deadlineKey(b.slot, was, key), nil)", new: "",
+		file: "storage/store/agenda.go",
+		old:  "delete(a.deadlines, codec.ViewString(key))", new: "",
 	},
 	{
 		name: "store-cuts-a-later-history", breaks: TrueStore,
-		file: "storage/store/cut.go",
-		old:  "s.pack < c.pack && ", new: "",
+		file: "storage/store/histories.go",
+		old:  "\t\t\tc.next()\n\t\t}\n\t\tif c.passHidden", new: "\t\t\tc.next()\n\t\t}\n\t\tif c.hidden = h.cuts; c.passHidden",
 	},
 	{
-		name: "store-settles-over-a-later-write", breaks: TrueStore,
-		file: "storage/store/settle.go",
-		old:  "heads.last > v.epoch", new: "false",
+		name: "store-keeps-a-replaced-shards-agenda", breaks: TrueStore,
+		file: "storage/store/checkpoint.go",
+		old:  "s.agendas.drop(shard)", new: "",
 	},
 	{
 		name: "store-snapshot-lacks-the-buffer", breaks: TrueStore,
@@ -68,9 +68,9 @@ var plantedStoreBugs = []plantedBug{
 		old:  "pinned.buffered = b.gather(pinned.buffered)", new: "_ = b",
 	},
 	{
-		name: "store-tables-not-synced", breaks: HealthyDisks,
-		file: "storage/store/disk.go",
-		old:  "return f.File.SyncData()", new: "return nil",
+		name: "store-manifest-not-synced", breaks: HealthyDisks,
+		file: "storage/store/manifest.go",
+		old:  "return m.file.Sync()", new: "return nil",
 	},
 	{
 		name: "store-stops-looking-at-a-later-record", breaks: TrueStore,
@@ -79,23 +79,23 @@ var plantedStoreBugs = []plantedBug{
 	},
 	{
 		name: "store-marks-an-epoch-before-its-commit", breaks: HealthyDisks,
-		file: "storage/store/checkpoint.go",
-		old:  "	s.addTape(b, frozen, shards, next)\n", new: "	s.addTape(b, frozen, shards, next)\n	_ = s.mark.advance(s.epoch)\n",
+		file: "storage/store/commit.go",
+		old:  "\tif err := s.commit(e); err != nil {", new: "\t_ = s.mark.advance(s.view.epoch + 1)\n\tif err := s.commit(e); err != nil {",
 	},
 	{
-		name: "store-names-a-manifest-before-it-exists", breaks: HealthyDisks, script: "TestPowerFailsAtEachStepOfAStoresStart",
-		file: "storage/store/disk.go",
-		old:  `strings.HasPrefix(d.PathBase(name), "marker.")`, new: "false",
+		name: "store-names-a-table-before-it-exists", breaks: HealthyDisks,
+		file: "storage/store/commit.go",
+		old:  "if len(e.added) > 0 {", new: "if false {",
 	},
 	{
-		name: "store-snapshot-keeps-the-senders-epochs", breaks: HealthyDisks,
-		file: "storage/store/piece.go",
-		old:  "s.epoch = homes[after-1].epoch", new: "_ = after",
+		name: "store-snapshot-loses-its-first-rows", breaks: TrueStore,
+		file: "storage/store/stage.go",
+		old:  "range frames[first:]", new: "range frames[len(frames)-1:]",
 	},
 	{
-		name: "store-numbers-packs-below-a-snapshots", breaks: NoPanic,
-		file: "storage/store/piece.go",
-		old:  "b.packNumber = max(b.packNumber, number+1)", new: "",
+		name: "store-checkpoint-forgets-an-erasure", breaks: TrueStore,
+		file: "storage/store/batch.go",
+		old:  "len(b.view.mayHave(h.point)) == 0", new: "len(b.view.mayHave(h.point)) <= 1",
 	},
 	{
 		name: "store-salvages-and-tells-nobody", breaks: TrueStore,
@@ -115,7 +115,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-trusts-a-short-manifest", breaks: TrueStore,
 		file: "storage/store/store.go",
-		old:  "s.epoch < s.mark.epoch", new: "false",
+		old:  "v.epoch < s.mark.epoch", new: "false",
 	},
 }
 

@@ -107,7 +107,7 @@ func (s *realStore) close() {
 	w, tidied := s.process.world, s.real.Tidied()
 	w.reached[HeadsMerged] += int(tidied.Heads)
 	w.reached[RecordsMerged] += int(tidied.Records)
-	w.reached[TextsMerged] += int(tidied.Texts)
+	w.reached[CellDescended] += int(tidied.Descents)
 	w.reached[Purged] += int(tidied.Purges)
 	_ = s.real.Close() // Nobody reads these files again.
 }

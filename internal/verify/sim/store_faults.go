@@ -38,17 +38,16 @@ type cutImage struct {
 	keepUnsynced bool
 }
 
-// mount counts the store's changes to the disk. Pebble cannot be stopped half-way,
-// so the cut only takes an image. The call runs to its end, and what it did since is thrown away.
+// mount counts the store's changes to the disk. The cut only takes an image.
+// The call runs to its end, and what it did since is thrown away.
 func (s *realStore) mount() vfs.FS {
 	p, w, d := s.process, s.process.world, s.process.machine.disk
 	files := d.files
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		// Pebble deletes old files on a goroutine of its own, so counting those would not replay.
-		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpRemove {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 			return nil
 		}
-		if op.Kind == errorfs.OpLink && !strings.Contains(op.Path, "scratch") {
+		if op.Kind == errorfs.OpLink {
 			// A read has met a bad block, and the node may go on for a moment. An image from now would be one from its past.
 			d.storeFuse = storeFuse{}
 		}
@@ -64,7 +63,6 @@ func (s *realStore) mount() vfs.FS {
 
 // cutFiles keeps all that was not synced, or none of it, or in the store's directory any part of it.
 func cutFiles(d dice, files *vfs.MemFS) *cutImage {
-	// Each file has dice of its own, as Pebble may or may not have deleted the old ones yet.
 	seed := d.Uint64()
 	written := files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newDice(0).Rand})
 	synced := files.CrashClone(vfs.CrashCloneCfg{})
@@ -133,7 +131,7 @@ func (w *world) spoilTable(m *machine) {
 	w.reach(TableSpoilt)
 	m.disk.harmed = true
 	paths := storeFiles(files)
-	if tables := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasSuffix(path, ".sst") }); len(tables) > 0 {
+	if tables := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasSuffix(path, ".table") }); len(tables) > 0 {
 		paths = pick(w.dice, paths, tables)
 	}
 	path := pick(w.dice, paths...)

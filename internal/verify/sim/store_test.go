@@ -24,7 +24,7 @@ func TestRealStoreSeedsReplayExactly(t *testing.T) {
 	})
 }
 
-// Seeds seldom cut a start at the one step where Pebble has named a manifest and not yet synced the directory.
+// Seeds seldom cut a start at the one step where the store has renamed its manifest and not yet synced the directory.
 func TestPowerFailsAtEachStepOfAStoresStart(t *testing.T) {
 	shape := calmShape(3)
 	shape.store = &storeShape{pack: 256, fanIn: 8, cacheSize: 1, tidyGap: time.Second}

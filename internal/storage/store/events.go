@@ -1,0 +1,207 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
+)
+
+// A page collects the events from next to last, while there is room.
+type page struct {
+	key, field string
+	next, last uint64
+	events     []*api.Event
+	size       int
+	// resumes is where the segments go on, if they lack the next event.
+	resumes uint64
+}
+
+func (p *page) full() bool { return p.next > p.last || p.size >= api.MaxPageSize }
+
+func (p *page) add(event *api.Event) {
+	p.events = append(p.events, event)
+	p.size += len(event.Event)
+	p.next++
+}
+
+// Events implements state.Reader.
+func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
+	r, err := s.readRecord(shard, key)
+	if err != nil {
+		return nil, err
+	}
+	defer r.finish(&err)
+	p := &page{key: key, field: field, next: first, last: last, resumes: math.MaxUint64}
+	if r.fillFromBuffers(p); !p.full() {
+		if err := r.fillFromSegments(p); err != nil && !errors.Is(err, errEnough) {
+			return nil, err
+		}
+	}
+	if !p.full() {
+		return nil, r.gap(p)
+	}
+	return p.events, nil
+}
+
+func (r *reading) fillFromBuffers(p *page) {
+	for !p.full() {
+		var event *api.Event
+		for i := 0; event == nil && i < len(r.backlogs); i++ {
+			event = r.backlogs[i].event(p.key, p.field, p.next)
+		}
+		if event == nil {
+			return
+		}
+		p.add(event)
+	}
+}
+
+func (r *reading) fillFromSegments(p *page) error {
+	record, field := &point{r.slot, codec.View(p.key)}, codec.View(p.field)
+	keys := &probeKeys{eventsKey(nil, *record, nil, 0), eventsKey(nil, *record, field, p.next), eventsKey(nil, *record, field, math.MaxUint64)}
+	cursors, probes := make([]eventCursor, len(r.segments)), []*probe(nil)
+	for i, in := range r.segments {
+		defer cursors[i].close()
+		if in.old != nil {
+			cursors[i].source = oldHistory(in, *record, field, p.next)
+		} else if in.events != nil {
+			probes = append(probes, &probe{store: r.store, table: in.events, record: *record, probeKeys: keys})
+			cursors[i].source = probes[len(probes)-1]
+		}
+	}
+	if err := r.store.fetch(probes); err != nil {
+		return err
+	}
+	var h histories
+	for i := range cursors {
+		if err := h.addOlder(&cursors[i], record); err != nil {
+			return err
+		}
+	}
+	return h.eachStretch(func(s *stretch) error { return r.fillFromStretch(p, s) })
+}
+
+func (r *reading) fillFromStretch(p *page, s *stretch) error {
+	if string(s.field) != p.field || s.last() < p.next {
+		return nil
+	}
+	if s.first > p.next {
+		p.resumes = s.first
+		return errEnough
+	}
+	events := codec.NewReader(s.events)
+	for e := (event{position: s.first}); events.More(); e.position++ {
+		if e.read(&events); e.position == p.next {
+			p.add(&api.Event{Position: e.position, Event: string(e.text), Client: string(e.client), Seq: e.seq})
+			if r.fillFromBuffers(p); p.full() {
+				return errEnough
+			}
+		}
+	}
+	return nil
+}
+
+// gap returns the error for a page whose next event is missing.
+func (r *reading) gap(p *page) error {
+	gap := &state.Gap{First: p.next, Next: p.resumes}
+	var w entry.Write
+	for _, b := range r.backlogs {
+		for range b.blocks.walk(b.entries, &w) {
+			for _, e := range w.Events {
+				if string(w.Key) == p.key && string(e.Field) == p.field && e.Position > gap.First {
+					gap.Next = min(gap.Next, e.Position)
+				}
+			}
+		}
+	}
+	return gap
+}
+
+// A probe yields what one table has of a record's cuts, and of one of its histories from some position on.
+// For a short history both are in one pack.
+type probe struct {
+	store  *Store
+	table  *table.Table
+	record point
+	*probeKeys
+	// fetched has the record's part of the packs of its cuts and of the first event.
+	fetched [][]byte
+	// rest has the later packs, which begin at the key after.
+	after []byte
+	rest  packs
+}
+
+// probeKeys are those of a record's cuts, and the bounds of the events that are wanted.
+type probeKeys struct{ cuts, start, end []byte }
+
+// fetch reads the first packs of some probes, all at once.
+func (s *Store) fetch(probes []*probe) error {
+	var places []table.Place
+	var owners []*probe
+	for _, p := range probes {
+		for _, key := range [...][]byte{p.cuts, p.start} {
+			if bytes.Compare(key, p.table.First) < 0 && bytes.Compare(p.table.First, p.end) < 0 {
+				key = p.table.First
+			}
+			place, ok, err := p.table.Locate(key)
+			if err != nil {
+				return err
+			}
+			if ok && (len(places) == 0 || place != places[len(places)-1]) {
+				places, owners = append(places, place), append(owners, p)
+			}
+		}
+	}
+	return s.tables.Read(places, func(i int, last, pack []byte) error {
+		owners[i].take(last, pack)
+		return nil
+	})
+}
+
+func (p *probe) take(last, pack []byte) {
+	p.after = append(append(p.after[:0], last...), 0)
+	var s stretch
+	from, to := 0, 0
+	for r := codec.NewReader(pack); keySlot(last) == p.record.slot && r.More(); {
+		order := bytes.Compare(r.Bytes(), p.record.key)
+		if s.read(&r); order > 0 {
+			break
+		}
+		if to = len(pack) - r.Len(); order < 0 {
+			from = to
+		}
+	}
+	if from < to {
+		p.fetched = append(p.fetched, bytes.Clone(pack[from:to]))
+	}
+}
+
+func (p *probe) next() (slot, []byte, error) {
+	if len(p.fetched) > 0 {
+		pack := p.fetched[0]
+		p.fetched = p.fetched[1:]
+		return p.record.slot, pack, nil
+	}
+	if p.after == nil || bytes.Compare(p.after, p.end) >= 0 {
+		return 0, nil, nil
+	}
+	if p.rest == nil {
+		if bytes.Compare(p.after, p.start) < 0 {
+			p.after = p.start
+		}
+		p.rest = p.store.packsOf(p.table, p.after, p.end)
+	}
+	return p.rest.next()
+}
+
+func (p *probe) close() {
+	if p.rest != nil {
+		p.rest.close()
+	}
+}

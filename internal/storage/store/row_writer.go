@@ -1,0 +1,203 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	fields "github.com/parcelwise/waybill/internal/model/record"
+)
+
+// A rowWriter makes segments of records that come in order: each head, and then
+// its events in order of field and position. It keeps its first error for end to return.
+type rowWriter struct {
+	store *Store
+	level int
+	// borders, if set, says where one segment ends and the next begins.
+	borders *borders
+	done    []*segment
+	err     error
+
+	heads, events packer
+	censusTaker
+	// key is the present record's. It lies in the open pack of heads.
+	key []byte
+	// lastStretch is where the last item starts in the open pack of events.
+	lastStretch int
+	// open may yet grow. It has its own buffers.
+	open stretch
+}
+
+func (s *Store) newRowWriter(level int) *rowWriter {
+	w := &rowWriter{store: s, level: level, heads: packer{store: s}, events: packer{store: s}, censusTaker: newCensusTaker()}
+	// What lies higher will soon be merged again.
+	w.heads.options.Compress, w.events.options.Compress = level == bottomLevel, level == bottomLevel
+	return w
+}
+
+// asOldest is for segments with nothing below them. Only keys that are nowhere can pass their filters in vain.
+func (w *rowWriter) asOldest() { w.heads.options.Coarse = true }
+
+func (w *rowWriter) addHead(h *head, cuts cuts) {
+	w.endStretch()
+	if w.borders != nil && w.borders.before(h.point, w.slot, w.weight()) {
+		w.endSegment()
+	}
+	if h.slot != w.slot {
+		w.endEventsPack()
+	}
+	p := &w.heads
+	if h.slot != w.slot || len(p.pack) >= w.store.sizes.pack {
+		w.endHeadsPack()
+		p.first = headsKey(p.first[:0], h.point)
+	}
+	// A pack of events ends between records if it can, so that a short history takes one read.
+	if len(w.events.pack) >= w.store.sizes.widePack {
+		w.endEventsPack()
+	}
+	before := len(p.pack)
+	p.pack = codec.AppendBytes(p.pack, h.key)
+	w.key = p.pack[len(p.pack)-len(h.key):]
+	p.pack = codec.AppendBytes(p.pack, h.value)
+	p.table().Note(h.hash())
+	w.count(sample{slot: h.slot}, len(p.pack)-before)
+	w.items, w.mainSize = w.items+1, w.mainSize+len(p.pack)-before
+	if at := fields.ExpiresAt(h.value); at != 0 {
+		w.lowest = min(w.lowest, at)
+	}
+	if len(cuts) > 0 {
+		w.addCuts(cuts)
+	}
+}
+
+func (w *rowWriter) addCuts(cuts cuts) {
+	if w.cuts++; cuts.erase() {
+		w.erasures++
+	}
+	w.pack(&stretch{events: cuts.appendTo(nil)})
+}
+
+func (w *rowWriter) addEvent(e *event) {
+	w.extendTo(e.field, e.position, 1)
+	w.open.events = e.appendTo(w.open.events)
+}
+
+func (w *rowWriter) addStretch(s *stretch) {
+	w.extendTo(s.field, s.first, s.count)
+	w.open.events = append(w.open.events, s.events...)
+}
+
+// extendTo makes the open stretch end with some positions.
+func (w *rowWriter) extendTo(field []byte, first, count uint64) {
+	o := &w.open
+	if o.count == 0 || o.first+o.count != first || len(o.events) >= w.store.sizes.pack || !bytes.Equal(o.field, field) {
+		w.endStretch()
+		o.field, o.first = append(o.field[:0], field...), first
+	}
+	o.count += count
+}
+
+func (w *rowWriter) endStretch() {
+	if o := &w.open; o.count > 0 {
+		w.pack(o)
+		o.count, o.events = 0, o.events[:0]
+	}
+}
+
+func (w *rowWriter) pack(s *stretch) {
+	p := &w.events
+	if len(p.pack) >= 2*w.store.sizes.widePack {
+		w.endEventsPack()
+	}
+	if w.lastStretch = len(p.pack); w.lastStretch == 0 {
+		p.first = eventsKey(p.first[:0], point{w.slot, w.key}, s.field, s.first)
+	}
+	p.pack = s.appendTo(p.pack, w.key)
+	w.count(sample{slot: w.slot}, len(p.pack)-w.lastStretch)
+}
+
+func (w *rowWriter) endHeadsPack() {
+	if p := &w.heads; len(p.pack) > 0 {
+		p.last = headsKey(p.last[:0], point{w.slot, w.key})
+		p.endPack()
+	}
+}
+
+func (w *rowWriter) endEventsPack() {
+	if p := &w.events; len(p.pack) > 0 {
+		var s stretch
+		r := codec.NewReader(p.pack[w.lastStretch:])
+		key := r.Bytes()
+		s.read(&r)
+		p.last = eventsKey(p.last[:0], point{w.slot, key}, s.field, s.first+max(s.count, 1)-1)
+		p.endPack()
+	}
+}
+
+func (w *rowWriter) endSegment() {
+	w.endStretch()
+	w.endHeadsPack()
+	w.endEventsPack()
+	heads, headsErr := w.heads.finish()
+	events, eventsErr := w.events.finish()
+	if w.err = cmp.Or(w.err, headsErr, eventsErr); w.err != nil {
+		w.store.abandon([]*segment{{main: heads, events: events}})
+	} else if heads != nil {
+		w.done = append(w.done, w.store.newSegment(w.level, w.census, heads, events))
+	}
+	w.censusTaker = newCensusTaker()
+}
+
+// end returns the segments, which may be none.
+func (w *rowWriter) end() ([]*segment, error) {
+	if w.endSegment(); w.err != nil {
+		w.abort()
+	}
+	return w.done, w.err
+}
+
+func (w *rowWriter) abort() {
+	w.heads.abort()
+	w.events.abort()
+	w.store.abandon(w.done)
+	w.done = nil
+}
+
+// borders share a merge's output out among the cells of its level, and make new cells between those.
+type borders struct {
+	// cells are those that the output has not reached yet.
+	cells level
+	// inside is the last that it has reached, and bound is set if the open segment overlaps that.
+	inside *cell
+	bound  bool
+	// weight is that of a segment that makes a new cell.
+	weight int
+	// staged are slots whose snapshots may be writing to the level. No segment may reach across one.
+	staged []slot
+}
+
+// before reports whether the open segment, which has some weight and ends in a slot, must end before p.
+func (b *borders) before(p point, last slot, weight int) (ends bool) {
+	reached := 0
+	for ; len(b.cells) > 0 && b.cells[0].start.compare(p) <= 0; reached++ {
+		b.inside, b.cells = b.cells[0], b.cells[1:]
+	}
+	if reached == 0 && p.slot == last && weight < b.weight {
+		return false
+	}
+	within := b.inside != nil && b.inside.has(p)
+	switch {
+	case weight == 0, reached > 1, reached == 1 && b.bound:
+		ends = true
+	case p.slot != last && anyBetween(b.staged, last+1, p.slot-1):
+		ends = true
+	case within && reached == 0:
+		ends = weight >= 2*b.weight
+	default:
+		ends = weight >= b.weight
+	}
+	if b.bound = b.bound || reached > 0; ends {
+		b.bound = within
+	}
+	return ends
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
+
+// event is an event together with the id of its write.
+type event struct {
+	field    []byte
+	position uint64
+	client   []byte
+	seq      uint64
+	text     []byte
+}
+
+// appendTo adds the event to those of a stretch.
+func (e *event) appendTo(events []byte) []byte {
+	return codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(events, e.client), e.seq), e.text)
+}
+
+func (e *event) read(r *codec.Reader) { e.client, e.seq, e.text = r.Bytes(), r.Fixed(), r.Bytes() }
+
+// A stretch is some consecutive events of one history. In a pack it follows its record's key.
+// A record's first may have no field, and the record's cuts in the place of events.
+type stretch struct {
+	field        []byte
+	first, count uint64
+	events       []byte
+}
+
+func (s *stretch) last() uint64 { return s.first + s.count - 1 }
+
+func (s *stretch) appendTo(pack, key []byte) []byte {
+	pack = codec.AppendBytes(codec.AppendBytes(pack, key), s.field)
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(pack, s.first), s.count), s.events)
+}
+
+func (s *stretch) read(r *codec.Reader) {
+	s.field, s.first, s.count, s.events = r.Bytes(), r.Uint(), r.Uint(), r.Bytes()
+}
+
+// sizeOf returns the bytes of the first events, or -1 if there are not so many.
+func (s *stretch) sizeOf(count uint64) int {
+	var e event
+	r := codec.NewReader(s.events)
+	for range count {
+		if e.read(&r); r.Err() != nil {
+			return -1
+		}
+	}
+	return len(s.events) - r.Len()
+}
+
+func (s *stretch) wellFormed() bool {
+	return s.first > 0 && s.first+s.count > s.first && s.sizeOf(s.count) == len(s.events)
+}
+
+// splitOff takes away the events before a position within s, and returns them.
+func (s *stretch) splitOff(before uint64) stretch {
+	count := before - s.first
+	size := s.sizeOf(count)
+	front := stretch{s.field, s.first, count, s.events[:size]}
+	s.first, s.count, s.events = before, s.count-count, s.events[size:]
+	return front
+}
+
+// A cut says that a history's events below a position are gone from all older segments.
+// So a checkpoint can save an erasure, a trim or a deletion and read nothing.
+type cut struct {
+	// field is empty if the record was erased.
+	field  string
+	before uint64
+}
+
+// cuts are those of one record, in order of field. They are never changed in place.
+type cuts []cut
+
+var erasure = cuts{{before: entry.All}}
+
+func (cs cuts) erase() bool { return len(cs) > 0 && cs[0].field == "" }
+
+// before returns the lowest position of a history that the cuts leave.
+func (cs cuts) before(field []byte) uint64 {
+	if cs.erase() {
+		return entry.All
+	}
+	at, found := slices.BinarySearchFunc(cs, codec.ViewString(field), func(c cut, field string) int { return strings.Compare(c.field, field) })
+	if !found {
+		return 0
+	}
+	return cs[at].before
+}
+
+// join returns cuts that cover what either do.
+func (cs cuts) join(others cuts) (sum cuts) {
+	switch {
+	case cs.erase() || len(others) == 0:
+		return cs
+	case others.erase() || len(cs) == 0:
+		return others
+	}
+	for _, c := range slices.Concat(cs, others) {
+		field := codec.View(c.field)
+		sum = append(sum, cut{c.field, max(cs.before(field), others.before(field))})
+	}
+	slices.SortFunc(sum, func(a, b cut) int { return strings.Compare(a.field, b.field) })
+	return slices.Compact(sum)
+}
+
+func (cs cuts) appendTo(buf []byte) []byte {
+	if cs.erase() {
+		return buf
+	}
+	for _, c := range cs {
+		buf = codec.AppendUint(codec.AppendBytes(buf, c.field), c.before)
+	}
+	return buf
+}
+
+func parseCuts(data []byte) (list cuts) {
+	if len(data) == 0 {
+		return erasure
+	}
+	for r := codec.NewReader(data); r.More(); {
+		list = append(list, cut{string(r.Bytes()), r.Uint()})
+	}
+	return list
+}
