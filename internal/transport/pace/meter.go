@@ -10,7 +10,7 @@ import (
 type use struct {
 	// cores is how many this process kept busy.
 	cores float64
-	// share is how much of what it could have had was taken, by it or by others.
+	// share is how much of what it could have had was taken, by it or by others that do not give way.
 	share float64
 }
 
@@ -37,9 +37,9 @@ func (m *meter) read() use {
 		return u
 	}
 	m.machine = readMachine()
-	busy, idle := m.machine.busy-was.machine.busy, m.machine.idle-was.machine.idle
+	busy, nice, idle := m.machine.busy-was.machine.busy, m.machine.nice-was.machine.nice, m.machine.idle-was.machine.idle
 	if was.machine != (machineTimes{}) && busy > 0 {
-		u.share = max(u.share, busy/(busy+idle))
+		u.share = max(u.share, (busy-nice)/(busy+idle))
 	}
 	return u
 }

@@ -22,7 +22,7 @@ func Merge(parts []*Result) (*Result, error) {
 	first := parts[0]
 	whole := &Result{
 		Shape: first.Shape, Shards: first.Shards, Window: first.Window,
-		Zero: first.Zero, Seconds: first.Seconds, Nodes: first.Nodes,
+		Zero: first.Zero, Seconds: first.Seconds, Nodes: first.Nodes, Routes: first.Routes,
 	}
 	var findings ledger.Findings
 	var series []meter.Series
