@@ -103,7 +103,7 @@ const (
 	// come back one by one, and the leader, or the preferred owner, may be the next.
 	Calm = 250 * time.Millisecond
 	// Probation is how long a node must be live before it gets its shards back. It outlasts Lag, so a slow node is found out first.
-	// One that is as quick as their owner waits half of it. They then come over another half: its caches are cold, but the others carry its load.
+	// One that is as quick as their owner waits half of it.
 	Probation = 2 * time.Second
 	// Lag is how long a node must be much slower than its peers before it gives its shards
 	// away. A compaction or a collection is over sooner, and the shards are gone within 5 s.
@@ -112,6 +112,10 @@ const (
 	// It doubles with each prompt relapse, up to LongestRest. The node takes its shards back if its peers get as slow.
 	Rest, LongestRest = 2 * time.Minute, 32 * time.Minute
 )
+
+// Return is the time over which a node gets its shards back, in a cluster with so many. Each transfer holds its shard's writes for
+// a few round trips, and between regions that is under 1% of the longest. It is a multiple of half of Probation.
+func Return(shards int) time.Duration { return time.Duration(min(1+shards/100, 10)) * Probation / 2 }
 
 // A link between two nodes. These go by what the other machine's kernel
 // does, which answers for a process that is paused or overloaded.

@@ -29,8 +29,8 @@ type holder struct {
 	mayOwn      bool
 	// share is the number of replicas that it would hold in an even layout.
 	share float64
-	// busy counts the copies that it is sending or receiving.
-	busy int
+	// busy counts the copies that it is sending or receiving, and shrunk the shards of its own that are to lose a replica.
+	busy, shrunk int
 }
 
 type pair struct{ low, high cluster.NodeID }

@@ -6,7 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// shrink takes one replica from a shard that has too many, and reports whether it did.
+// shrink takes one replica from a shard that has too many, and reports whether it did, or soon will.
 // A sound one goes only while all are sound, as the shard would otherwise be one failure nearer to a stop.
 func (l *layout) shrink(shard int) bool {
 	s := &l.Shards[shard]
@@ -24,6 +24,11 @@ func (l *layout) shrink(shard int) bool {
 	spare := slices.MinFunc(s.Nodes, func(a, b cluster.NodeID) int { return slices.Compare(worth(a), worth(b)) })
 	if s.Owner == 0 || !doomed(spare) && s.Moving || !unsound(spare) && slices.ContainsFunc(s.Nodes, unsound) {
 		return false
+	}
+	// A change of members costs its owner about what a transfer does.
+	owner := l.node(s.Owner)
+	if owner.shrunk++; owner.shrunk > transfersPerNode {
+		return true
 	}
 	l.place(shard, l.ownerFirst(slices.DeleteFunc(slices.Clone(s.Nodes), func(id cluster.NodeID) bool { return id == spare })))
 	return true

@@ -99,10 +99,21 @@ func (t *transfer) abdicate() {
 	t.raft.StepDown()
 }
 
-// isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold.
+// isTimeToYield spreads out the return of a node's shards. All at once they would stall it, as its caches are cold:
+// each shard's are warm before many more arrive. A shard that misses its turn waits for the next, so none come in a rush.
 func (t *transfer) isTimeToYield(ticksLed int) bool {
-	const ticks = uint32(timeout.Probation / 2 / timeout.Tick)
-	return (uint32(ticksLed)+t.mixedShard())%ticks == 0 || t.isSlow(t.state.Replica.Node())
+	hasTurn := func(every time.Duration) bool {
+		return (uint32(ticksLed)+t.mixedShard())%uint32(every/timeout.Tick) == 0
+	}
+	const quick = timeout.Probation / 2
+	if t.isSlow(t.state.Replica.Node()) {
+		return true
+	} else if !hasTurn(quick) {
+		return false
+	}
+	// The survivors of a failover share its shards out quickly.
+	home := t.target().Nodes
+	return len(home) == 0 || t.heir() != home[0] || hasTurn(timeout.Return(t.env.Map.Shards))
 }
 
 func (t *transfer) canTakeOver(m membership.Member) bool {

@@ -19,7 +19,7 @@ type Config struct {
 	Duration time.Duration
 	// Faults names the kinds to draw from. None means all that can be made here.
 	Faults []string
-	// Scenario, if set, replaces Faults and Duration with a script.
+	// Scenario, if set, replaces Faults and Duration with a script. For the scenario regions, Faults may be the script.
 	Scenario string
 
 	Nodes, Shards int
@@ -75,7 +75,7 @@ func (c *Config) check() error {
 		return errors.New("--old-program must be an absolute path")
 	case (c.Scenario == "regions") != (c.Regions != nil && c.Regions.Spread):
 		return errors.New("the scenario regions needs --regions, and takes no --home")
-	case c.Scenario != "" && len(c.Faults) > 0:
+	case c.Scenario != "" && c.Scenario != "regions" && len(c.Faults) > 0:
 		return errors.New("give a scenario or faults, not both")
 	}
 	return nil

@@ -77,7 +77,7 @@ var namedKinds = []*kind{
 	{"region-blackout", "the same, and it loses power", 50 * second, needsRegions | needsVolume, (*strike).regionBlackout},
 	{"regions-lossy", "with --regions: lose 0.1% of the packets between them for 15 s", 15 * second, needsRegions, (*strike).regionsLossy},
 	{"regions-calm", "with --regions: do no harm for as long", 15 * second, needsRegions, (*strike).regionsCalm},
-	{"replicas", "go to 5 replicas and back, with kills or cuts in the middle", 60 * second, 0, (*strike).changeReplicas},
+	{"replicas", "go to 5 replicas and back, with kills or cuts in the middle", 120 * second, 0, (*strike).changeReplicas},
 }
 
 // Help lists the faults and the scenarios.
@@ -105,7 +105,9 @@ func (d *drill) chooseFaults() (chosen []*kind, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no scenario %q: see --help", d.Scenario)
 		}
-		d.scenario = scenarios[i]
+		if d.scenario = scenarios[i]; len(names) > 0 {
+			d.scenario.script = names
+		}
 		names = d.scenario.script
 	} else if len(names) == 0 {
 		return kinds, nil

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,9 +43,7 @@ func (s *strike) changeReplicas() error {
 
 // awaitShards returns once every shard is whole, where it should be, with the owner that it prefers, and as wanted.
 func (s *strike) awaitShards(wanted func(admin.Shard) bool) error {
-	ctx, cancel := context.WithTimeout(s.ctx, adminLimit)
-	defer cancel()
-	for {
+	for fewest, since := s.Shards, time.Now(); ; {
 		list := exec.CommandContext(s.ctx, s.Binary, "shard", "list", "--json", "--addr", s.members()[0].URL())
 		list.Env = s.operatorEnv()
 		var shards []admin.Shard
@@ -62,8 +59,11 @@ func (s *strike) awaitShards(wanted func(admin.Shard) bool) error {
 		} else if err == nil {
 			err = fmt.Errorf("%d are not, such as %+v", len(shards), shards[0])
 		}
-		if sleep.For(ctx, time.Second) != nil {
-			return fmt.Errorf("after %v, the shards should be at rest: %w", adminLimit, err)
+		if len(shards) > 0 && len(shards) < fewest {
+			fewest, since = len(shards), time.Now()
+		}
+		if sleep.For(s.ctx, time.Second) != nil || time.Since(since) > adminLimit {
+			return fmt.Errorf("after %v without progress, the shards should be at rest: %w", adminLimit, err)
 		}
 	}
 }
