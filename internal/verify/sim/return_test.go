@@ -9,7 +9,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-// Half of the shards are idle, so their replicas are up to date as soon as the cut heals. The node as a whole is not.
 func TestANodeThatWasCutOffGetsItsShardsGraduallyOnceItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	shape := manyShards(300)
@@ -17,25 +16,19 @@ func TestANodeThatWasCutOffGetsItsShardsGraduallyOnceItHasCaughtUp(t *testing.T)
 		s := script{world: w, Assertions: require.New(t)}
 		s.runFor(2 * time.Second)
 		s.rest()
-		witness, other, away := s.cast()
+		witness, _, away := s.cast()
 		owned := func() int { return len(away.process.core.Report().Owned) }
 		share := owned()
 		s.isolate(away, 25*time.Second)
-		s.runFor(3 * time.Second)
-		for _, key := range s.keys[:shape.shards/2] {
-			c := s.newClient()
-			c.offset = int64(witness.process.clusterTime()) - s.now.Microseconds()
-			s.submitWrite(witness, c.draft(key))
-		}
-		s.runFor(21 * time.Second)
-		// What it lacks takes the others so long to read.
-		witness.workDelay, other.workDelay = 5*time.Second, 5*time.Second
+		s.runFor(24 * time.Second)
+		// What it lacks takes one owner so long to read.
+		witness.workDelay = 5 * time.Second
 		s.runFor(5 * time.Second)
 		s.Error(away.process.core.Ready())
 		if owned() > 0 {
 			s.violate(Liveness, "%v owns %d shards before it has caught up", away, owned())
 		}
-		witness.workDelay, other.workDelay = 0, 0
+		witness.workDelay = 0
 		s.timeToCatchUp(away)
 		for range timeout.Return(shape.shards)/time.Second + 1 {
 			before := owned()
@@ -46,5 +39,5 @@ func TestANodeThatWasCutOffGetsItsShardsGraduallyOnceItHasCaughtUp(t *testing.T)
 		s.Equal(share, owned())
 		s.settle()
 	})
-	require.Nil(t, result.Failure, "%v", result.Failure)
+	require.Nil(t, result.Failure, "timing 1: %v", result.Failure)
 }

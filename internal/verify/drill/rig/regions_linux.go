@@ -115,7 +115,7 @@ func (r *Regions) carry(from int) {
 		defer close(lines[to])
 		r.running.Go(func() {
 			for p := range lines[to] {
-				time.Sleep(time.Until(p.due))
+				sleepUntil(p.due)
 				_, _ = r.devices[to].Write(p.data) // It is lost.
 			}
 		})
@@ -129,6 +129,14 @@ func (r *Regions) carry(from int) {
 		if to, ok := regionOf(buffer[:n]); ok && to != from && !r.cutOff[from].Load() && !r.cutOff[to].Load() && rand.Float64() >= routes.Loss {
 			lines[to] <- packet{time.Now().Add(routes.delay(from, to)), bytes.Clone(buffer[:n])}
 		}
+	}
+}
+
+// sleepUntil is exact to a tenth of a millisecond. Go's timers would add about a whole one to each round trip.
+func sleepUntil(due time.Time) {
+	for wait := time.Until(due); wait > 0; wait = time.Until(due) {
+		span := unix.NsecToTimespec(int64(wait))
+		_ = unix.Nanosleep(&span, nil) // A signal may end it early.
 	}
 }
 
