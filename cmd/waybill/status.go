@@ -51,6 +51,9 @@ func printStatus(w io.Writer, s admin.Status) {
 	for _, name := range slices.Sorted(maps.Keys(s.Slow)) {
 		fmt.Fprintf(w, "slow\t%s has given its shards away: %s\n", name, s.Slow[name])
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.WantMemory)) {
+		fmt.Fprintf(w, "memory\t%s has too little for its filters and indexes: give it --memory %dMiB\n", name, s.WantMemory[name]>>20)
+	}
 	if f := s.FollowUps; f.Queued+f.Refused > 0 {
 		fmt.Fprintf(w, "follow-ups\t%d queued, the oldest for %.1f s; %d refused\n", f.Queued, f.Lag, f.Refused)
 	}

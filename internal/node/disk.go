@@ -131,6 +131,12 @@ func (r *reads) begin() *atomic.Int32 {
 	return group
 }
 
+// watch is for reads that pass the file system's interface by.
+func (r *reads) watch(wait func()) {
+	defer r.begin().Add(-1)
+	wait()
+}
+
 // wait returns how long some read has been under way, at least. It has one caller, who calls it often.
 func (r *reads) wait(now time.Duration) time.Duration {
 	// A pause of the whole process is not the disk's fault.

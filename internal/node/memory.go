@@ -37,7 +37,6 @@ func splitMemory(total int64) budget {
 		heads:      total / 8,
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
-		filters:    total / 16,
 		records:    min(total/128, 32<<20),
 		staging:    total / 16,
 		usualHeap:  total * 2 / 5,
@@ -47,6 +46,7 @@ func splitMemory(total int64) budget {
 		// Blocks of all sizes come and go, so malloc holds more than the cache does.
 		b.heap -= b.blocks * 3 / 2
 	}
+	b.filters = max(b.heap-b.usualHeap, total/16)
 	return b
 }
 
@@ -66,12 +66,17 @@ func (b budget) prepareHeap() *hugepage.Heap {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(startPercent)
 	}
+	b.limitHeap(0)
+	return heap
+}
+
+// limitHeap leaves room for what the filters and indexes hold.
+func (b budget) limitHeap(filters int64) {
 	// GOMEMLIMIT gains no speed, and is unset by default because the limit follows from --memory. Set it only to
 	// give the heap another share of that budget: journal/memory.md.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(b.heap)
+		debug.SetMemoryLimit(b.heap - filters)
 	}
-	return heap
 }
 
 func (n *Node) useHugePages(heap *hugepage.Heap) {

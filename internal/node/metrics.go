@@ -52,6 +52,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.collectCluster(m)
 	n.collectStore(m)
 	n.collectLongLog(m, &stats)
+	n.collectFilters(m)
 	n.collectLinks(m)
 }
 

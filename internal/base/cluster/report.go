@@ -31,6 +31,8 @@ type Report struct {
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.
 	NoRoomFor map[uint32]uint64 `json:"no_room_for,omitempty"`
 	Space     Space             `json:"space,omitzero"`
+	// WantsMemory is 0 unless its store's filters and indexes do not fit. It is then a budget that would do.
+	WantsMemory uint64 `json:"wants_memory,omitempty"`
 	// Slow is true while it leaves its shards to its peers, and SlowBecause says why.
 	SlowBecause string `json:"slow_because,omitempty"`
 	Slow        bool   `json:"slow,omitempty"`

@@ -34,6 +34,8 @@ type Status struct {
 
 	// Slow has the nodes that have given their shards away, and why. That leaves the cluster Healthy, as it mends by itself.
 	Slow map[string]string `json:"slow,omitempty"`
+	// WantMemory has the nodes whose filters and indexes do not fit, with a budget that would do. That too leaves it Healthy, as the cure is a restart.
+	WantMemory map[string]uint64 `json:"want_memory,omitempty"`
 
 	Cluster      string `json:"cluster"`
 	Revision     uint64 `json:"revision"`
@@ -109,7 +111,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
-	status.Slow = slowNodes(state, seen)
+	status.Slow, status.WantMemory = slowNodes(state, seen), wantedMemory(state, seen)
 	for _, report := range seen.Reports {
 		if report.Readiness == cluster.Ready {
 			status.NodesReady++
@@ -160,6 +162,16 @@ func slowNodes(state *catalog.State, seen *survey.Survey) map[string]string {
 		}
 	}
 	return slow
+}
+
+func wantedMemory(state *catalog.State, seen *survey.Survey) map[string]uint64 {
+	wanted := map[string]uint64{}
+	for _, n := range state.Nodes {
+		if bytes := seen.Reports[n.ID].WantsMemory; bytes > 0 {
+			wanted[n.Name] = bytes
+		}
+	}
+	return wanted
 }
 
 // disputes names the nodes that a rival map has stopped, with the reason of the last.
