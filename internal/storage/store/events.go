@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -31,7 +32,7 @@ func (p *page) add(event *api.Event) {
 }
 
 // Events implements state.Reader.
-func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
+func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
 	r, err := s.readRecord(shard, key)
 	if err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func (s *Store) Events(shard uint32, key, field string, first, last uint64) (_ [
 	defer r.finish(&err)
 	p := &page{key: key, field: field, next: first, last: last, resumes: math.MaxUint64}
 	if r.fillFromBuffers(p); !p.full() {
-		if err := r.fillFromSegments(p); err != nil && !errors.Is(err, errEnough) {
+		if err := r.fillFromSegments(s.packs, p); err != nil && !errors.Is(err, errEnough) {
 			return nil, err
 		}
 	}
@@ -62,20 +63,22 @@ func (r *reading) fillFromBuffers(p *page) {
 	}
 }
 
-func (r *reading) fillFromSegments(p *page) error {
+func (r *reading) fillFromSegments(packs table.Reader, p *page) error {
 	record, field := &point{r.slot, codec.View(p.key)}, codec.View(p.field)
-	keys := &probeKeys{eventsKey(nil, *record, nil, 0), eventsKey(nil, *record, field, p.next), eventsKey(nil, *record, field, math.MaxUint64)}
+	keys, hash := newProbeKeys(*record, field, p.next, p.last), record.hash()
 	cursors, probes := make([]eventCursor, len(r.segments)), []*probe(nil)
 	for i, in := range r.segments {
 		defer cursors[i].close()
 		if in.old != nil {
 			cursors[i].source = oldHistory(in, *record, field, p.next)
-		} else if in.events != nil {
+		} else if admits, err := in.main.Admits(hash); err != nil {
+			return err
+		} else if admits && in.events != nil {
 			probes = append(probes, &probe{store: r.store, table: in.events, record: *record, probeKeys: keys})
 			cursors[i].source = probes[len(probes)-1]
 		}
 	}
-	if err := r.store.fetch(probes); err != nil {
+	if err := fetch(packs, probes); err != nil {
 		return err
 	}
 	var h histories
@@ -130,42 +133,63 @@ type probe struct {
 	table  *table.Table
 	record point
 	*probeKeys
-	// fetched has the record's part of the packs of its cuts and of the first event.
+	// fetched has the record's part of the packs of its cuts and of the first events.
 	fetched [][]byte
-	// rest has the later packs, which begin at the key after.
+	// rest has the later packs, if there are more. They begin at the key after.
+	more  bool
 	after []byte
 	rest  packs
 }
 
-// probeKeys are those of a record's cuts, and the bounds of the events that are wanted.
-type probeKeys struct{ cuts, start, end []byte }
+// probeKeys are those of a record's cuts, of the first and the last event that are wanted, and of the history's end.
+type probeKeys struct{ cuts, start, last, end []byte }
+
+func newProbeKeys(record point, field []byte, first, last uint64) *probeKeys {
+	const framing = 16
+	all := make([]byte, 0, 4*(len(record.key)+len(field)+framing))
+	key := func(field []byte, position uint64) []byte {
+		at := len(all)
+		all = eventsKey(all, record, field, position)
+		return slices.Clip(all[at:])
+	}
+	return &probeKeys{key(nil, 0), key(field, first), key(field, last), key(field, math.MaxUint64)}
+}
+
+// firstPacks bounds what a probe reads unasked, as a page may be full long before its last position.
+const firstPacks = 4
+
+// locate appends the probe's first packs.
+func (p *probe) locate(places []table.Place) (_ []table.Place, err error) {
+	at := len(places)
+	// As a rule one pack has the cuts and all of the history.
+	if places, p.more, err = p.table.Span(places, p.cuts, p.end, 1); !p.more {
+		return places, err
+	}
+	places, _, err = p.table.Span(places, p.start, p.last, firstPacks)
+	return append(places[:at], slices.Compact(places[at:])...), err
+}
 
 // fetch reads the first packs of some probes, all at once.
-func (s *Store) fetch(probes []*probe) error {
-	var places []table.Place
-	var owners []*probe
+func fetch(packs table.Reader, probes []*probe) (err error) {
+	places, owners := make([]table.Place, 0, len(probes)), make([]*probe, 0, len(probes))
 	for _, p := range probes {
-		for _, key := range [...][]byte{p.cuts, p.start} {
-			if bytes.Compare(key, p.table.First) < 0 && bytes.Compare(p.table.First, p.end) < 0 {
-				key = p.table.First
-			}
-			place, ok, err := p.table.Locate(key)
-			if err != nil {
-				return err
-			}
-			if ok && (len(places) == 0 || place != places[len(places)-1]) {
-				places, owners = append(places, place), append(owners, p)
-			}
+		if places, err = p.locate(places); err != nil {
+			return err
+		}
+		for len(owners) < len(places) {
+			owners = append(owners, p)
 		}
 	}
-	return s.tables.Read(places, func(i int, last, pack []byte) error {
+	return packs.Read(places, func(i int, last, pack []byte) error {
 		owners[i].take(last, pack)
 		return nil
 	})
 }
 
 func (p *probe) take(last, pack []byte) {
-	p.after = append(append(p.after[:0], last...), 0)
+	if p.more {
+		p.after = append(append(p.after[:0], last...), 0)
+	}
 	var s stretch
 	from, to := 0, 0
 	for r := codec.NewReader(pack); keySlot(last) == p.record.slot && r.More(); {
@@ -188,7 +212,7 @@ func (p *probe) next() (slot, []byte, error) {
 		p.fetched = p.fetched[1:]
 		return p.record.slot, pack, nil
 	}
-	if p.after == nil || bytes.Compare(p.after, p.end) >= 0 {
+	if !p.more {
 		return 0, nil, nil
 	}
 	if p.rest == nil {

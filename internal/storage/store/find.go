@@ -2,17 +2,20 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 // Find implements state.Reader. It relies on each client's records being applied
 // in rising order, so that they also rise from segment to segment to buffer.
-func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err error) {
+func (s reader) Find(shard uint32, query state.Query) (found state.Found, err error) {
 	if found, ok := s.findLately(shard, query); ok {
 		return found, nil
 	}
@@ -37,9 +40,9 @@ func (s *Store) Find(shard uint32, query state.Query) (found state.Found, err er
 		}
 	}
 
-	first, err := r.firstOnDisk(query.Client, query.Seq)
+	first, err := r.findOnDisk(s.packs, query.Client, query.Seq)
 	if err == nil && first == nil && latest == 0 && query.Since < query.Seq {
-		first, err = r.firstOnDisk(query.Client, query.Since)
+		first, err = r.findOnDisk(s.packs, query.Client, query.Since)
 	}
 	switch {
 	case first == nil:
@@ -96,22 +99,60 @@ func (r *reading) latestInBuffers(client string) uint64 {
 	return 0
 }
 
-// firstOnDisk returns a client's first record from seq on, or nil. It reads once
-// in each segment that is recent enough, and tidying keeps those few.
-func (r *reading) firstOnDisk(client string, seq uint64) (*record, error) {
-	target, end := &record{slot: r.slot, client: []byte(client), seq: seq}, append(recordsKey(nil, r.slot, client, math.MaxUint64), 0)
-	for _, segment := range r.segments {
-		if segment.highest < seq {
-			continue
+// findOnDisk returns a client's record with a seq, or else any later one, or nil.
+//
+// These tables have no filters, as one would take two bytes for each write of many days. But seqs are times, so
+// only a few segments can have the record itself. The later ones are read only if those have nothing, and side by side.
+func (r *reading) findOnDisk(packs table.Reader, client string, seq uint64) (*record, error) {
+	from := &record{slot: r.slot, client: []byte(client), seq: seq}
+	around := those(r.segments, func(s *segment) bool { return s.highest >= seq && (s.lowest <= seq || s.old != nil) })
+	if found, err := r.firstIn(packs, around, from); found != nil || err != nil {
+		return found, err
+	}
+	return r.firstIn(packs, those(r.segments, func(s *segment) bool { return s.lowest > seq && s.old == nil }), from)
+}
+
+// firstIn returns the first record of the same client from an id on, in some segments that are in order of age.
+func (r *reading) firstIn(packs table.Reader, segments []*segment, from *record) (first *record, err error) {
+	start, end := recordsKey(nil, from.slot, from.client, from.seq), append(recordsKey(nil, from.slot, from.client, math.MaxUint64), 0)
+	take := func(next *record) (taken bool) {
+		if taken = next.slot == from.slot && bytes.Equal(next.client, from.client) && next.seq >= from.seq; taken {
+			first = &record{seq: next.seq, Completion: entry.Completion{Fingerprint: next.Fingerprint, Answer: bytes.Clone(next.Answer)}}
 		}
-		var c recordCursor
-		var first *record
-		if c.start(r.store, segment, target, end) && c.slot == r.slot && string(c.client) == client {
-			first = &record{seq: c.seq, Completion: entry.Completion{Fingerprint: c.Fingerprint, Answer: bytes.Clone(c.Answer)}}
+		return taken
+	}
+	var places []table.Place
+	for _, in := range segments {
+		if in.old == nil {
+			// The id may lie behind the first pack's last record.
+			places, _, err = in.main.Span(places, start, end, 2)
+		} else {
+			var c recordCursor
+			if c.start(r.store, in, from, end) {
+				take(&c.record)
+			}
+			c.close()
+			err = c.err()
 		}
-		if c.close(); first != nil || c.err() != nil {
-			return first, c.err()
+		if err != nil {
+			return nil, err
+		}
+		if first != nil {
+			break
 		}
 	}
-	return nil, nil
+	// The places are all in segments before any that has given a record.
+	err = packs.Read(places, func(_ int, last, pack []byte) error {
+		next := record{slot: keySlot(last)}
+		for items := codec.NewReader(pack); items.More() && next.compare(from) < 0; {
+			if next.readNext(&items); take(&next) {
+				return errEnough
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return first, nil
+	}
+	return first, err
 }

@@ -14,7 +14,7 @@ func (s *Store) readRecord(shard uint32, key string) (reading, error) {
 }
 
 // Head implements state.Reader.
-func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
+func (s reader) Head(shard uint32, key string) (value []byte, err error) {
 	r, err := s.readRecord(shard, key)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func (s *Store) Head(shard uint32, key string) (value []byte, err error) {
 }
 
 // headIn calls take if a segment has a head of the record.
-func (s *Store) headIn(in *segment, record point, take func(value []byte)) error {
+func (s reader) headIn(in *segment, record point, take func(value []byte)) error {
 	if in.old != nil {
 		old, err := in.old.Record(uint32(record.slot), record.key)
 		if old != nil {
@@ -59,7 +59,7 @@ func (s *Store) headIn(in *segment, record point, take func(value []byte)) error
 	if !ok {
 		return err
 	}
-	return s.tables.Read([]table.Place{place}, func(_ int, last, pack []byte) error {
+	return s.packs.Read([]table.Place{place}, func(_ int, last, pack []byte) error {
 		var h head
 		for r := codec.NewReader(pack); keySlot(last) == record.slot && r.More(); {
 			if h.read(&r); bytes.Equal(h.key, record.key) {

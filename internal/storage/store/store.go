@@ -40,6 +40,8 @@ type Config struct {
 	OnFailure func(error)
 	// Pace, if set, is told how long background work has just run, and waits until it may go on.
 	Pace func(ctx context.Context, busy time.Duration) error
+	// Watch, if set, runs each wait for the disk that does not go through FS.
+	Watch func(wait func())
 	// Simulation is nil but in the simulator.
 	Simulation *Simulation
 
@@ -129,7 +131,7 @@ func newStore(config Config) *Store {
 		s.sizes = s.simulation.sizes()
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.tables = table.NewSet(table.Config{FS: s.fs, Dir: s.dir, Memory: cmp.Or(config.FilterMemory, defaultFilterMemory)})
+	s.tables = table.NewSet(table.Config{FS: s.fs, Dir: s.dir, Memory: cmp.Or(config.FilterMemory, defaultFilterMemory), Watch: config.Watch})
 	s.active.Store(newTape())
 	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), stageMemory
 	// A deadline takes about 100 bytes, and a node owns a third of its shards.

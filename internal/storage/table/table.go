@@ -102,6 +102,12 @@ func (t *Table) MayHave(hash uint64) bool {
 	return f == nil || f.admits(hash)
 }
 
+// Admits is MayHave, but first loads the filter if there is room.
+func (t *Table) Admits(hash uint64) (bool, error) {
+	err := t.loadFilter()
+	return err == nil && t.MayHave(hash), err
+}
+
 // Covers reports whether a key is within the table's range.
 func (t *Table) Covers(key []byte) bool {
 	return bytes.Compare(t.First, key) <= 0 && bytes.Compare(key, t.Last) <= 0
@@ -120,31 +126,34 @@ func (t *Table) Locate(key []byte) (_ Place, ok bool, _ error) {
 	return Place{t, offset, size}, true, nil
 }
 
-// Span appends the packs that can hold a key from first to last, in order.
-func (t *Table) Span(places []Place, first, last []byte) ([]Place, error) {
+// Span appends the packs that can hold a key from first to last, in order. It stops after most of them, and reports whether there are more.
+func (t *Table) Span(places []Place, first, last []byte, most int) (_ []Place, more bool, _ error) {
 	if bytes.Compare(first, t.Last) > 0 || bytes.Compare(last, t.First) < 0 {
-		return places, nil
+		return places, false, nil
 	}
 	x, err := t.loadIndex()
 	if err != nil {
-		return places, err
+		return places, false, err
 	}
 	from, size := x.locate(first)
 	places = append(places, Place{t, from, size})
 	if to, _ := x.locate(last); to > from {
 		for w := x.walkFrom(from + 1); w.next() && w.offset <= to; {
+			if most--; most == 0 {
+				return places, true, nil
+			}
 			places = append(places, Place{t, w.offset, w.size})
 		}
 	}
-	return places, nil
+	return places, false, nil
 }
 
-// Find is Locate for a key that the filter admits, by its hash. It loads the filter if there is room.
+// Find is Locate for a key that the filter admits, by its hash.
 func (t *Table) Find(hash uint64, key []byte) (_ Place, ok bool, _ error) {
 	if !t.Covers(key) {
 		return Place{}, false, nil
 	}
-	if err := t.loadFilter(); err != nil || !t.MayHave(hash) {
+	if admits, err := t.Admits(hash); !admits {
 		return Place{}, false, err
 	}
 	return t.Locate(key)

@@ -152,7 +152,10 @@ func TestAgreesWithASortedList(t *testing.T) {
 			outside := func(key []byte) bool { return bytes.Compare(key, start) < 0 || bytes.Compare(key, end) >= 0 }
 			require.Equal(t, slices.DeleteFunc(slices.Clone(keys), outside), slices.DeleteFunc(scanned, outside))
 
-			places, err := table.Span(nil, start, end)
+			places, _, err := table.Span(nil, start, end, len(keys))
+			few, more, _ := table.Span(nil, start, end, 2)
+			require.Equal(t, places[:min(2, len(places))], few)
+			require.Equal(t, len(places) > 2, more)
 			spanned := [][]byte{}
 			require.NoError(t, errors.Join(err, s.Read(places, func(_ int, _, pack []byte) error {
 				spanned = append(spanned, keysOf(pack)...)
