@@ -21,7 +21,7 @@ type budget struct {
 	heads, blocks int64
 	// checkpoint is the store's buffer. Up to three may be in the heap at once, and as much again for the long log.
 	checkpoint int64
-	// The store's filters are in the heap.
+	// filters is the most that the store's filters and indexes may take. They lie outside the heap, whose limit falls by what they hold.
 	filters int64
 	// records is for the completion records of the last few seconds, in the heap.
 	records int64
