@@ -48,7 +48,9 @@ func (o *ownership) askToConfirm() {
 	for _, m := range o.state.Group.Members {
 		o.raft.Heartbeat(m.ID)
 	}
-	o.confirm(o.state.Replica, c.asked)
+	if o.confirm(o.state.Replica, c.asked) {
+		o.propose() // A lone voter has served the reads, and some need an entry.
+	}
 }
 
 // confirm notes a member's answer, and tells the owner once a majority has given it.
