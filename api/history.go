@@ -71,8 +71,16 @@ func (r *HistoryRequest) Again(page *HistoryPage, wait time.Duration) *HistoryRe
 	return again
 }
 
+// IsWhole reports whether r asks for a record with the newest events of all its histories. Only the stream has a response for that.
+func (r *HistoryRequest) IsWhole() bool { return r.GetLast() != 0 && r.Field == "" && r.Cursor == "" }
+
+// NoField refuses such a request where a page is expected.
+func NoField() *Answer { return Refusal(Cause_MALFORMED, "field is missing") }
+
 func (c *checker) history(r *HistoryRequest) {
-	c.name("field", r.GetField(), MaxFieldSize)
+	if !r.IsWhole() {
+		c.name("field", r.GetField(), MaxFieldSize)
+	}
 	_, wellFormed := r.Start()
 	switch {
 	case !wellFormed:

@@ -3654,7 +3654,7 @@ type Response_Refused struct {
 }
 
 type Response_WithEvents struct {
-	// Only nodes get this.
+	// For a HistoryRequest with `last` and no field: the record, with the newest events of all its histories.
 	WithEvents *KeyedRecord `protobuf:"bytes,16,opt,name=with_events,json=withEvents,proto3,oneof"`
 }
 

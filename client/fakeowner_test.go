@@ -130,6 +130,10 @@ func (f *fakeCluster) read(r *api.Request) *api.Response {
 	for i, event := range events {
 		page.Events = append(page.Events, &api.Event{Position: uint64(i + 1), Event: event})
 	}
+	if r.GetHistory().IsWhole() {
+		whole := &api.KeyedRecord{Key: r.Key(), Found: true, Events: map[string]*api.HistoryPage{"log": page}}
+		return &api.Response{Response: &api.Response_WithEvents{WithEvents: whole}}
+	}
 	return &api.Response{Response: &api.Response_History{History: page}}
 }
 

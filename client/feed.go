@@ -11,6 +11,9 @@ import (
 // Last reads the newest events of a history, up to count of them and 1,000 at most, oldest first.
 func (c *Client) Last(ctx context.Context, key, field string, count int) (*api.HistoryPage, error) {
 	request := &api.HistoryRequest{Key: key, Field: field, Last: uint32(min(max(count, 1), api.MaxPageEvents)), MaxStaleMillis: c.maxStaleMillis}
+	if request.IsWhole() {
+		return nil, refused(api.NoField())
+	}
 	page, err := c.readPage(ctx, request)
 	if count <= 0 && page != nil {
 		return new(api.HistoryPage), err

@@ -80,12 +80,24 @@ func TestAVansRecordsTakeOneRoundTrip(t *testing.T) {
 			require.Equal(t, keys[i], r.Key)
 			require.Equal(t, i == 7, r.Found)
 		}
+		requests := 0
+		f.with(func() {
+			f.answer = func(_ *fakeNode, r *api.Request) *api.Response {
+				if r.Key() != "" {
+					requests++
+				}
+				return nil
+			}
+		})
 		records, err = c.Records(t.Context(), keys, 5)
 		require.NoError(t, err)
+		f.with(func() { require.Equal(t, len(keys), requests) })
 		require.Equal(t, "loaded", records[7].Events["log"].Events[0].Event)
 
 		_, err = c.Records(t.Context(), make([]string, api.MaxBatch+1), 0)
 		requireCause(t, err, api.Cause_TOO_LARGE)
+		_, err = c.Last(t.Context(), keys[7], "", 5)
+		requireCause(t, err, api.Cause_MALFORMED)
 	})
 }
 

@@ -27,6 +27,7 @@ type request struct {
 	record    *api.Record
 	page      *api.HistoryPage
 	route     *api.Route
+	whole     *api.KeyedRecord
 	response  *api.Response
 	err       error
 	final     bool // the session has forgotten the call
@@ -159,7 +160,7 @@ func (r *request) take(response *api.Response, why error) error {
 	case response.GetNotFound() != nil:
 		return ErrNotFound
 	case answer == nil:
-		r.record, r.page, r.route = response.GetRecord(), response.GetHistory(), response.GetRoute()
+		r.record, r.page, r.route, r.whole = response.GetRecord(), response.GetHistory(), response.GetRoute(), response.GetWithEvents()
 		return nil
 	case answer.Outcome == api.Outcome_APPLIED:
 		r.receipt.Results = answer.Results

@@ -80,6 +80,9 @@ func (v *visit) lead(decode func([]byte) (*api.Request, *api.Answer)) *api.Respo
 		if request, refusal = decode(data); refusal != nil {
 			return refusal
 		}
+		if request.GetHistory().IsWhole() {
+			return api.NoField()
+		}
 		return v.pass.forbids(request)
 	})
 	if refusal != nil {
