@@ -8,6 +8,8 @@ MIN_SEQ, MAX_SEQ = 1_577_836_800_000_000, 7_258_118_400_000_000
 
 
 def text(value: str) -> str:
+    if type(value) is str and value.isascii():
+        return value
     if not isinstance(value, str):
         raise TypeError(f"text must be a str, not {type(value).__name__}")
     # That fails for half of a surrogate pair. And it gives a plain str: a URL would have an Enum's name, where JSON has its value.

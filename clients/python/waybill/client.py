@@ -187,6 +187,6 @@ def _within(timeout: float | None) -> Patience:
 
 
 async def _awaited(future: Future[Outcome]) -> Outcome:
-    import asyncio  # It takes longer to import than all of this library.
+    from . import awaiting  # asyncio takes longer to import than all of this library.
 
-    return await asyncio.wrap_future(future)
+    return await awaiting.awaited(future)

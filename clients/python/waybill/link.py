@@ -19,7 +19,7 @@ _CONNECT_TIMEOUT = 3.0
 _SILENCE = 10.0
 # Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a second.
 _SLOWEST = 2000
-_PIECE = 8 << 10
+_LARGE, _READ_BYTES = 8 << 10, 120 << 10
 _MAX_ANSWER_BYTES = 16 << 20
 # Four batches and a claim.
 _MAX_IDLE_CONNECTIONS = 5
@@ -57,22 +57,21 @@ class Link:
                 raise TimeoutError("no time was left, or the client is closed")
             return left
 
-        node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _PIECE, False
+        node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
-        sock = self._take(visit)
-        new = sock is None
-        if new:
-            sock = self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
+        idle = self._take(visit)
+        sock = idle or self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
         try:
             with self._lock:
                 self._busy.add(sock)
             sock.settimeout(allow(_SILENCE))
-            if new and self._tls:
+            if not idle and self._tls:
                 sock.do_handshake()
-            sock.sendall(_head(node.netloc, path, token, self._cluster, len(data)))
-            for at in range(0, len(data), _PIECE):
+            # Each call on the socket gives up the interpreter's lock, which a busy thread then keeps for 5 ms. So they are few.
+            rest = memoryview(_head(node.netloc, path, token, self._cluster, len(data)) + data)
+            while rest:
                 sock.settimeout(allow(patience))
-                sock.sendall(data[at : at + _PIECE])
+                rest = rest[sock.send(rest) :]
 
             with http.client.HTTPResponse(sock) as response:
                 sock.settimeout(allow(patience + wait))
@@ -80,7 +79,7 @@ class Link:
                 body = bytearray()
                 while len(body) < _MAX_ANSWER_BYTES:
                     sock.settimeout(allow(_SILENCE))
-                    if not (piece := response.read1(_PIECE)):
+                    if not (piece := response.read1(_READ_BYTES)):
                         reusable = not response.will_close
                         break
                     body += piece

@@ -328,7 +328,7 @@ class Queue:
             self._db.execute("ROLLBACK")
 
     def _check_head(self) -> None:
-        if self._value("SELECT head FROM head") != str(self._head) or self._value("PRAGMA user_version") != _VERSION:
+        if self._value("SELECT head FROM head, pragma_user_version WHERE user_version = ?", _VERSION) != str(self._head):
             raise Locked(f"another process has taken {self._path}, or it has been replaced")
 
     def _value(self, query: str, *args: int) -> int | str | None:

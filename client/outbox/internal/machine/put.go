@@ -48,6 +48,9 @@ func (m *Machine) takesIDs(l *lane) bool {
 	}
 	seq := m.nextSeq()
 	for _, e := range l.ids() {
+		if e.answer != nil && isDecision(e.answer) {
+			continue // The next step ends it. A busy driver has puts before that.
+		}
 		if e.answer != nil || e.invalid != nil || e.expired || e.isListed() ||
 			e.Lineage != m.lineage || e.Seq >= seq || seq-e.Seq > m.grace()/2 {
 			return false

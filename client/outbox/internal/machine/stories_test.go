@@ -64,6 +64,13 @@ var stories = []story{
 		w.expect(Claim, 0)
 		w.expect(Send, 1)
 	}, "APPLIED APPLIED APPLIED"},
+	{"put-before-a-step", "A put comes between an answer and its step, and still gets its id.", func(w *world, d *device) {
+		d.scan(here)
+		w.run(50 * millisecond)
+		d.waiting = []waitingPut{{w.newScan(here), w.now}}
+		w.drain(second)
+		w.expect(Claim, 0)
+	}, "APPLIED APPLIED"},
 	{"sleep-in-a-greeting", "A greeting's answer has outlasted a sleep. Its time is old, so a put takes no id from it.", func(w *world, d *device) {
 		d.scan(here)
 		w.sleep(6 * second)
@@ -481,6 +488,25 @@ func TestAStreamOfPutsSoonNeedsNoClaims(t *testing.T) {
 		w.expect(Claim, 0)
 		w.check()
 	}
+}
+
+// Each caller puts again once its last put has returned. As in a busy driver, puts come between an answer and its step.
+func TestManyCallersSoonNeedNoClaims(t *testing.T) {
+	w := newWorld(t, 1, 64)
+	d := w.newDevice(file{}).open()
+	for round := range 200 {
+		if round == 50 {
+			clear(w.calls)
+		}
+		d.step()
+		for len(d.waiting) < 64 {
+			d.waiting = append(d.waiting, waitingPut{w.newScan(fmt.Sprint("parcel/", len(w.scans))), w.now})
+		}
+		w.run(20 * millisecond)
+	}
+	w.drain(second)
+	w.expect(Claim, 0)
+	w.check()
 }
 
 func TestBatchesGetThroughASlowLink(t *testing.T) {

@@ -144,6 +144,8 @@ class State:
         seq, lineage = self.next_seq(), self.lineage
         oldest = seq - self.grace() // 2
         for e in ids:
+            if e.answer and e.answer.is_decision():  # The next step ends it. A busy driver has puts before that.
+                continue
             if e.answer or e.invalid or e.expired or e.listed_seq and e.listed_seq != e.seq or e.lineage != lineage or not oldest <= e.seq < seq:
                 return False
         return True

@@ -7,7 +7,7 @@ import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
 import { maxItems } from "./send.js";
-import { takeID } from "./settle.js";
+import { isDecision, takeID } from "./settle.js";
 
 /** It bounds the claims and reads under way. The files of older libraries have a stream for each write. */
 const maxRecordCalls = 8;
@@ -43,8 +43,10 @@ export function claim(m: Machine, lanes: Lane[]): void {
 export function takesIDs(m: Machine, l: Lane): boolean {
   const [seq, span] = [m.nextSeq(), divide(m.grace(), 2)];
   const isOpen = (e: Entry): boolean => !e.answer && !e.invalid && !e.expired && !e.isListed();
+  // The next step ends such a write. A busy driver has puts before that.
+  const isDecided = (e: Entry): boolean => e.answer !== undefined && isDecision(e.answer);
   return !l.inTrouble() && !m.dead.has(l.shard) &&
-    l.ids().every((e) => isOpen(e) && e.state.lineage === m.lineage && e.state.seq < seq && seq - e.state.seq <= span);
+    l.ids().every((e) => isDecided(e) || (isOpen(e) && e.state.lineage === m.lineage && e.state.seq < seq && seq - e.state.seq <= span));
 }
 
 /** Returns the oldest writes of these lanes that may get ids now, as far as there is room. */

@@ -214,6 +214,9 @@ public final class Machine {
         }
         long seq = contact.nextSeq();
         for (Pending write : lane.ids()) {
+            if (write.answer != null && write.answer.isDecision()) {
+                continue; // The next step ends it. A busy driver has puts before that.
+            }
             if (write.answer != null || write.invalid != null || write.expired || write.isListed()
                     || !write.lineage.equals(contact.lineage) || write.seq >= seq || seq - write.seq > contact.grace() / 2) {
                 return false;
