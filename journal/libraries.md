@@ -37,6 +37,8 @@ for a record that a restore has lost. That is safe for the original file, and he
 
 ## Speed
 
+These runs used scripts that [one command has since replaced](runs/ways-in.md).
+
 `taskset -c 7-9 bench/java/run`, without TLS. The client, the delay and three nodes shared three cores, on a machine that other work kept busy. Each write has a 100-byte
 event and goes to one of 1,000 keys, and every answer and the totals are checked. The ranges are of three runs.
 

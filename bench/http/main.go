@@ -15,9 +15,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/bench/internal/wayin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -65,22 +64,18 @@ func run() error {
 }
 
 func measure(cluster *devcluster.Cluster, way string) error {
-	dial := dialers[way]
-	if dial == nil {
-		return errors.New("the ways are stream, http and grpc")
-	}
 	nodes, from := cluster.Addresses(), time.Now().Add(warmup)
 	waits, errs := make([][]time.Duration, *writers), make([]error, *writers)
 	var group sync.WaitGroup
 	for i := range *writers {
 		group.Go(func() {
-			waits[i], errs[i] = write(dial, nodes[i%len(nodes)], fmt.Sprint("writer-", from.Unix(), "-", i), from)
+			waits[i], errs[i] = write(way, nodes[i%len(nodes)], fmt.Sprint("writer-", from.Unix(), "-", i), from)
 		})
 	}
 	time.Sleep(time.Until(from))
-	before, errBefore := cpuSeconds(cluster)
+	before, errBefore := wayin.NodesCPU(cluster)
 	group.Wait()
-	after, errAfter := cpuSeconds(cluster)
+	after, errAfter := wayin.NodesCPU(cluster)
 	all := slices.Concat(waits...)
 	if err := errors.Join(append(errs, errBefore, errAfter)...); err != nil || len(all) == 0 {
 		return fmt.Errorf("failed after %d requests: %w", len(all), err)
@@ -88,31 +83,16 @@ func measure(cluster *devcluster.Cluster, way string) error {
 	slices.Sort(all)
 	writes := float64(len(all) * *batch)
 	fmt.Printf("%-6s %d writers of %d: %.0f writes/s, %.1f µs of the nodes' CPU each, p50 %v, p99 %v, every total right\n",
-		way, *writers, *batch, writes/duration.Seconds(), (after-before)*1e6/writes,
+		way, *writers, *batch, writes/duration.Seconds(), (after-before).Seconds()*1e6/writes,
 		all[len(all)/2].Round(100*time.Microsecond), all[len(all)*99/100].Round(100*time.Microsecond))
 	return nil
 }
 
-func cpuSeconds(cluster *devcluster.Cluster) (sum float64, _ error) {
-	for _, node := range cluster.Nodes() {
-		process, err := procfs.NewProc(node.PID())
-		if err != nil {
-			return 0, err
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, err
-		}
-		sum += stat.CPUTime()
-	}
-	return sum, nil
-}
-
 // write returns the waits of the requests that ended in the measured time.
-func write(dial dialer, node, name string, from time.Time) (waits []time.Duration, _ error) {
+func write(way, node, name string, from time.Time) (waits []time.Duration, _ error) {
 	ctx, cancel := context.WithDeadline(context.Background(), from.Add(*duration+time.Minute))
 	defer cancel()
-	send, err := dial(ctx, node)
+	send, err := wayin.Dial(ctx, way, node, *batch)
 	if err != nil {
 		return nil, err
 	}
@@ -124,10 +104,7 @@ func write(dial dialer, node, name string, from time.Time) (waits []time.Duratio
 			seq = max(seq+1, uint64(began.UnixMicro())-uint64(*batch))
 			writes[i] = &api.WriteRequest{Client: name, Seq: seq, Key: fmt.Sprint(name, "/", (n+i)%countersEach), Ops: ops}
 		}
-		totals, err := send(writes)
-		for ; errors.Is(err, errUnknown) && ctx.Err() == nil; totals, err = send(writes) {
-			time.Sleep(20 * time.Millisecond)
-		}
+		totals, err := send.Settle(ctx, writes)
 		if err != nil {
 			return waits, err
 		}

@@ -13,6 +13,6 @@
 **Fix.** A node says at once that a shard has long had no owner, and [the outbox](../outbox-claims.md) sends each shard's writes apart from those in trouble. It no longer keeps an order between shards.
 With 101 of 256 shards dead, and a write for each of 60 of them, one for a live shard went on within 14 s in 8 of 9 runs.
 
-**What is left.** A write that was saved without an id needs a claim, and so waits for the shard of its stream's record. A second record would let two copies of a file both win.
+**What is left.** A write that was saved without an id needs a claim, and so waits for the shard of its stream's record. A second record would let two copies of a file both win, and [nothing else tells a restored file from its original](../outbox-gaps.md#what-stays).
 
 **Test.** `outbox-dead-shard` and `outbox-full-queues` in `clients/conformance`. `test/known/many-dead-shards-stop-sqlite-outbox` shows what is left, and is expected to fail.

@@ -1,4 +1,6 @@
-package main
+// Package wayin sends writes by the stream, HTTP or gRPC, and reads what that costs the nodes.
+// Each write adds 1 to n, and appends an event to history.
+package wayin
 
 import (
 	"bytes"
@@ -6,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"google.golang.org/grpc"
@@ -17,19 +21,43 @@ import (
 	"github.com/parcelwise/waybill/client"
 )
 
-// sender makes one attempt at some writes, and returns their totals.
-type sender func([]*api.WriteRequest) ([]int64, error)
+// Sender makes one attempt at some writes, and returns their totals.
+type Sender func([]*api.WriteRequest) ([]int64, error)
 
-// dialer's connection ends with its context.
-type dialer func(ctx context.Context, node string) (sender, error)
+// Settle makes attempts until one has answers.
+func (send Sender) Settle(ctx context.Context, writes []*api.WriteRequest) ([]int64, error) {
+	totals, err := send(writes)
+	for ; errors.Is(err, errUnknown) && ctx.Err() == nil; totals, err = send(writes) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return totals, err
+}
 
-var dialers = map[string]dialer{"stream": dialStream, "http": dialHTTP, "grpc": dialRPC}
+// Dial opens a connection for so many writes at a time. It ends with its context.
+func Dial(ctx context.Context, way, node string, batch int) (Sender, error) {
+	switch way {
+	case "stream", "go":
+		return dialStream(ctx, node, batch)
+	case "http":
+		return dialHTTP(ctx, node)
+	case "grpc":
+		return dialRPC(ctx, node)
+	}
+	return nil, errors.New("the ways are stream, http and grpc")
+}
+
+// Only is a client's dialer that never goes to the nodes that the map names.
+func Only(addr string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+}
 
 var errUnknown = errors.New("the outcome is unknown")
 
 // dialStream leaves ids and retries to the library.
-func dialStream(ctx context.Context, node string) (sender, error) {
-	c, err := client.Dial(ctx, client.Config{Name: "writer", Addrs: []string{node}, MaxInFlight: *batch})
+func dialStream(ctx context.Context, node string, batch int) (Sender, error) {
+	c, err := client.Dial(ctx, client.Config{Name: "writer", Addrs: []string{node}, Dialer: Only(node), MaxInFlight: batch})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +82,7 @@ func dialStream(ctx context.Context, node string) (sender, error) {
 	}, nil
 }
 
-func dialRPC(ctx context.Context, node string) (sender, error) {
+func dialRPC(ctx context.Context, node string) (Sender, error) {
 	conn, err := grpc.NewClient(node, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		return nil, err
@@ -100,7 +128,7 @@ type jsonAnswer struct {
 	Answers []jsonAnswer `json:"answers"`
 }
 
-func dialHTTP(ctx context.Context, node string) (sender, error) {
+func dialHTTP(ctx context.Context, node string) (Sender, error) {
 	c := &http.Client{Transport: &http.Transport{}}
 	context.AfterFunc(ctx, c.CloseIdleConnections)
 	return func(writes []*api.WriteRequest) (totals []int64, _ error) {

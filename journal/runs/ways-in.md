@@ -1,0 +1,20 @@
+# Every way in
+
+[`bench/ways`](../../bench/ways) replaced a script, a proxy and a report for each of three languages. Its first run showed these gaps.
+
+| Gap | Cause | Change, and its gain by itself |
+|---|---|---|
+| 64 callers put only 1,400 a second in Python, and 1,600 in Java | A busy driver takes its puts between an answer and the step that settles it. A shard with such an answer gave no id, so 4 in 10 puts needed a claim, a second commit and a wait. The model stepped after each event, and never saw it. | A decided write no longer keeps its shard from ids. For 10,000 puts, Python's claims fell from 74 to 109 to about 15, and its rate rose from 1,400 to 1,700 to 2,100 to 2,450. |
+| `asyncio` made 4,900 a second | `wrap_future` wakes the loop through a socket for each write. | One wake for each batch, and no copy of plain ASCII in the checks: 175 µs a write became 130. |
+| | A batch left in pieces of 8 KiB. After each, its thread waited for the interpreter's lock. | One `send` for all that fits: 5,150 a second became 6,600. |
+| Go read a van in two round trips | It asked for each record, and then for each history. | It asks as `/v1/records` does: 38 ms from 30 ms away. |
+| A backup of an outbox of 1.1.0 took 0.3 s a write | We blamed the libraries' new cursors. But three nodes took 16 ms. A lone voter confirms a read in the midst of proposing, so the cursor's entry waited for the next tick. | It proposes again at once. |
+
+We also guessed that puts lacked ids because a claim's ids are taken only at the next step. Taking them at once changed nothing, and was not kept.
+
+## What is left
+
+- **A p99 of two round trips** in Java, Python and TypeScript. A shard has one call in flight, and at 250 a second on 64 shards one write in eight meets another. Go's stream has no such wait.
+  Strict chains would make a second call safe, but all four machines assume one. Not built.
+- **Large events.** The limit on unanswered ids counts 512 bytes as one write, so half a megabyte is in flight at most. That is 700 to 950 events of 8 KiB a second from 30 ms away, and about 350 from an outbox.
+- **A file of 1.1.0** takes three round trips for each write of a shard, as each has a stream of its own. Shards go side by side.
