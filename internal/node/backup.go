@@ -66,7 +66,7 @@ func (t *transfer) sendImage() error {
 	pick := func(c *core.Core) *shard.Replica {
 		replica := c.Source(id)
 		if replica != nil {
-			last = replica.Log().Checksum(replica.Summary().Applied.Index)
+			last = c.LongLog().LastChecksum(id)
 		}
 		return replica
 	}

@@ -2,12 +2,11 @@ package core
 
 import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
 // What a backup asks between rounds. Applied state is committed, so any replica's will do.
-// The core keeps nothing for a backup: one that falls behind the retained log takes a new image.
+// The core keeps nothing for a backup: one that falls behind the long log takes a new image.
 
 // Map returns the catalog's map, as the core knows it.
 func (c *Core) Map() *cluster.Map { return c.layout }
@@ -28,13 +27,4 @@ func (c *Core) RaiseBarrier(id uint32) (barrier shard.Barrier, raised bool) {
 		return r.RaiseBarrier()
 	}
 	return barrier, false
-}
-
-// Extract plans to read a source's applied entries from an index on. It returns nil if they are no longer kept.
-func (c *Core) Extract(shard uint32, from uint64, maxSize int) *raftlog.Extract {
-	s := c.slots[shard]
-	if log := s.replica.Log(); log.Has(from, s.lane.shards.LogStart) {
-		return log.Extract(from, s.replica.Readable(), maxSize)
-	}
-	return nil
 }

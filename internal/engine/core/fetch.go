@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
@@ -23,6 +22,7 @@ const (
 type fetches struct {
 	// A replay is from the long log, and no majority waits for it. Those may go on for hours, so all others pass them.
 	prompt, replays fetchLine
+	pace            replayPace
 	// replayed counts the bytes that came from the long log.
 	replayed uint64
 }
@@ -42,7 +42,7 @@ type catchUp struct {
 
 func (c *Core) startFetches() {
 	c.serve(&c.fetches.prompt, fetchRate)
-	c.serve(&c.fetches.replays, min(fetchRate, cmp.Or(c.layout.CopyRate, fetchRate)))
+	c.serve(&c.fetches.replays, c.replayRate())
 }
 
 func (c *Core) serve(line *fetchLine, rate uint64) {
@@ -63,7 +63,9 @@ func (c *Core) planFetch(line *fetchLine) (parts []catchUp, size int) {
 			replays.waiting = append(replays.waiting, replica)
 		} else if part.Fetch != nil {
 			parts = append(parts, catchUp{CatchUp: part, slot: c.slots[replica.Summary().Shard]})
-			size += part.Size
+			if size += part.Size; line == replays {
+				c.fetches.pace.note(part.To())
+			}
 		}
 	}
 	return parts, size

@@ -50,6 +50,12 @@ func (t *Table) Delay(id cluster.NodeID) time.Duration {
 	return max(p.trip, 2*p.pace.Round) + p.pace.Sync
 }
 
+// Wait returns how long work has lately waited at a node or on the way there, whichever is longer.
+func (t *Table) Wait(id cluster.NodeID) time.Duration {
+	p := t.lookUp(id)
+	return max(p.pace.Round+p.pace.Sync, p.trip-p.window.distance)
+}
+
 // Pace returns what a node last measured of itself.
 func (t *Table) Pace(id cluster.NodeID) Pace { return t.lookUp(id).pace }
 

@@ -15,7 +15,7 @@ func (r *Replica) RaiseBarrier() (Barrier, bool) {
 	return Barrier{r.raft.Last()}, true
 }
 
-// Passed reports whether the entries that can be read back go beyond a barrier. An owner may apply them before that.
+// Passed reports whether the applied entries go beyond a barrier.
 func (r *Replica) Passed(b Barrier) bool {
-	return r.state.Applied.Term == b.last.Term && r.Readable() > b.last.Index
+	return r.state.Applied.Term == b.last.Term && r.state.Applied.Index > b.last.Index
 }

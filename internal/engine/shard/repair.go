@@ -3,6 +3,7 @@ package shard
 import (
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -73,6 +74,9 @@ func (r *repair) planFetch(turn bool) (c CatchUp, waits bool) {
 func (r *repair) mayCatchUp(m membership.Member) bool {
 	return r.isLive(m) && r.env.Peers.Room(m.ID.Node()) > 0 && r.move.ownership.hasRoomFor(m.ID)
 }
+
+// To returns the member's node.
+func (c CatchUp) To() cluster.NodeID { return c.to.Node() }
 
 // Send sends what was read. The replica must be flushed afterwards.
 func (c CatchUp) Send() error {

@@ -26,6 +26,13 @@ func (l *Log) Read(cursors []Cursor, maxSize int) []Run {
 	return runs
 }
 
+// LastChecksum returns that of a replica's last entry, or 0 if it is not known. No Append to it may run.
+func (l *Log) LastChecksum(shard uint32) uint32 {
+	_, last := l.Last(shard)
+	_, end, _ := l.recent(shard, last+1, 0)
+	return end.before.Checksum
+}
+
 // A reader keeps the volumes that it has used open.
 type reader struct {
 	log     *Log

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"testing"
 	"time"
 )
@@ -78,7 +79,7 @@ func TestOwnerCommitsAheadOfItsOwnDisk(t *testing.T) {
 	})
 }
 
-// A backup reads from the disk, and raises a new barrier for each pass. So it would never catch up with one that passed too soon.
+// A backup raises a new barrier for each pass. So it would never catch up with one that passed too soon.
 func TestABarrierIsPassedOnlyWithWhatABackupCanRead(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, _, _ := s.cast()
@@ -90,7 +91,7 @@ func TestABarrierIsPassedOnlyWithWhatABackupCanRead(t *testing.T) {
 		barrier, _ := core.RaiseBarrier(0)
 		owner.process.wake()
 		s.until("the barrier is passed", func() bool { return core.Replica(0).Passed(barrier) })
-		s.Positive(core.Extract(0, from, 1<<20).Len())
+		s.NotEmpty(core.LongLog().Read([]longlog.Cursor{{Next: from}}, 1<<20)[0].Entries)
 	})
 }
 

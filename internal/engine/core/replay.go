@@ -1,0 +1,75 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// Replays go at a multiple of their shards' present load, so that they end however busy the nodes are.
+// On top of that they get a spare rate, which grows while nobody is kept waiting.
+const (
+	replayMultiple, overloadedMultiple = 6, 2
+	// leastSpare is in bytes a second.
+	leastSpare = 1 << 20
+	// calmWait is how long work may wait at either end, or on the way.
+	calmWait = 20 * time.Millisecond
+)
+
+// replayPace settles the rate of replays, in bytes a second, once in each heartbeat.
+type replayPace struct {
+	rate, spare uint64
+	// at and logEnd are as of the last time. To has the nodes that were replayed to since.
+	at     time.Duration
+	logEnd uint64
+	to     []cluster.NodeID
+	// shards is the most that have waited at once, since there was nothing to replay.
+	shards int
+}
+
+func (p *replayPace) note(to cluster.NodeID) {
+	if !slices.Contains(p.to, to) {
+		p.to = append(p.to, to)
+	}
+}
+
+func (c *Core) replayRate() uint64 {
+	p, waiting := &c.fetches.pace, len(c.fetches.replays.waiting)
+	p.shards = max(p.shards, waiting)
+	if elapsed := c.now.Mono - p.at; elapsed >= timeout.Heartbeat {
+		if waiting+len(p.to) == 0 {
+			*p = replayPace{}
+		} else {
+			c.reviewReplays(elapsed)
+		}
+		p.at, p.logEnd, p.to = c.now.Mono, c.log.End(), p.to[:0]
+	}
+	return min(max(p.rate, leastSpare), cmp.Or(c.layout.CopyRate, math.MaxUint64))
+}
+
+func (c *Core) reviewReplays(elapsed time.Duration) {
+	p, multiple := &c.fetches.pace, replayMultiple
+	if c.round.overloaded {
+		multiple = overloadedMultiple
+	}
+	strained := func(node cluster.NodeID) bool { return c.peers.Wait(node) > calmWait }
+	if c.round.overloaded || strained(c.config.Self) || slices.ContainsFunc(p.to, strained) {
+		p.spare /= 2
+	} else {
+		p.spare += p.spare / 4
+	}
+	p.spare = min(max(p.spare, leastSpare), fetchRate)
+
+	replicas := 0
+	for _, s := range c.slots {
+		if s.replica != nil {
+			replicas++
+		}
+	}
+	load := float64(c.log.End()-p.logEnd) / elapsed.Seconds() * float64(p.shards) / float64(max(replicas, p.shards, 1))
+	p.rate = uint64(load)*uint64(multiple) + p.spare
+}
