@@ -8,7 +8,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -48,6 +50,9 @@ func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
+	if l := s.LongLog; l.Bytes > 0 {
+		fmt.Fprintf(w, "long log\treaches back %v of %s, and takes up to %s a node\n", time.Duration(l.Reach)*time.Second, s.KeepLog, humanize.Bytes(l.Bytes))
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Slow)) {
 		fmt.Fprintf(w, "slow\t%s has given its shards away: %s\n", name, s.Slow[name])
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
@@ -94,6 +95,14 @@ func (n *Node) checkCursors(cursors []longlog.Cursor) error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) reportLongLog(report *cluster.Report) {
+	stats := n.core.LongLog().Stats()
+	report.LongLog = cluster.LongLog{Bytes: stats.Bytes, Reach: uint64(stats.Age.Seconds())}
+	if report.Space != (cluster.Space{}) {
+		report.Space.Stored += stats.Bytes
+	}
 }
 
 func (n *Node) collectLongLog(m metricSink, of *core.Stats) {

@@ -85,6 +85,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.NoRoomFor = n.misfits.list(n.mono())
 	report.Space = n.space.read(n.directory.Store())
 	report.WantsMemory = memoryWanted(n.store.Memory())
+	n.reportLongLog(&report)
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates

@@ -32,7 +32,8 @@ type Report struct {
 	NoRoomFor map[uint32]uint64 `json:"no_room_for,omitempty"`
 	Space     Space             `json:"space,omitzero"`
 	// WantsMemory is 0 unless its store's filters and indexes do not fit. It is then a budget that would do.
-	WantsMemory uint64 `json:"wants_memory,omitempty"`
+	WantsMemory uint64  `json:"wants_memory,omitempty"`
+	LongLog     LongLog `json:"long_log,omitzero"`
 	// Slow is true while it leaves its shards to its peers, and SlowBecause says why.
 	SlowBecause string `json:"slow_because,omitempty"`
 	Slow        bool   `json:"slow,omitempty"`
@@ -50,10 +51,16 @@ type Report struct {
 	Traffic  Traffic      `json:"traffic"`
 }
 
-// Space is the bytes that a node's store takes, and those that are free on its disk. Both are 0 until they have been measured.
+// Space is the bytes that a node's store and long log take, and those that are free on its disk. Both are 0 until they have been measured.
 type Space struct {
 	Stored uint64 `json:"stored"`
 	Free   uint64 `json:"free"`
+}
+
+// LongLog is the size of a node's long log, and how many seconds it reaches back.
+type LongLog struct {
+	Bytes uint64 `json:"bytes"`
+	Reach uint64 `json:"reach_seconds"`
 }
 
 // OwnedShard is a shard as its owner sees it.

@@ -66,6 +66,10 @@ type Status struct {
 	// FollowUps are those of the shards that are owned.
 	FollowUps cluster.FollowUps `json:"follow_ups"`
 
+	// LongLog has the largest size and the shortest reach among the nodes with replicas. KeepLog is the reach that is wanted.
+	LongLog cluster.LongLog `json:"long_log"`
+	KeepLog string          `json:"keep_log"`
+
 	Catalog CatalogStatus `json:"catalog"`
 
 	// Restoring is true from when a restore begins until its fence has passed.
@@ -112,6 +116,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	}
 	status.Readable, _ = readable(seen)
 	status.Slow, status.WantMemory = slowNodes(state, seen), wantedMemory(state, seen)
+	status.LongLog, status.KeepLog = sumUpLongLogs(seen), state.KeepLog.String()
 	for _, report := range seen.Reports {
 		if report.Readiness == cluster.Ready {
 			status.NodesReady++
@@ -264,4 +269,17 @@ func (s *Status) problems() (list []string) {
 	}
 	add(s.Catalog.Lacking, s.Catalog.Lacking+len(s.Catalog.Seats), "seats in the catalog have no node")
 	return list
+}
+
+func sumUpLongLogs(seen *survey.Survey) (worst cluster.LongLog) {
+	var reaches []uint64
+	for _, report := range seen.Reports {
+		if report.Replicas > 0 {
+			worst.Bytes, reaches = max(worst.Bytes, report.LongLog.Bytes), append(reaches, report.LongLog.Reach)
+		}
+	}
+	if len(reaches) > 0 {
+		worst.Reach = slices.Min(reaches)
+	}
+	return worst
 }

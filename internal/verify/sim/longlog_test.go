@@ -128,8 +128,12 @@ func TestDamagedLongLogCostsOnlyASnapshot(t *testing.T) {
 // Here the store is in memory, so the files have only the two logs.
 func TestIdleNodesForgetOldEntries(t *testing.T) {
 	shape := manyShards(1)
-	shape.keepOutcomes = 3 * time.Minute
+	shape.keepOutcomes = shape.window
 	tellOn(t, shape, func(s script) {
+		s.edit(func(layout *cluster.Map) { layout.KeepLog = 150 * time.Second })
+		// It lies far into its file, and is not due at a renewal of the files.
+		s.applyMany(300)
+		s.runFor(30 * time.Second)
 		data := s.apply(s.owner(0)).recorded.entry.data
 		holders := func() (paths []string) {
 			for _, m := range s.machines {

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+func TestLongLogServesAFollowerAndFollowsAShard(t *testing.T) {
+	// The smallest budget checkpoints every 8 MiB, so the shared log soon forgets.
+	const writes, written = 140, 140 * 4 * 60 << 10
+	c := start(t, devcluster.Config{Shards: 1, Flags: []string{"--memory", "256MiB"}})
+	metric := func(name string, nodes ...*devcluster.Node) (sum float64) {
+		for _, node := range nodes {
+			_, values := scrape(t, http.DefaultClient, node, "")
+			sum += values["waybill_"+name]
+		}
+		return sum
+	}
+	owner, others := c.roles(parcel)
+	away := others[0]
+	away.Kill()
+	large := event(strings.Repeat("x", 60<<10))
+	for range writes {
+		bulk := write{Client: "hub-1", Seq: c.now(owner), Key: "bulk", Ops: []op{large, large, large, large}}
+		require.Equal(t, "APPLIED", c.write(owner, bulk).Outcome)
+	}
+	c.restart(away)
+	require.Zero(t, metric("snapshots_sent_total", owner, others[1]))
+	require.Positive(t, metric("long_log_replayed_bytes_total", owner, others[1]))
+
+	away.Kill()
+	require.NoError(t, away.Wipe())
+	c.restart(away)
+	require.InEpsilon(t, written, metric("long_log_bytes", away), 0.05)
+}
