@@ -57,6 +57,9 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 // Gather returns how long clients' messages should wait to share packets.
 func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 
+// Prompt reports whether the node waits for nothing.
+func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }
+
 var (
 	errMostSearch = cluster.TakesTraffic.Because("checking the store for damage, as most nodes are")
 	errHalted     = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")

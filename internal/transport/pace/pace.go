@@ -21,9 +21,14 @@ const (
 	MinRound  = time.Millisecond
 	idleCores = 0.2
 
+	// A node waits for nothing until that use passes hasty, and again below calm. Not waiting may double or treble the use.
+	calm, hasty = 0.22, 0.62
+
 	period = 100 * time.Millisecond
 	// The delay rises faster than it falls, as too little waiting builds queues.
 	rise, fall = 0.5, 0.05
+	// smoothing lets a checkpoint or a collection pass.
+	smoothing = 0.2
 )
 
 // Pacing is how long to wait.
@@ -39,6 +44,9 @@ type Pacer struct {
 	pacing atomic.Pointer[Pacing]
 	// pressure goes from 0 to 1.
 	pressure float64
+	// share is the smoothed use of the processors, and thrifty is set while that calls for waits.
+	share   float64
+	thrifty bool
 }
 
 // Pacing returns the present pacing.
@@ -70,8 +78,10 @@ func (p *Pacer) observe(use use) {
 	} else {
 		p.pressure += fall * (target - p.pressure)
 	}
+	p.share += smoothing * (use.share - p.share)
+	p.thrifty = p.share > hasty || use.share > tight || p.thrifty && p.share > calm
 	var pacing Pacing
-	if use.cores >= idleCores {
+	if p.thrifty && use.cores >= idleCores {
 		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
 		// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
 		pacing.Round = time.Duration((1 + p.pressure/2) * float64(shortestRound(runtime.GOMAXPROCS(0))))

@@ -22,6 +22,8 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	pressed := Pacing{Delay: maxDelay, Round: (round * 3 / 2).Round(10 * time.Microsecond)}
 	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
 	require.Equal(t, Pacing{Round: round.Round(10 * time.Microsecond)}, settle(use{cores: 1, share: 0.6}))
+	require.Zero(t, settle(use{cores: 1, share: 0.2}))
+	require.Zero(t, settle(use{cores: 2, share: 0.5}), "that is what it costs not to wait")
 	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")
 	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1}), "a node that is starved is not idle")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,7 @@ type epoll struct {
 	bell    *os.File
 	bellFD  int
 	bellRaw syscall.RawConn
+	waiting atomic.Bool
 }
 
 func newEpoll() (*epoll, error) {
@@ -68,13 +70,25 @@ func (e *epoll) remove(fd int) { mustWork(unix.EpollCtl(e.fd, unix.EPOLL_CTL_DEL
 // poll returns the events that have gathered, without waiting.
 func (e *epoll) poll() []unix.EpollEvent { return e.events[:pollSet(e.fd, e.events[:])] }
 
-// wait returns once there are events to poll, or after timeout.
-func (e *epoll) wait(timeout time.Duration) {
+// wait returns once there are events to poll, after timeout, or at an interrupt. It asks missed whether there was cause for one before it began.
+func (e *epoll) wait(timeout time.Duration, missed func() bool) {
 	mustWork(e.bell.SetReadDeadline(time.Now().Add(timeout)))
+	e.waiting.Store(true)
+	defer e.waiting.Store(false)
+	if missed() {
+		return
+	}
 	mustWork(unix.EpollCtl(e.bellFD, unix.EPOLL_CTL_MOD, e.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}))
 	err := e.bellRaw.Read(func(uintptr) bool { return pollSet(e.bellFD, e.events[:1]) > 0 })
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		mustWork(err)
+	}
+}
+
+// interrupt is for any goroutine.
+func (e *epoll) interrupt() {
+	if e.waiting.Load() && e.waiting.Swap(false) {
+		_ = e.bell.SetReadDeadline(time.Unix(1, 0)) // It fails only once the poller has stopped.
 	}
 }
 

@@ -16,8 +16,7 @@ import (
 const (
 	// pollInterval is added, half of it on average, to the way in and to the way out.
 	pollInterval = time.Millisecond
-	// idleWait bounds the wait of a poller that is owed no reply. Only input wakes
-	// it, so this is how late it may notice a hang-up or the end of the server.
+	// idleWait is how late a poller may notice the end of the server.
 	idleWait = 100 * time.Millisecond
 )
 
@@ -47,7 +46,7 @@ func (ps *pollers) start(s *Server) error {
 		if err != nil {
 			return err
 		}
-		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll, alarm: time.NewTimer(0)})
+		ps.all = append(ps.all, &poller{server: s, quota: s.calls.newQuota(), epoll: epoll, replies: replies{added: epoll.interrupt}, alarm: time.NewTimer(0)})
 	}
 	return nil
 }
@@ -66,7 +65,7 @@ func (ps *pollers) adopt(pass *pass, early []byte) (st *stream, start func() err
 // poller moves the bytes of many streams on one goroutine, in passes.
 //
 // Most streams carry one small frame at a time, and waking a goroutine for it
-// costs more than all the rest. A busy poller is never woken, by a request or by
+// costs more than all the rest. Once processors are short, a busy poller is never woken, by a request or by
 // a reply. It comes round every pollInterval, and deals with
 // whatever has gathered: one read for each stream that has input, and one write
 // for each that has replies.
@@ -116,6 +115,7 @@ func (p *poller) wake(l *link) {
 	p.mu.Lock()
 	p.woken = append(p.woken, l)
 	p.mu.Unlock()
+	p.epoll.interrupt()
 }
 
 func (p *poller) run() {
@@ -130,15 +130,26 @@ func (p *poller) run() {
 		switch {
 		case more:
 			runtime.Gosched()
+		case p.server.prompt != nil && p.server.prompt() && !p.hasInput() && len(p.gathering) == 0:
+			p.awaitNews()
 		case owed > 0 || p.hasInput() || len(p.gathering) > 0:
 			p.alarm.Reset(pollInterval + p.server.gather.polls() - time.Since(started))
 			p.passing.Unlock()
 			<-p.alarm.C
 			p.passing.Lock()
 		default:
-			p.epoll.wait(idleWait)
+			p.awaitNews()
 		}
 	}
+}
+
+// awaitNews returns at the first request or reply.
+func (p *poller) awaitNews() {
+	p.epoll.wait(idleWait, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return len(p.woken) > 0 || p.replies.any()
+	})
 }
 
 // receive is the first half of a pass. It reports whether there is more to read at once.

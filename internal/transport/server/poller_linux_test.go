@@ -27,7 +27,7 @@ func TestAStreamThatEndsInThePassThatItJoinedIsClosedOnce(t *testing.T) {
 
 	epoll, err := newEpoll()
 	require.NoError(t, err)
-	p := &poller{server: r.Server, epoll: epoll}
+	p := &poller{server: r.Server, epoll: epoll, replies: replies{added: epoll.interrupt}}
 	l := newLink(p, &pass{conn: conn}, socketUnder(conn), nil)
 	r.countConnection(conn, http.StateNew)
 	require.NoError(t, p.add(l))
@@ -54,7 +54,7 @@ func (dry) Read([]byte) (int, error) { return 0, errWouldBlock }
 func lapAfterALongWait(t *testing.T, backlog int) (order []string) {
 	server := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { order = append(order, c.Request().Key()); apply(c) }}})
 	defer server.Shutdown(t.Context())
-	p := &poller{server: server, quota: &quota{all: &openWork{capacity: 1 << 20, quotas: 1}}}
+	p := &poller{server: server, epoll: new(epoll), replies: replies{added: func() {}}, quota: &quota{all: &openWork{capacity: 1 << 20, quotas: 1}}}
 	join := func(key string, writes int) *link {
 		var sent []byte
 		for tag := range uint64(writes) {
@@ -93,4 +93,19 @@ func TestAFloodIsOwedNoMoreThanItsWaitHasEarned(t *testing.T) {
 		lastScanner--
 	}
 	require.InDelta(t, 4*turn.Frames, lastScanner+1-1000, turn.Frames)
+}
+
+func TestNoReplyIsMissedByAPollerThatWaits(t *testing.T) {
+	epoll, err := newEpoll()
+	require.NoError(t, err)
+	defer epoll.close()
+	rs, began := replies{added: epoll.interrupt}, time.Now()
+	for range 1000 {
+		go rs.add(nil)
+		for !rs.any() {
+			epoll.wait(time.Minute, rs.any)
+		}
+		rs.calls = nil
+	}
+	require.Less(t, time.Since(began), time.Minute)
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
+	// Prompt, if set, reports whether processors are so plentiful that nothing should wait for a poller's next pass.
+	Prompt func() bool
 	// Overloaded, if set, reports whether calls are queueing. Copies then get less: see turn.go.
 	Overloaded func() bool
 	// Halted, if set, reports whether the node serves nobody because of another's map. Clients are then sent away: see retired.go.
@@ -76,6 +78,7 @@ type Server struct {
 	gather     gather
 	metrics    *metrics
 	calls      openWork
+	prompt     func() bool
 	overloaded func() bool
 	halted     func() bool
 	lineage    func() string
@@ -115,6 +118,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gather:         config.Gather,
+		prompt:         config.Prompt,
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
 		lineage:        config.Lineage,

@@ -111,6 +111,8 @@ func decodeOwn(encoded []byte) *api.Response {
 // replies holds answered calls until a poller finishes them. It has their
 // streams in its cache, and its passes do not hold up a round. Its quota bounds them.
 type replies struct {
+	added func()
+
 	mu     sync.Mutex
 	calls  []*streamCall
 	closed bool
@@ -123,9 +125,17 @@ func (rs *replies) add(c *streamCall) bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !rs.closed {
-		rs.calls = append(rs.calls, c)
+		if rs.calls = append(rs.calls, c); len(rs.calls) == 1 {
+			rs.added()
+		}
 	}
 	return !rs.closed
+}
+
+func (rs *replies) any() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return len(rs.calls) > 0
 }
 
 // finish gives the calls back to their intake. All their memory is cold, so it is a pipeline:

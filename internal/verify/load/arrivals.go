@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
 	"github.com/parcelwise/waybill/internal/verify/trace"
 )
@@ -17,6 +19,9 @@ const pacerRate = 25_000
 // pacerNap is the shortest sleep of a busy pacer. Waking for each arrival costs
 // more than sending it. The lateness counts toward the waits.
 const pacerNap = 400 * time.Microsecond
+
+// exactWithin is the longest sleep that a light load makes in the kernel. Go's timers are up to a millisecond late on an idle machine.
+const exactWithin = 50 * time.Millisecond
 
 // startArrivals starts the pacers. Poisson processes add up to a Poisson
 // process, so they need not know of each other.
@@ -50,7 +55,12 @@ func (r *run) pace(ctx context.Context, c *crowd, rate float64, random *rand.Ran
 			continue
 		}
 		now := r.now()
-		if now < due {
+		if r.Rate+r.Hot.Rate <= pacerRate && due-now < exactWithin {
+			for ; now < due; now = r.now() {
+				wait := unix.NsecToTimeval(int64(due - now))
+				_, _ = unix.Select(0, nil, nil, nil, &wait) // If a signal cuts it short, the loop goes on.
+			}
+		} else if now < due {
 			timer.Reset(max(due-now, nap))
 			select {
 			case <-timer.C:

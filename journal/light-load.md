@@ -1,0 +1,21 @@
+# Light load
+
+**The problem.** A nearly idle cluster answered in 6 ms, where a round trip and a sync take 0.6. Rounds were spaced out from a fifth of a core on,
+and a poller that was owed a reply slept for a millisecond. Go's timers are up to a millisecond late on an idle machine, so each of those waits was longer than it was meant to be.
+
+**The choice.** A node waits for nothing until its processors are 62% busy, and again once they are under 22%. Meanwhile a reply wakes its poller.
+The gap between the two is wide because haste itself uses the processors. A pause that grows smoothly from zero was not built, as Go can't sleep for less than a millisecond.
+
+**The numbers.** Three nodes on 12 cores of a quiet machine, `waybill bench --duration 10s`, three runs each, in turn. Times are in ms.
+
+| Writes a second | Median before | after | p99 before | after | Cores before | after |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1,000 | 6.3 to 6.5 | 1.2 to 1.3 | 11.5 to 12.1 | 2.3 to 2.6 | 0.9 | 1.7 |
+| 10,000 | 7.9 to 8.0 | 1.3 to 1.5 | 12.9 to 13.0 | 2.7 to 4.0 | 1.3 | 4.5 |
+| 40,000 | 6.8 to 7.0 | 1.8 to 2.2 | 11.7 to 12.1 | 3.6 to 6.5 | 2.5 | 6.7 |
+| 200,000 | 8 to 17 | 9 to 12 | 19 to 34 | 19 to 27 | 7.6 | 7.6 |
+
+About 0.35 ms of the gain at the first two rates is the generator's, which now sleeps in the kernel there. The rounds' and the poller's parts were not measured apart.
+
+**The price.** A lightly loaded node uses up to three and a half times the CPU. So its use says little about its capacity below about 60%, and CPU a write should be compared only above that.
+Other programs' use counts too, so a node gives way to them.
