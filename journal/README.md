@@ -89,6 +89,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
+| [Light load](light-load.md) | Waiting for company only while processors are short |
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [CI](ci.md) | Stages side by side, and what it used to hide |
