@@ -143,6 +143,25 @@ paths:
         "401": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
+  /v1/changes:
+    post:
+      operationId: getChanges
+      summary: The next changes of all shards, with the cursor for those that follow. `TRIMMED` and `REWOUND` come in place of any gap.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ChangesRequest"}
+      responses:
+        "200":
+          description: A page, which may be empty.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangePage"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
   /v1/history:
     get:
       operationId: getHistory
@@ -515,6 +534,48 @@ components:
         event: {type: string}
         client: {$ref: "#/components/schemas/Client"}
         seq: {$ref: "#/components/schemas/Uint64"}
+    ChangesRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        cursor: {description: That of the last page which the consumer has dealt with., type: string}
+        from: {description: "Where to start without a cursor: at the oldest change that is kept, now, or with each record as it is.", type: string, enum: [OLDEST, NOW, RECORDS]}
+        prefix: {description: Only the keys that start with this. A cursor is good only with the prefix that it was made with., type: string, maxLength: 512}
+        part: {description: "Only one part of the shards, from 1 to `parts`.", type: integer, minimum: 0}
+        parts: {type: integer, minimum: 0}
+        maxBytes: {description: "About how large the page may be, as protobuf: 1 MiB unless set, and 3 MiB at most.", type: integer, minimum: 0}
+        waitMillis: {description: "If there is no change yet, how long to wait for one. A node may answer with none after 30 s.", type: integer, minimum: 0}
+        until: {description: "A cluster time. The node makes sure of each shard up to it, and stops waiting once `through` has reached it.", type: string, pattern: "^[0-9]+$"}
+        name: {description: "If set, the nodes' metrics show the consumer's lag under this name.", type: string, maxLength: 128}
+        acceptLoss: {description: "Go on as `from` says, where the answer would be `TRIMMED` or `REWOUND`.", type: boolean}
+    Change:
+      description: One thing that happened to a record. Without a `kind` it is a write. `position` rises from one change of a shard to the next.
+      type: object
+      required: [shard, position, time, key]
+      properties:
+        shard: {type: integer, minimum: 0}
+        position: {$ref: "#/components/schemas/Uint64"}
+        time: {$ref: "#/components/schemas/Uint64"}
+        key: {$ref: "#/components/schemas/Key"}
+        kind: {type: string, enum: [FOLLOW_UP, EXPIRY, RECORD]}
+        client: {$ref: "#/components/schemas/Client"}
+        seq: {$ref: "#/components/schemas/Uint64"}
+        ops: {type: array, items: {$ref: "#/components/schemas/Op"}}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        record: {$ref: "#/components/schemas/Record"}
+    ChangePage:
+      description: Every change that was acknowledged before the cluster time `through` is in this page or an earlier one.
+      type: object
+      required: [changes, cursor]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {description: For what follows this page. It is worth saving even if the page is empty., type: string}
+        more: {description: Further changes may be there already., type: boolean}
+        through: {$ref: "#/components/schemas/Uint64"}
+        now: {$ref: "#/components/schemas/Uint64"}
+        lineage: {$ref: "#/components/schemas/Lineage"}
+        stuck: {description: Some of the shards whose owners could not be asked. Their changes come later., type: array, items: {type: integer}}
+        lost: {description: The shards in which this page has accepted a loss., type: array, items: {type: integer}}
     Route:
       type: object
       required: [shard, owner, term, replicas]

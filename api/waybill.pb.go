@@ -123,11 +123,12 @@ const (
 	Cause_ID_REUSED       Cause = 22
 	Cause_UNAUTHENTICATED Cause = 23
 	Cause_FORBIDDEN       Cause = 24
-	// A read began below the first event that is kept. The answer's position is that one's.
+	// A read began below the first event that is kept. The answer's position is that one's. Or a cursor's next changes are no longer kept.
 	Cause_TRIMMED Cause = 25
 	// The history that a cursor was for is gone: deleted, expired, or not in the backup that was restored.
 	Cause_REPLACED Cause = 26
 	// The history was restored since the cursor was made. The answer's position is the last that is sure to be what it was.
+	// A cursor of changes gets it after any recovery or restore.
 	Cause_REWOUND Cause = 27
 	// With EXPIRED, which has no cause if the id is only old.
 	// A forced recovery may have lost the write.
@@ -215,6 +216,113 @@ func (x Cause) Number() protoreflect.EnumNumber {
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_waybill_proto_rawDescGZIP(), []int{1}
+}
+
+type ChangesRequest_From int32
+
+const (
+	// The oldest changes that are kept.
+	ChangesRequest_OLDEST ChangesRequest_From = 0
+	// The changes from now on.
+	ChangesRequest_NOW ChangesRequest_From = 1
+	// Each record as it is, and then its changes.
+	ChangesRequest_RECORDS ChangesRequest_From = 2
+)
+
+// Enum value maps for ChangesRequest_From.
+var (
+	ChangesRequest_From_name = map[int32]string{
+		0: "OLDEST",
+		1: "NOW",
+		2: "RECORDS",
+	}
+	ChangesRequest_From_value = map[string]int32{
+		"OLDEST":  0,
+		"NOW":     1,
+		"RECORDS": 2,
+	}
+)
+
+func (x ChangesRequest_From) Enum() *ChangesRequest_From {
+	p := new(ChangesRequest_From)
+	*p = x
+	return p
+}
+
+func (x ChangesRequest_From) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangesRequest_From) Descriptor() protoreflect.EnumDescriptor {
+	return file_waybill_proto_enumTypes[2].Descriptor()
+}
+
+func (ChangesRequest_From) Type() protoreflect.EnumType {
+	return &file_waybill_proto_enumTypes[2]
+}
+
+func (x ChangesRequest_From) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangesRequest_From.Descriptor instead.
+func (ChangesRequest_From) EnumDescriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{24, 0}
+}
+
+type Change_Kind int32
+
+const (
+	Change_WRITE Change_Kind = 0
+	// It has the id of the write that it followed.
+	Change_FOLLOW_UP Change_Kind = 1
+	// The record's time was up. It has no id and no operations.
+	Change_EXPIRY Change_Kind = 2
+	// No change, but the record as it was then, for a consumer that started from the records.
+	Change_RECORD Change_Kind = 3
+)
+
+// Enum value maps for Change_Kind.
+var (
+	Change_Kind_name = map[int32]string{
+		0: "WRITE",
+		1: "FOLLOW_UP",
+		2: "EXPIRY",
+		3: "RECORD",
+	}
+	Change_Kind_value = map[string]int32{
+		"WRITE":     0,
+		"FOLLOW_UP": 1,
+		"EXPIRY":    2,
+		"RECORD":    3,
+	}
+)
+
+func (x Change_Kind) Enum() *Change_Kind {
+	p := new(Change_Kind)
+	*p = x
+	return p
+}
+
+func (x Change_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_waybill_proto_enumTypes[3].Descriptor()
+}
+
+func (Change_Kind) Type() protoreflect.EnumType {
+	return &file_waybill_proto_enumTypes[3]
+}
+
+func (x Change_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Kind.Descriptor instead.
+func (Change_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // WriteRequest changes one record. Its operations apply all or not at all.
@@ -2058,6 +2166,358 @@ func (x *HistoryPage) GetNow() uint64 {
 	return 0
 }
 
+// ChangesRequest asks for the next changes of all shards, or of a part of them.
+type ChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last page which the consumer has dealt with, or empty.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Where to start without a cursor, and where to go on in a shard whose loss is accepted.
+	From ChangesRequest_From `protobuf:"varint,2,opt,name=from,proto3,enum=waybill.v1.ChangesRequest_From" json:"from,omitempty"`
+	// Only the keys that start with this. A cursor is good only with the prefix that it was made with.
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only one part of the shards: from 1 to parts, or from 0 to parts - 1. A cursor is good for its own part, and for any that lies within that.
+	Part  uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	// About how large the page may be, as protobuf: 1 MiB unless set, and 3 MiB at most.
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If there is no change yet, how long to wait for one. A node may answer with none after 30 s.
+	WaitMillis uint32 `protobuf:"varint,7,opt,name=wait_millis,json=waitMillis,proto3" json:"wait_millis,omitempty"`
+	// A cluster time. The node makes sure of each shard up to it, and stops waiting once `through` has reached it.
+	Until uint64 `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, the nodes' metrics show the consumer's lag under this name.
+	Name string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	// Go on where the answer would be TRIMMED or REWOUND.
+	AcceptLoss    bool `protobuf:"varint,10,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_waybill_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetFrom() ChangesRequest_From {
+	if x != nil {
+		return x.From
+	}
+	return ChangesRequest_OLDEST
+}
+
+func (x *ChangesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetWaitMillis() uint32 {
+	if x != nil {
+		return x.WaitMillis
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
+// Change is one thing that happened to a record.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It rises from one change of a shard to the next, by steps of any size. Records that were read together share one.
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// When it was decided: cluster time, in microseconds since 1970.
+	Time          uint64      `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Key           string      `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Client        string      `protobuf:"bytes,5,opt,name=client,proto3" json:"client,omitempty"`
+	Seq           uint64      `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Ops           []*Op       `protobuf:"bytes,7,rep,name=ops,proto3" json:"ops,omitempty"`
+	Results       []*Result   `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	Kind          Change_Kind `protobuf:"varint,9,opt,name=kind,proto3,enum=waybill.v1.Change_Kind" json:"kind,omitempty"`
+	Record        *Record     `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_waybill_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Change) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Change) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Change) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Change) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Change) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+func (x *Change) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Change) GetKind() Change_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Change_WRITE
+}
+
+func (x *Change) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// ChangePage has each shard's changes in order. Different shards' are in no order.
+type ChangePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// For what follows this page. It is worth saving even if the page is empty.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set if further changes may be there already.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Every change that was acknowledged before this cluster time is in this page or an earlier one. It is 0 at first.
+	Through uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	// These two are as in Time.
+	Now     uint64 `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
+	Lineage string `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Some of the shards whose owners could not be asked. They hold up `through`, and their changes come later.
+	Stuck []uint32 `protobuf:"varint,7,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
+	// The shards in which this page has accepted a loss.
+	Lost          []uint32 `protobuf:"varint,8,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_waybill_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ChangePage) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangePage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangePage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ChangePage) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ChangePage) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *ChangePage) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *ChangePage) GetStuck() []uint32 {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
+}
+
+func (x *ChangePage) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // Route says where a key lives, in the words of its owner.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2071,7 +2531,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2543,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2556,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2135,7 +2595,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2607,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2620,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 // Time has what a client needs to make ids.
@@ -2183,7 +2643,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2655,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2668,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -2265,7 +2725,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2737,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2750,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -2329,7 +2789,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2801,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2814,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -2406,7 +2866,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2878,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2891,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -2494,7 +2954,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2966,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2979,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -2553,7 +3013,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +3025,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +3038,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -2629,7 +3089,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +3101,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +3114,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -2731,7 +3191,7 @@ type FollowUpGap struct {
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3203,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3216,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -2814,7 +3274,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3286,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3299,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -2875,7 +3335,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3347,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3360,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -2937,7 +3397,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3409,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3422,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{36}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3005,7 +3465,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3477,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3490,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{37}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -3065,7 +3525,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3537,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3550,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{38}
+	return file_waybill_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -3166,7 +3626,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3638,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3651,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{39}
+	return file_waybill_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3375,7 +3835,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3847,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3860,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{40}
+	return file_waybill_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -3445,7 +3905,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3917,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3930,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{41}
+	return file_waybill_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3837,7 +4297,55 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x11.waybill.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\x04R\x03now\"c\n" +
+	"\x03now\x18\x04 \x01(\x04R\x03now\"\xd2\x02\n" +
+	"\x0eChangesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x123\n" +
+	"\x04from\x18\x02 \x01(\x0e2\x1f.waybill.v1.ChangesRequest.FromR\x04from\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vwait_millis\x18\a \x01(\rR\n" +
+	"waitMillis\x12\x14\n" +
+	"\x05until\x18\b \x01(\x04R\x05until\x12\x12\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x12\x1f\n" +
+	"\vaccept_loss\x18\n" +
+	" \x01(\bR\n" +
+	"acceptLoss\"(\n" +
+	"\x04From\x12\n" +
+	"\n" +
+	"\x06OLDEST\x10\x00\x12\a\n" +
+	"\x03NOW\x10\x01\x12\v\n" +
+	"\aRECORDS\x10\x02\"\xed\x02\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x16\n" +
+	"\x06client\x18\x05 \x01(\tR\x06client\x12\x10\n" +
+	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12 \n" +
+	"\x03ops\x18\a \x03(\v2\x0e.waybill.v1.OpR\x03ops\x12,\n" +
+	"\aresults\x18\b \x03(\v2\x12.waybill.v1.ResultR\aresults\x12+\n" +
+	"\x04kind\x18\t \x01(\x0e2\x17.waybill.v1.Change.KindR\x04kind\x12*\n" +
+	"\x06record\x18\n" +
+	" \x01(\v2\x12.waybill.v1.RecordR\x06record\"8\n" +
+	"\x04Kind\x12\t\n" +
+	"\x05WRITE\x10\x00\x12\r\n" +
+	"\tFOLLOW_UP\x10\x01\x12\n" +
+	"\n" +
+	"\x06EXPIRY\x10\x02\x12\n" +
+	"\n" +
+	"\x06RECORD\x10\x03\"\xd6\x01\n" +
+	"\n" +
+	"ChangePage\x12,\n" +
+	"\achanges\x18\x01 \x03(\v2\x12.waybill.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x10\n" +
+	"\x03now\x18\x05 \x01(\x04R\x03now\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\tR\alineage\x12\x14\n" +
+	"\x05stuck\x18\a \x03(\rR\x05stuck\x12\x12\n" +
+	"\x04lost\x18\b \x03(\rR\x04lost\"c\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3991,7 +4499,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\aTRIMMED\x10\x19\x12\f\n" +
 	"\bREPLACED\x10\x1a\x12\v\n" +
 	"\aREWOUND\x10\x1b\x12\b\n" +
-	"\x04LOST\x10\x1e2\xc8\x04\n" +
+	"\x04LOST\x10\x1e2\x8a\x05\n" +
 	"\aWaybill\x125\n" +
 	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
 	"\x06Cancel\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x125\n" +
@@ -4005,7 +4513,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"GetHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x17.waybill.v1.HistoryPage\x125\n" +
 	"\bGetRoute\x12\x16.waybill.v1.KeyRequest\x1a\x11.waybill.v1.Route\x12.\n" +
-	"\aGetTime\x12\x11.waybill.v1.Empty\x1a\x10.waybill.v1.TimeBv\n" +
+	"\aGetTime\x12\x11.waybill.v1.Empty\x1a\x10.waybill.v1.Time\x12@\n" +
+	"\n" +
+	"GetChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x16.waybill.v1.ChangePageBv\n" +
 	"\x19com.parcelwise.waybill.v1B\fWaybillProtoP\x01Z!github.com/parcelwise/waybill/api\xa2\x02\x03WBL\xaa\x02\x15Parcelwise.Waybill.V1\xba\x02\aWaybillb\x06proto3"
 
 var (
@@ -4020,143 +4530,156 @@ func file_waybill_proto_rawDescGZIP() []byte {
 	return file_waybill_proto_rawDescData
 }
 
-var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_waybill_proto_goTypes = []any{
-	(Outcome)(0),            // 0: waybill.v1.Outcome
-	(Cause)(0),              // 1: waybill.v1.Cause
-	(*WriteRequest)(nil),    // 2: waybill.v1.WriteRequest
-	(*WriteBatch)(nil),      // 3: waybill.v1.WriteBatch
-	(*IDBatch)(nil),         // 4: waybill.v1.IDBatch
-	(*AnswerBatch)(nil),     // 5: waybill.v1.AnswerBatch
-	(*FollowUp)(nil),        // 6: waybill.v1.FollowUp
-	(*Op)(nil),              // 7: waybill.v1.Op
-	(*Add)(nil),             // 8: waybill.v1.Add
-	(*Append)(nil),          // 9: waybill.v1.Append
-	(*Move)(nil),            // 10: waybill.v1.Move
-	(*Expire)(nil),          // 11: waybill.v1.Expire
-	(*Trim)(nil),            // 12: waybill.v1.Trim
-	(*Set)(nil),             // 13: waybill.v1.Set
-	(*Delete)(nil),          // 14: waybill.v1.Delete
-	(*Result)(nil),          // 15: waybill.v1.Result
-	(*Answer)(nil),          // 16: waybill.v1.Answer
-	(*WriteID)(nil),         // 17: waybill.v1.WriteID
-	(*KeyRequest)(nil),      // 18: waybill.v1.KeyRequest
-	(*Record)(nil),          // 19: waybill.v1.Record
-	(*RecordsRequest)(nil),  // 20: waybill.v1.RecordsRequest
-	(*KeyedRecord)(nil),     // 21: waybill.v1.KeyedRecord
-	(*RecordBatch)(nil),     // 22: waybill.v1.RecordBatch
-	(*HistoryRequest)(nil),  // 23: waybill.v1.HistoryRequest
-	(*Event)(nil),           // 24: waybill.v1.Event
-	(*HistoryPage)(nil),     // 25: waybill.v1.HistoryPage
-	(*Route)(nil),           // 26: waybill.v1.Route
-	(*Empty)(nil),           // 27: waybill.v1.Empty
-	(*Time)(nil),            // 28: waybill.v1.Time
-	(*QueuedFollowUp)(nil),  // 29: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),    // 30: waybill.v1.DeliveryMark
-	(*Delivery)(nil),        // 31: waybill.v1.Delivery
-	(*Delivered)(nil),       // 32: waybill.v1.Delivered
-	(*RefusedRequest)(nil),  // 33: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil), // 34: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),     // 35: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),     // 36: waybill.v1.RefusedPage
-	(*Hint)(nil),            // 37: waybill.v1.Hint
-	(*NodeAddress)(nil),     // 38: waybill.v1.NodeAddress
-	(*MapRequest)(nil),      // 39: waybill.v1.MapRequest
-	(*ShardMap)(nil),        // 40: waybill.v1.ShardMap
-	(*Request)(nil),         // 41: waybill.v1.Request
-	(*Pong)(nil),            // 42: waybill.v1.Pong
-	(*Response)(nil),        // 43: waybill.v1.Response
-	nil,                     // 44: waybill.v1.Record.CountersEntry
-	nil,                     // 45: waybill.v1.Record.StatesEntry
-	nil,                     // 46: waybill.v1.Record.HistoriesEntry
-	nil,                     // 47: waybill.v1.KeyedRecord.CountersEntry
-	nil,                     // 48: waybill.v1.KeyedRecord.StatesEntry
-	nil,                     // 49: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                     // 50: waybill.v1.KeyedRecord.EventsEntry
+	(Outcome)(0),             // 0: waybill.v1.Outcome
+	(Cause)(0),               // 1: waybill.v1.Cause
+	(ChangesRequest_From)(0), // 2: waybill.v1.ChangesRequest.From
+	(Change_Kind)(0),         // 3: waybill.v1.Change.Kind
+	(*WriteRequest)(nil),     // 4: waybill.v1.WriteRequest
+	(*WriteBatch)(nil),       // 5: waybill.v1.WriteBatch
+	(*IDBatch)(nil),          // 6: waybill.v1.IDBatch
+	(*AnswerBatch)(nil),      // 7: waybill.v1.AnswerBatch
+	(*FollowUp)(nil),         // 8: waybill.v1.FollowUp
+	(*Op)(nil),               // 9: waybill.v1.Op
+	(*Add)(nil),              // 10: waybill.v1.Add
+	(*Append)(nil),           // 11: waybill.v1.Append
+	(*Move)(nil),             // 12: waybill.v1.Move
+	(*Expire)(nil),           // 13: waybill.v1.Expire
+	(*Trim)(nil),             // 14: waybill.v1.Trim
+	(*Set)(nil),              // 15: waybill.v1.Set
+	(*Delete)(nil),           // 16: waybill.v1.Delete
+	(*Result)(nil),           // 17: waybill.v1.Result
+	(*Answer)(nil),           // 18: waybill.v1.Answer
+	(*WriteID)(nil),          // 19: waybill.v1.WriteID
+	(*KeyRequest)(nil),       // 20: waybill.v1.KeyRequest
+	(*Record)(nil),           // 21: waybill.v1.Record
+	(*RecordsRequest)(nil),   // 22: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),      // 23: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),      // 24: waybill.v1.RecordBatch
+	(*HistoryRequest)(nil),   // 25: waybill.v1.HistoryRequest
+	(*Event)(nil),            // 26: waybill.v1.Event
+	(*HistoryPage)(nil),      // 27: waybill.v1.HistoryPage
+	(*ChangesRequest)(nil),   // 28: waybill.v1.ChangesRequest
+	(*Change)(nil),           // 29: waybill.v1.Change
+	(*ChangePage)(nil),       // 30: waybill.v1.ChangePage
+	(*Route)(nil),            // 31: waybill.v1.Route
+	(*Empty)(nil),            // 32: waybill.v1.Empty
+	(*Time)(nil),             // 33: waybill.v1.Time
+	(*QueuedFollowUp)(nil),   // 34: waybill.v1.QueuedFollowUp
+	(*DeliveryMark)(nil),     // 35: waybill.v1.DeliveryMark
+	(*Delivery)(nil),         // 36: waybill.v1.Delivery
+	(*Delivered)(nil),        // 37: waybill.v1.Delivered
+	(*RefusedRequest)(nil),   // 38: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil),  // 39: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),      // 40: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),      // 41: waybill.v1.RefusedPage
+	(*Hint)(nil),             // 42: waybill.v1.Hint
+	(*NodeAddress)(nil),      // 43: waybill.v1.NodeAddress
+	(*MapRequest)(nil),       // 44: waybill.v1.MapRequest
+	(*ShardMap)(nil),         // 45: waybill.v1.ShardMap
+	(*Request)(nil),          // 46: waybill.v1.Request
+	(*Pong)(nil),             // 47: waybill.v1.Pong
+	(*Response)(nil),         // 48: waybill.v1.Response
+	nil,                      // 49: waybill.v1.Record.CountersEntry
+	nil,                      // 50: waybill.v1.Record.StatesEntry
+	nil,                      // 51: waybill.v1.Record.HistoriesEntry
+	nil,                      // 52: waybill.v1.KeyedRecord.CountersEntry
+	nil,                      // 53: waybill.v1.KeyedRecord.StatesEntry
+	nil,                      // 54: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                      // 55: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	7,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	6,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
-	2,  // 2: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
-	17, // 3: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
-	16, // 4: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
-	7,  // 5: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
-	8,  // 6: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	9,  // 7: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	10, // 8: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	11, // 9: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	12, // 10: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
-	13, // 11: waybill.v1.Op.set:type_name -> waybill.v1.Set
-	14, // 12: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	9,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	8,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	4,  // 2: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
+	19, // 3: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
+	18, // 4: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
+	9,  // 5: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	10, // 6: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	11, // 7: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	12, // 8: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	13, // 9: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	14, // 10: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	15, // 11: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	16, // 12: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
 	0,  // 13: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	15, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	17, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 15: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	16, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	44, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	45, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	46, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	47, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	48, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	49, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	50, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
-	16, // 24: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
-	21, // 25: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	24, // 26: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	6,  // 27: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	30, // 28: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	30, // 29: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	6,  // 30: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	35, // 31: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	34, // 32: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	38, // 33: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	2,  // 34: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	17, // 35: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	17, // 36: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	18, // 37: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	23, // 38: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	18, // 39: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	39, // 40: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	27, // 41: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	31, // 42: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	33, // 43: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	37, // 44: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	16, // 45: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	19, // 46: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	25, // 47: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	26, // 48: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	40, // 49: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	27, // 50: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	42, // 51: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	32, // 52: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	36, // 53: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	21, // 54: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	25, // 55: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	2,  // 56: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	17, // 57: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	17, // 58: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	3,  // 59: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	4,  // 60: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	18, // 61: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	20, // 62: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	23, // 63: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	18, // 64: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	27, // 65: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	16, // 66: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	16, // 67: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	16, // 68: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	5,  // 69: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	5,  // 70: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	19, // 71: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	22, // 72: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	25, // 73: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	26, // 74: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	28, // 75: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	66, // [66:76] is the sub-list for method output_type
-	56, // [56:66] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	18, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
+	49, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	50, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	51, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	52, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	53, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	54, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	55, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	18, // 24: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	23, // 25: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	26, // 26: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	2,  // 27: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
+	9,  // 28: waybill.v1.Change.ops:type_name -> waybill.v1.Op
+	17, // 29: waybill.v1.Change.results:type_name -> waybill.v1.Result
+	3,  // 30: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
+	21, // 31: waybill.v1.Change.record:type_name -> waybill.v1.Record
+	29, // 32: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
+	8,  // 33: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	35, // 34: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	35, // 35: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	8,  // 36: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	40, // 37: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	39, // 38: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	43, // 39: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	4,  // 40: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	19, // 41: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	19, // 42: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	20, // 43: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	25, // 44: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	20, // 45: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	44, // 46: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	32, // 47: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	36, // 48: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	38, // 49: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	42, // 50: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	18, // 51: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	21, // 52: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	27, // 53: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	31, // 54: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	45, // 55: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	32, // 56: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	47, // 57: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	37, // 58: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	41, // 59: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	23, // 60: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	27, // 61: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	4,  // 62: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	19, // 63: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	19, // 64: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	5,  // 65: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	6,  // 66: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	20, // 67: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	22, // 68: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	25, // 69: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	20, // 70: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	32, // 71: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	28, // 72: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	18, // 73: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	18, // 74: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	18, // 75: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	7,  // 76: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	7,  // 77: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	21, // 78: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	24, // 79: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	27, // 80: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	31, // 81: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	33, // 82: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	30, // 83: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	73, // [73:84] is the sub-list for method output_type
+	62, // [62:73] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -4182,7 +4705,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[39].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[42].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -4194,7 +4717,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[41].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[44].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -4211,8 +4734,8 @@ func file_waybill_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   49,
+			NumEnums:      4,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: Follow-ups have waited for over a minute. Look for a shard without an owner, a broken link, or a full list of refused ones.
 
+      - alert: WaybillConsumerBehind
+        expr: min by (consumer) (waybill_changes_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The consumer of changes {{ $labels.consumer }} is over a minute behind, or has stopped. It loses changes once it is further behind than keep-log."
+
       - alert: WaybillCertificateEnds
         expr: waybill_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

@@ -107,6 +107,9 @@ var ofDashboard = strings.NewReplacer(`job=\"$job\"`, "", `\"`, `"`)
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	c := startSecured(t)
+	require.Eventually(t, func() bool {
+		return c.ask(c.Node("n1"), c.issue("billing", token.Read), "/v1/changes", map[string]string{"name": "billing"}).Status == http.StatusOK
+	}, patience, 50*time.Millisecond)
 	series, _ := scrape(t, c.web, c.Node("n1"), c.issue("prometheus", token.Read))
 	selector, label := regexp.MustCompile(`(waybill_\w+)(\{[^}]*\})?`), regexp.MustCompile(`\w+="[^"]*"`)
 	for _, file := range []string{"../deploy/alerts.yml", "../deploy/dashboard.json", "../docs/operators/monitoring.md"} {

@@ -156,6 +156,8 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	d.expect(413, "/v1/route?key="+strings.Repeat("k", api.MaxKeySize+1), "")
 	d.expect(200, "/v1/history?key=k&field=history&from=1&limit=1", "")
 	d.expect(200, "/v1/route?key=k", "")
+	d.expect(200, "/v1/changes", `{"from":"RECORDS"}`)
+	d.expect(400, "/v1/changes", `{"since":"0"}`)
 	d.token = ""
 	d.expect(401, "/v1/write", write(id("a", now), ops))
 	d.expect(401, "/v1/time", "")

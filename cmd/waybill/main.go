@@ -80,6 +80,7 @@ func newRootCommand() *cobra.Command {
 		newExpireCommand(),
 		newGetCommand(),
 		newHistoryCommand(),
+		newChangesCommand(),
 		newOutcomeCommand(),
 		newCancelCommand(),
 	)

@@ -37,6 +37,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	m := metricSink(out)
 	n.collectQueues(m)
 	n.collectClock(m)
+	n.collectChanges(m)
 
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()

@@ -15,6 +15,7 @@
 //
 //   - door.go: a request is read, and a lone one becomes a call.
 //   - batch.go, records.go: many writes, or many reads, in one request.
+//   - changes.go: a page of the stream of changes.
 //   - stuck.go: shards that are not worth waiting for.
 //
 // The stream carries nearly all writes, and most files are about it:

@@ -45,6 +45,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 		})))
 	}
 	mux.HandleFunc("/v1/records", s.forThisCluster(s.serveRecords))
+	mux.HandleFunc(api.ChangesPath, s.forThisCluster(s.serveChanges))
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
 	mux.HandleFunc("GET /v1/time", s.forThisCluster(s.serveTime))
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)

@@ -58,6 +58,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Registry is shown at /metrics. The server adds its own figures and those of the process.
 	Registry *prometheus.Registry
+	// Changes serves the consumers of changes.
+	Changes Changes
 	// Extra serves /v1/admin/ and /debug/.
 	Extra http.Handler
 	// TLS, if set, secures every connection. A listener that does TLS itself
@@ -82,6 +84,7 @@ type Server struct {
 	overloaded func() bool
 	halted     func() bool
 	lineage    func() string
+	changes    Changes
 	door       *door
 	rpc        *rpcService
 	http       *http.Server
@@ -122,6 +125,7 @@ func New(config Config) *Server {
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
 		lineage:        config.Lineage,
+		changes:        config.Changes,
 		tls:            WithProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,

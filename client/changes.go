@@ -1,0 +1,117 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// Where a consumer of changes starts, if it has no cursor.
+const (
+	FromOldest  = api.ChangesRequest_OLDEST
+	FromNow     = api.ChangesRequest_NOW
+	FromRecords = api.ChangesRequest_RECORDS
+)
+
+// ChangeOptions says which changes a consumer wants. The zero value asks for all that are kept, up to the present.
+type ChangeOptions struct {
+	// Cursor is that of the last page that was dealt with. Without one, From says where to start.
+	Cursor string
+	From   api.ChangesRequest_From
+	// Follow keeps going. Otherwise the pages end once they have every change that was acknowledged before the first.
+	Follow bool
+
+	// Prefix keeps to the keys that start with it.
+	Prefix string
+	// Part, from 1 to Parts, keeps to one part of the shards. So Parts consumers share the work.
+	Part, Parts uint32
+
+	// Name, if set, has the nodes' metrics show the consumer's lag.
+	Name string
+	// AcceptLoss goes on from a cursor that has got ErrLostPlace. From says where, in the shards that a page then lists as Lost.
+	// It holds only until the consumer has first caught up.
+	AcceptLoss bool
+	// OnTrouble, if set, is told on another goroutine why a request is being made again.
+	OnTrouble func(error)
+}
+
+// changesWait is short, since a node that has gone silent is noticed only after it.
+const changesWait = 2 * time.Second
+
+// Changes yields every applied write, follow-up and expiry once, in order for each key, a page at a time. It carries on through
+// any failover or outage until ctx ends. An error ends it, and ErrLostPlace comes in place of any gap.
+//
+// To act on each change exactly once, save a page's Cursor in the same transaction as what was done about
+// its changes. A page may be empty. Save its cursor too, or that would grow old while nothing of interest happens.
+func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*api.ChangePage, error] {
+	return func(yield func(*api.ChangePage, error) bool) {
+		var work sync.WaitGroup
+		defer work.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// One page is fetched, and one decoded, while the caller deals with a third.
+		pages := make(chan func() (*api.ChangePage, error), 1)
+		var failure error
+		work.Go(func() {
+			defer close(pages)
+			failure = c.fetchChanges(ctx, &options, func(body []byte) {
+				decoded := sync.OnceValues(func() (*api.ChangePage, error) {
+					page := new(api.ChangePage)
+					return page, page.UnmarshalVT(body)
+				})
+				work.Go(func() { _, _ = decoded() })
+				select {
+				case pages <- decoded:
+				case <-ctx.Done():
+				}
+			})
+		})
+		for decoded := range pages {
+			page, err := decoded()
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(nil, unansweredRead(err))
+				return
+			}
+			if !yield(page, nil) {
+				return
+			}
+		}
+		if failure != nil {
+			yield(nil, failure)
+		}
+	}
+}
+
+// fetchChanges gives take each page, encoded.
+func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func([]byte)) error {
+	source := newChangeSource(c, options.OnTrouble)
+	defer source.http.CloseIdleConnections()
+	request := &api.ChangesRequest{
+		Cursor: options.Cursor, From: options.From, Prefix: options.Prefix, Part: options.Part, Parts: options.Parts,
+		Name: options.Name, AcceptLoss: options.AcceptLoss, MaxBytes: api.MaxChangesSize,
+	}
+	if refusal := request.Check(); refusal != nil {
+		return refused(refusal)
+	}
+	for acceptedAt := uint64(0); ; {
+		page, body, err := source.fetch(ctx, request)
+		if err != nil {
+			return err
+		}
+		if take(body); ctx.Err() != nil {
+			return unansweredRead(ctx.Err())
+		}
+		if !options.Follow {
+			if request.Until = cmp.Or(request.Until, page.Now+1); page.Through >= request.Until {
+				return nil
+			}
+		}
+		acceptedAt = cmp.Or(acceptedAt, page.Now)
+		request.Cursor, request.WaitMillis = page.Cursor, uint32(changesWait.Milliseconds())
+		request.AcceptLoss = request.AcceptLoss && page.More && page.Through < acceptedAt
+	}
+}

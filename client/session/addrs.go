@@ -1,0 +1,9 @@
+package session
+
+// Addrs returns the cluster's id, or "" if that is not known yet, and the addresses at which its nodes may be. Config.Addrs come first.
+func (s *Session) Addrs() (cluster string, addrs []string) {
+	for _, n := range s.cluster.nodes {
+		addrs = append(addrs, n.addr)
+	}
+	return s.cluster.id, addrs
+}

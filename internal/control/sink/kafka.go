@@ -1,0 +1,205 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// maxMessageSize fits the largest change, even if JSON escapes every byte of it.
+const maxMessageSize = 2 << 20
+
+// kafka sends a page's changes and its cursor in one transaction. The cursor goes to a compacted topic of its own.
+// A share has one transactional id, so a consumer that starts fences off any other, and only then reads the cursor.
+type kafka struct {
+	client         *kgo.Client
+	topic, cursors string
+	share          Share
+	cursor         string
+}
+
+// A cursorKey is that of a message in the topic of cursors. A consumer claims its share there at each start.
+type cursorKey struct {
+	Share
+	Claim bool `json:"claim,omitempty"`
+}
+
+func (k *kafka) note(claim bool, value []byte) *kgo.Record {
+	key, _ := json.Marshal(cursorKey{k.share, claim}) // It is a plain struct.
+	return &kgo.Record{Topic: k.cursors, Key: key, Value: value}
+}
+
+func openKafka(ctx context.Context, address string, share Share) (_ Sink, err error) {
+	topic, options, err := parseKafka(address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
+	}
+	k := &kafka{topic: topic, cursors: topic + "-cursors", share: share}
+	id := fmt.Sprintf("waybill/%s/%d/%d/%s", topic, share.Part, share.Parts, share.Prefix)
+	if k.client, err = kgo.NewClient(append(options, kgo.TransactionalID(id), kgo.ProducerBatchMaxBytes(maxMessageSize))...); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
+	}
+	if err = errors.Join(k.prepareTopic(ctx, k.topic), k.prepareTopic(ctx, k.cursors)); err == nil {
+		err = k.readCursor(ctx, options)
+	}
+	if err != nil {
+		k.Close()
+		return nil, err
+	}
+	return k, nil
+}
+
+// Package url takes no list of hosts.
+var kafkaURL = regexp.MustCompile(`^kafka://([^/?]*@)?([^/?]+)(.*)$`)
+
+func parseKafka(address string) (topic string, options []kgo.Opt, _ error) {
+	// The URL may have a password, so no error quotes it.
+	errForm := errors.New("its URL must be kafka://[USER:PASSWORD@]HOST:PORT[,HOST:PORT][/TOPIC][?tls=true&sasl=plain|scram-sha-256|scram-sha-512]")
+	parts := kafkaURL.FindStringSubmatch(address)
+	if parts == nil {
+		return "", nil, errForm
+	}
+	u, err := url.Parse("kafka://" + parts[1] + "brokers" + parts[3])
+	if err != nil {
+		return "", nil, errForm
+	}
+	options = []kgo.Opt{kgo.SeedBrokers(strings.Split(parts[2], ",")...), kgo.ClientID("waybill")}
+	user, query := u.User.Username(), u.Query()
+	password, _ := u.User.Password()
+	for name := range query {
+		switch name + "=" + query.Get(name) {
+		case "tls=true":
+			options = append(options, kgo.DialTLS())
+		case "sasl=plain":
+			options = append(options, kgo.SASL(plain.Auth{User: user, Pass: password}.AsMechanism()))
+		case "sasl=scram-sha-256":
+			options = append(options, kgo.SASL(scram.Auth{User: user, Pass: password}.AsSha256Mechanism()))
+		case "sasl=scram-sha-512":
+			options = append(options, kgo.SASL(scram.Auth{User: user, Pass: password}.AsSha512Mechanism()))
+		default:
+			return "", nil, errForm
+		}
+	}
+	if query.Has("sasl") != (user != "") {
+		return "", nil, errForm
+	}
+	return cmp.Or(strings.TrimPrefix(u.Path, "/"), "waybill-changes"), options[:len(options):len(options)], nil
+}
+
+// prepareTopic makes a topic that is missing, and checks one that is not.
+func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
+	admin := kadm.NewClient(k.client)
+	topics, err := admin.ListTopics(ctx, topic)
+	if err != nil {
+		return err
+	}
+	if errors.Is(topics[topic].Err, kerr.UnknownTopicOrPartition) {
+		const brokersChoice = -1
+		partitions, settings := int32(brokersChoice), map[string]*string{"max.message.bytes": new(strconv.Itoa(maxMessageSize))}
+		if topic == k.cursors {
+			// Each start reads all that is not compacted yet, which a segment is only once it is full.
+			partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(32<<20))
+		}
+		if _, err := admin.CreateTopic(ctx, partitions, brokersChoice, settings, topic); !errors.Is(err, kerr.TopicAlreadyExists) {
+			return err
+		}
+	}
+	described, err := admin.DescribeTopicConfigs(ctx, topic)
+	if err != nil {
+		return err
+	}
+	found, err := described.On(topic, nil)
+	if err = cmp.Or(err, found.Err); err != nil {
+		return fmt.Errorf("the settings of %s: %w", topic, err)
+	}
+	settings := map[string]string{}
+	for _, setting := range found.Configs {
+		settings[setting.Key] = setting.MaybeValue()
+	}
+	if size, _ := strconv.Atoi(settings["max.message.bytes"]); size < maxMessageSize {
+		return fmt.Errorf("%w: set max.message.bytes of %s to %d or more, as one change can be that large", ErrUnfit, topic, maxMessageSize)
+	}
+	if topic == k.cursors && (settings["cleanup.policy"] != "compact" || len(topics[topic].Partitions) > 1) {
+		return fmt.Errorf("%w: %s must have one partition, and the cleanup.policy compact", ErrUnfit, topic)
+	}
+	return nil
+}
+
+// readCursor commits a claim, and reads all that was committed before that.
+func (k *kafka) readCursor(ctx context.Context, options []kgo.Opt) error {
+	claim := k.note(true, []byte("claimed"))
+	if err := k.transact(ctx, claim); err != nil {
+		return err
+	}
+	reader, err := kgo.NewClient(append(options, kgo.ConsumeTopics(k.cursors), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	values := map[cursorKey]string{}
+	for offset := int64(-1); offset < claim.Offset; {
+		fetches := reader.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return err
+		}
+		for record := range fetches.RecordsAll() {
+			var key cursorKey
+			if json.Unmarshal(record.Key, &key) != nil || key.Parts == 0 {
+				return fmt.Errorf("%w: %s has a message that is no cursor", ErrUnfit, k.cursors)
+			}
+			values[key], offset = string(record.Value), record.Offset
+		}
+	}
+	k.cursor = values[cursorKey{Share: k.share}]
+	for key, value := range values {
+		if k.cursor == "" && value != "" && key.Share != k.share && key.overlaps(k.share) {
+			return errors.Join(k.share.refuse(key.Share), k.transact(ctx, k.note(true, nil)))
+		}
+	}
+	return nil
+}
+
+// transact leaves a transaction that fails to the next start, which aborts it.
+func (k *kafka) transact(ctx context.Context, records ...*kgo.Record) error {
+	// A message that may have arrived is otherwise sent again for ever.
+	defer context.AfterFunc(ctx, k.client.Close)()
+	err := k.client.BeginTransaction()
+	if err == nil {
+		err = k.client.ProduceSync(ctx, records...).FirstErr()
+	}
+	if err == nil {
+		err = k.client.EndTransaction(ctx, kgo.TryCommit)
+	}
+	if errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.InvalidProducerEpoch) {
+		return fmt.Errorf("%w, or a transaction took too long: %w", ErrOvertaken, err)
+	}
+	return err
+}
+
+func (k *kafka) Cursor() string { return k.cursor }
+
+func (k *kafka) Put(ctx context.Context, page *api.ChangePage) error {
+	records := make([]*kgo.Record, 0, len(page.Changes)+1)
+	headers := []kgo.RecordHeader{{Key: "lineage", Value: []byte(page.Lineage)}}
+	for _, change := range page.Changes {
+		records = append(records, &kgo.Record{Topic: k.topic, Key: []byte(change.Key), Value: change.AppendJSON(make([]byte, 0, 512)), Headers: headers})
+	}
+	k.cursor = page.Cursor
+	return k.transact(ctx, append(records, k.note(false, []byte(page.Cursor)))...)
+}
+
+func (k *kafka) Close() { k.client.Close() }

@@ -1,0 +1,122 @@
+package changes
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// A mode says how a place's index is meant.
+type mode uint8
+
+const (
+	// exact goes on at the index.
+	exact mode = iota
+	// oldest goes on at the first entry that is kept, which must not be after the index. That is
+	// settled only when the shard has its first turn, since the oldest entries keep ageing out until then.
+	oldest
+	// copying is exact for the keys up to after. The later ones' records are still to come.
+	copying
+)
+
+// A place is a consumer's in one shard.
+type place struct {
+	// next is the index of the next entry, or 0 until a replica has told where the log ends.
+	next  uint64
+	after string
+	// follows, unless 0, is the checksum of the entry before next.
+	follows uint32
+	mode    mode
+}
+
+// append takes 1 to 3 bytes for most places, as the logs of a cluster's shards grow at much the same pace.
+func (p *place) append(buf []byte, neighbour uint64) []byte {
+	code := int64(p.next-neighbour)<<3 | int64(p.mode)<<1
+	if p.follows != 0 {
+		buf = codec.AppendUint(binary.AppendVarint(buf, code|1), p.follows)
+	} else {
+		buf = binary.AppendVarint(buf, code)
+	}
+	if p.mode == copying && p.next != 0 {
+		buf = codec.AppendBytes(buf, p.after)
+	}
+	return buf
+}
+
+func readPlace(r *codec.Reader, neighbour uint64) (p place) {
+	zigzag := r.Uint()
+	code := int64(zigzag>>1) ^ -int64(zigzag&1)
+	p.next, p.mode = neighbour+uint64(code>>3), mode(code>>1&3)
+	if code&1 != 0 {
+		p.follows = uint32(r.Uint())
+	}
+	if p.mode == copying && p.next != 0 {
+		p.after = string(r.Bytes())
+	}
+	if p.mode > copying || len(p.after) > api.MaxKeySize {
+		r.Fail()
+	}
+	return p
+}
+
+// A cursor is all that is known of a consumer. Consumers store its text, so a new layout needs a new version.
+type cursor struct {
+	lineage cluster.LineageName
+	// generation is the highest of any shard in that lineage.
+	generation uint64
+	// prefix is a hash.
+	prefix uint64
+	// places has those of the shards first, first+step and so on.
+	first, step uint64
+	places      []place
+
+	// turn is the place with which the next pass starts. Those before it have been read up to the time swept, in this round.
+	turn           int
+	through, swept uint64
+	// began is when the consumer started, and no entry before any place has a time after latest.
+	began, latest uint64
+	// atEnd is set if the last pass found no more.
+	atEnd bool
+}
+
+const cursorVersion = 1
+
+var cursorEncoding = base64.RawURLEncoding
+
+func (c *cursor) shard(i int) uint32 { return uint32(c.first + uint64(i)*c.step) }
+
+func (c *cursor) text() string {
+	buf := append(make([]byte, 0, 128+3*len(c.places)), cursorVersion)
+	buf = codec.AppendUints(buf, c.lineage.Cluster, c.lineage.Recovery, c.generation, c.prefix, c.first, c.step, c.through, c.swept, c.began, c.latest)
+	buf = codec.AppendUint(codec.AppendUint(codec.AppendBool(buf, c.atEnd), c.turn), len(c.places))
+	neighbour := uint64(0)
+	for i := range c.places {
+		buf, neighbour = c.places[i].append(buf, neighbour), c.places[i].next
+	}
+	return cursorEncoding.EncodeToString(binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(buf)))
+}
+
+func parseCursor(text string) (c cursor, ok bool) {
+	data, err := cursorEncoding.DecodeString(text)
+	end := len(data) - crc32.Size
+	if err != nil || end < 1 || data[0] != cursorVersion || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return c, false
+	}
+	r := codec.NewReader(data[1:end])
+	c = cursor{
+		lineage: cluster.LineageName{Cluster: r.Uint(), Recovery: r.Uint()}, generation: r.Uint(), prefix: r.Uint(), first: r.Uint(), step: r.Uint(),
+		through: r.Uint(), swept: r.Uint(), began: r.Uint(), latest: r.Uint(), atEnd: r.Bool(), turn: r.Count(),
+	}
+	c.places = make([]place, r.Count())
+	neighbour := uint64(0)
+	for i := range c.places {
+		c.places[i] = readPlace(&r, neighbour)
+		neighbour = c.places[i].next
+	}
+	return c, r.Err() == nil && !r.More() && c.first < c.step && c.step <= math.MaxUint32 && c.turn < len(c.places)
+}

@@ -1,0 +1,21 @@
+// Package changes turns the shards' long logs into one stream for a consumer.
+//
+// Nodes keep nothing for a consumer. Its cursor has the next index of each shard (cursor.go), and an index names the
+// same entry on every replica. So the same cursor leads to the same changes at any node, and a consumer that saves it
+// together with what it did has each change once. Pages end between entries.
+//
+// The node that is asked makes passes (reader.go, pass.go). In each it sends one query to every node that owns some of the
+// shards (query.go, owners.go), and that reads and decodes their entries (serve.go, encode.go). Any replica stands in for an
+// owner that is missing, as all that it has applied is committed. A shard that nobody serves holds up no other.
+//
+// The rules:
+//
+//   - A place moves only with the run that moved it. A run is taken whole or not at all.
+//   - Nothing is skipped unasked. A place that the replicas no longer have is TRIMMED. A cursor of another lineage is REWOUND,
+//     and so is one that the logs contradict, as after all disks were put back.
+//   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
+//     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
+//     So each change is in its key's record or follows it, and never both.
+//   - Shards take turns: a pass starts with the first that the last one had no room for. Once the turn has
+//     gone round, the earliest time that any was read to becomes the page's `through`.
+package changes

@@ -1,0 +1,240 @@
+package changes
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+const (
+	// copiedAtOnce bounds the shards whose records are being copied, since each puts a key into the cursor.
+	copiedAtOnce = 32
+	// overshoot is by how much a page may pass its size. Each node's reply may pass its share by one entry.
+	overshoot = 256 << 10
+	// listedStuck bounds the stuck shards that a page names.
+	listedStuck = 64
+)
+
+// An Exchange is a query for a node. Its Reply stays nil if the node does not answer.
+type Exchange struct {
+	Node  cluster.NodeID
+	Query *Query
+	Reply *Reply
+	// places has the number of each shard's in the cursor.
+	places []int
+}
+
+// A search is for one shard's run, in one pass.
+type search struct {
+	found *run
+	tried []cluster.NodeID
+	// gone counts the replicas that no longer have the place, and first is the next that any has.
+	gone  uint8
+	first uint64
+	// silent is set if a node did not answer.
+	silent, copies bool
+}
+
+type pass struct {
+	*Reader
+	layout   *cluster.Map
+	owners   Owners
+	searches []search
+}
+
+// Pass asks for each shard's next changes once, until the page has about size bytes. It returns the refusal, if any.
+// Now is a cluster time from before the call. Send gives each exchange its reply, and may be called several times.
+func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, send func([]*Exchange)) *api.Answer {
+	c := &r.cursor
+	if layout.LineageName() != c.lineage || layout.Restoring() {
+		return api.Refusal(api.Cause_RESTORING, "the cluster is being restored or recovered")
+	}
+	p := &pass{Reader: r, layout: layout, owners: owners, searches: make([]search, len(c.places))}
+	for i, copies := 0, 0; i < len(c.places) && copies < copiedAtOnce; i++ {
+		if c.places[i].mode == copying {
+			p.searches[i].copies, copies = true, copies+1
+		}
+	}
+	open := make([]int, 0, len(c.places))
+	for n := range c.places {
+		if i := (c.turn + n) % len(c.places); !p.awaitsCopy(i) {
+			open = append(open, i)
+		}
+	}
+	for len(open) > 0 {
+		exchanges := p.plan(open, size-r.size)
+		send(exchanges)
+		open = open[:0]
+		for _, e := range exchanges {
+			if e.Reply != nil {
+				c.latest = max(c.latest, e.Reply.latest)
+			}
+			for n, i := range e.places {
+				if e.Reply != nil && e.Reply.runs[n].status == rewound {
+					return r.putBack()
+				} else if !p.hear(i, e, n) {
+					open = append(open, i)
+				}
+			}
+		}
+		slices.SortFunc(open, func(a, b int) int {
+			return (a-c.turn+len(c.places))%len(c.places) - (b-c.turn+len(c.places))%len(c.places)
+		})
+	}
+	return p.merge(now, size)
+}
+
+// awaitsCopy reports whether a shard has nothing to give until others have been copied.
+func (p *pass) awaitsCopy(i int) bool {
+	at := &p.cursor.places[i]
+	return at.mode == copying && at.next == 0 && !p.searches[i].copies
+}
+
+// plan leaves out the places that have no node left to ask.
+func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
+	c, byNode := &p.cursor, map[cluster.NodeID]*Exchange{}
+	for _, i := range open {
+		node := p.owners.next(p.layout, c.shard(i), p.searches[i].tried)
+		if node == 0 {
+			continue
+		}
+		e := byNode[node]
+		if e == nil {
+			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest}}
+			byNode[node], exchanges = e, append(exchanges, e)
+		}
+		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies}), append(e.places, i)
+	}
+	for _, e := range exchanges {
+		e.Query.Room = max(room/len(exchanges), 1)
+	}
+	return exchanges
+}
+
+// hear takes what an exchange says of its nth shard, and reports whether that ends the search.
+func (p *pass) hear(i int, e *Exchange, n int) bool {
+	s, shard := &p.searches[i], p.cursor.shard(i)
+	switch {
+	case e.Reply == nil:
+		s.silent = s.silent || slices.Contains(p.layout.Placements[shard].Nodes, e.Node)
+	case e.Reply.runs[n].status == gone:
+		if first := e.Reply.runs[n].next; s.gone == 0 || first < s.first {
+			s.first = first
+		}
+		s.gone++
+	case e.Reply.runs[n].status != elsewhere:
+		s.found = &e.Reply.runs[n]
+		if s.found.owned {
+			p.owners.note(shard, e.Node)
+			return true
+		}
+	}
+	s.tried = append(s.tried, e.Node)
+	return s.found != nil
+}
+
+// putBack is for a log that contradicts the cursor within its lineage. No place can be trusted then, and the oldest changes would come twice.
+func (r *Reader) putBack() *api.Answer {
+	if !r.request.AcceptLoss {
+		return rewoundRefusal()
+	}
+	c := &r.cursor
+	for i := range c.places {
+		c.places[i], r.lost = startOf(max(r.request.From, api.ChangesRequest_NOW)), append(r.lost, c.shard(i))
+	}
+	c.latest, c.through, c.swept, c.atEnd = 0, 0, 0, false
+	return nil
+}
+
+// merge takes the runs that fit, in turn.
+func (p *pass) merge(now uint64, size int) *api.Answer {
+	c := &p.cursor
+	c.atEnd, p.stuck, p.advanced = true, nil, false
+	start, inTurn, all := c.turn, true, now
+	for n := range c.places {
+		i := (start + n) % len(c.places)
+		found, through := p.searches[i].found, uint64(0)
+		switch {
+		case p.awaitsCopy(i):
+			c.atEnd = false
+		case found == nil:
+			if refusal := p.miss(i); refusal != nil {
+				return refusal
+			}
+		case p.size > 0 && len(found.changes) > 0 && p.size+len(found.changes) > size+overshoot:
+			c.atEnd, inTurn = false, false
+		default:
+			through, inTurn = p.take(i, now), inTurn && found.status != crowdedOut
+		}
+		if all = min(all, through); inTurn {
+			c.swept, c.turn = min(c.swept, through), (i+1)%len(c.places)
+			if c.turn == 0 {
+				c.through, c.swept = max(c.through, c.swept), math.MaxUint64
+			}
+		}
+	}
+	c.through = max(c.through, all)
+	return nil
+}
+
+// take adds a shard's run to the page, and returns the time that it has been read up to, or 0.
+func (p *pass) take(i int, now uint64) (through uint64) {
+	c, s := &p.cursor, &p.searches[i]
+	found, shard := s.found, c.shard(i)
+	p.moved[i] = p.moved[i] || found.next != c.places[i].next
+	p.advanced = p.advanced || found.place != c.places[i]
+	c.places[i], c.atEnd = found.place, c.atEnd && found.status == whole
+	if len(found.changes) > 0 {
+		p.runs, p.size, p.count = append(p.runs, found.changes), p.size+len(found.changes), p.count+found.count
+	}
+	switch {
+	case found.owned:
+	case found.leader != 0 && !slices.Contains(s.tried, found.leader):
+		p.owners.note(shard, found.leader)
+		c.atEnd = false
+	case found.leader != 0:
+		p.owners.note(shard, found.leader)
+		p.noteStuck(shard)
+	default:
+		p.owners.passOver(p.layout, shard)
+		p.noteStuck(shard)
+	}
+	switch {
+	case found.mode != exact:
+		return 0
+	case found.status == whole && found.owned && p.request.Until == 0:
+		return now // That is only the owner's word. With until, it has to commit an entry.
+	}
+	return min(found.time, now)
+}
+
+// miss is for a shard that no node has served.
+func (p *pass) miss(i int) *api.Answer {
+	c, s := &p.cursor, &p.searches[i]
+	at, shard := &c.places[i], c.shard(i)
+	switch trimmed := s.gone > 0 && !s.silent || int(s.gone) > len(p.layout.Placements[shard].Nodes)/2; {
+	case !trimmed:
+		p.owners.passOver(p.layout, shard)
+		if p.noteStuck(shard); at.next == 0 && at.mode != copying {
+			return api.Refusal(api.Cause_NO_OWNER, fmt.Sprintf("no replica of shard %d answers, so a consumer can't start there", shard))
+		}
+		return nil
+	case !p.request.AcceptLoss:
+		return api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the cursor is too old: the next changes of shard %d are no longer kept", shard))
+	case p.request.From == api.ChangesRequest_OLDEST:
+		at.next, at.follows, at.mode = s.first, 0, at.mode&^oldest
+	default:
+		*at = startOf(p.request.From)
+	}
+	p.lost, c.atEnd = append(p.lost, shard), false
+	return nil
+}
+
+func (r *Reader) noteStuck(shard uint32) {
+	if len(r.stuck) < listedStuck {
+		r.stuck = append(r.stuck, shard)
+	}
+}

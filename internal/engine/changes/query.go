@@ -1,0 +1,118 @@
+package changes
+
+import (
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// A Query asks one node for the changes of some shards.
+type Query struct {
+	// Room is about how many bytes of changes are wanted.
+	Room int
+
+	lineage cluster.LineageName
+	prefix  string
+	// until is the request's, and latest the cursor's.
+	until, latest uint64
+	asks          []ask
+}
+
+type ask struct {
+	place
+	shard uint32
+	// copies lets a place that is copying have its next piece.
+	copies bool
+}
+
+// A Reply has a run for each shard of a query.
+type Reply struct {
+	runs []run
+	// latest is the cursor's, for the places that the runs have changed.
+	latest uint64
+}
+
+type status uint8
+
+const (
+	// elsewhere means that the node has no replica, or one that has not come as far as the place.
+	elsewhere status = iota
+	// gone means that the replica no longer has the place. The run's is the next that it has.
+	gone
+	rewound
+	// crowdedOut means that the shard has more, and that the query had no room for any.
+	crowdedOut
+	// partial and whole say whether the run reaches the end of the replica's log.
+	partial
+	whole
+)
+
+// A run has a shard's changes from one place to another.
+type run struct {
+	place
+	status status
+	owned  bool
+	leader cluster.NodeID
+	// time is that of the last entry before the place, or 0 if it is not known.
+	time uint64
+	// changes are encoded as the fields of an api.ChangePage.
+	changes []byte
+	count   int
+}
+
+// Encode returns the query as it is sent.
+func (q *Query) Encode() []byte {
+	buf := codec.AppendUints(make([]byte, 0, 1024+8*len(q.asks)), uint64(q.Room), q.lineage.Cluster, q.lineage.Recovery, q.until, q.latest)
+	buf = codec.AppendUint(codec.AppendBytes(buf, q.prefix), len(q.asks))
+	for i := range q.asks {
+		a := &q.asks[i]
+		buf = codec.AppendBool(codec.AppendUint(a.append(buf, 0), a.shard), a.copies)
+	}
+	return buf
+}
+
+// DecodeQuery reads what Encode returned.
+func DecodeQuery(data []byte) (*Query, error) {
+	r := codec.NewReader(data)
+	q := &Query{
+		Room: int(uint32(r.Uint())), lineage: cluster.LineageName{Cluster: r.Uint(), Recovery: r.Uint()}, until: r.Uint(), latest: r.Uint(),
+		prefix: string(r.Bytes()), asks: make([]ask, r.Count()),
+	}
+	for i := range q.asks {
+		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), copies: r.Bool()}
+	}
+	return q, r.Err()
+}
+
+// Encode returns the reply as it is sent.
+func (reply *Reply) Encode() []byte {
+	size := 0
+	for i := range reply.runs {
+		size += 32 + len(reply.runs[i].changes)
+	}
+	buf := codec.AppendUint(make([]byte, 0, size+1024), reply.latest)
+	for i := range reply.runs {
+		r := &reply.runs[i]
+		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, uint64(r.count))
+		buf = codec.AppendBytes(buf, r.changes)
+	}
+	return buf
+}
+
+// DecodeReply reads the encoded reply to q, and keeps its bytes.
+func (q *Query) DecodeReply(data []byte) (*Reply, error) {
+	r, runs := codec.NewReader(data), make([]run, len(q.asks))
+	latest := r.Uint()
+	for i := range runs {
+		runs[i] = run{
+			place: readPlace(&r, 0), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
+			time: r.Uint(), count: int(r.Uint()), changes: r.Bytes(),
+		}
+	}
+	if r.Err() != nil || r.More() {
+		return nil, codec.ErrMalformed
+	}
+	return &Reply{runs, latest}, nil
+}
+
+// Empty returns a query for no shard, which only shows whether a node answers.
+func (q *Query) Empty() *Query { return &Query{lineage: q.lineage} }

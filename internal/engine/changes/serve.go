@@ -1,0 +1,245 @@
+package changes
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+)
+
+// A Tip is the end of a replica's applied log. Its Index is 0 if the node has no replica that may be read.
+type Tip struct {
+	Index, Time uint64
+	Owned       bool
+	// Leader is 0 if the replica knows of none.
+	Leader cluster.NodeID
+}
+
+// Records are a shard's, as they were after one entry.
+type Records struct {
+	Generation, Index uint64
+	Times             entry.Times
+	// Scan visits the heads after a key in the order of state.CompareKeys, until visit fails.
+	Scan func(after string, visit func(key, head []byte) error) error
+}
+
+// A Source is one node's replicas.
+type Source interface {
+	// Tips also has the owners among them log the time, if their logs end before until.
+	Tips(shards []uint32, until uint64) ([]Tip, error)
+	// Read serves cursors in order, until it has about maxSize bytes.
+	Read(cursors []longlog.Cursor, maxSize int) ([]longlog.Run, error)
+	// Pin holds a shard's records for as long as use runs. If it can't just now, it does nothing.
+	Pin(shard uint32, use func(Records) error) error
+}
+
+// serving is the work on one query.
+type serving struct {
+	*Query
+	layout *cluster.Map
+	source Source
+	tips   []Tip
+	runs   []run
+	out    encoder
+	// read counts the bytes that were looked at, so a rare prefix makes no query longer.
+	read int
+}
+
+// Serve answers a query from a node's replicas, and its map.
+func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
+	if q.lineage != layout.LineageName() {
+		return nil, errors.New("the query is of another lineage")
+	}
+	s := &serving{Query: q, layout: layout, source: source, runs: make([]run, len(q.asks)), out: encoder{prefix: []byte(q.prefix)}}
+	shards := make([]uint32, len(q.asks))
+	for i := range q.asks {
+		if shards[i] = q.asks[i].shard; int(shards[i]) >= layout.Shards {
+			return nil, fmt.Errorf("there is no shard %d", shards[i])
+		}
+	}
+	if s.tips, err = source.Tips(shards, q.until); err != nil {
+		return nil, err
+	}
+	if err := s.readLogs(s.judgeTips()); err != nil {
+		return nil, err
+	}
+	reply := &Reply{runs: s.runs}
+	for i := range s.runs {
+		r, tip := &s.runs[i], &s.tips[i]
+		if r.mode == copying && r.status >= crowdedOut && q.asks[i].copies && s.hasRoom() {
+			if err := source.Pin(shards[i], func(records Records) error { return s.copyPiece(i, &records) }); err != nil {
+				return nil, err
+			}
+		}
+		if r.status >= crowdedOut && r.next > tip.Index && (r.mode == exact || r.mode == copying && !q.asks[i].copies) {
+			r.status, r.time = whole, max(r.time, tip.Time)
+		}
+		if r.next != q.asks[i].next {
+			reply.latest = max(reply.latest, r.time, tip.Time)
+		}
+	}
+	return reply, nil
+}
+
+func (s *serving) hasRoom() bool { return max(s.read, len(s.out.buf)) < s.Room }
+
+// judgeTips starts the runs, and returns those whose logs are to be read.
+func (s *serving) judgeTips() (toRead []int) {
+	for i := range s.runs {
+		r, tip := &s.runs[i], &s.tips[i]
+		*r = run{place: s.asks[i].place, status: crowdedOut, owned: tip.Owned, leader: tip.Leader}
+		switch short := tip.Index+1 < r.next; {
+		case short && tip.Time > s.latest:
+			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
+		case short || tip.Index == 0:
+			r.status = elsewhere
+		case r.next == 0 && r.mode != copying:
+			r.next = tip.Index + 1
+		case r.next != 0 && (r.next <= tip.Index || r.follows != 0 || r.mode == oldest):
+			toRead = append(toRead, i)
+		}
+	}
+	return toRead
+}
+
+func (s *serving) cursor(i int) longlog.Cursor {
+	shard, r := s.asks[i].shard, &s.runs[i]
+	return longlog.Cursor{Shard: shard, Generation: s.layout.Generation(shard), Next: r.next, Follows: r.follows}
+}
+
+func (s *serving) readLogs(toRead []int) error {
+	if len(toRead) == 0 {
+		return nil
+	}
+	cursors, anyOldest := make([]longlog.Cursor, len(toRead)), false
+	for n, i := range toRead {
+		if cursors[n] = s.cursor(i); s.runs[i].mode == oldest {
+			cursors[n].Next, anyOldest = 1, true
+		}
+	}
+	if anyOldest {
+		ends, err := s.source.Read(cursors, 0)
+		if err != nil {
+			return err
+		}
+		for n, i := range toRead {
+			if s.runs[i].mode == oldest && ends[n].Status == longlog.Gone {
+				cursors[n].Next = min(ends[n].First, s.runs[i].next)
+			}
+		}
+	}
+	logs, err := s.source.Read(cursors, s.Room)
+	if err != nil {
+		return err
+	}
+	s.out.buf = make([]byte, 0, sizeOf(logs))
+	for n, i := range toRead {
+		r, log := &s.runs[i], &logs[n]
+		if from := cursors[n].Next; r.mode == oldest && (len(log.Entries) > 0 || from == r.next) {
+			r.next, r.mode = from, exact
+		}
+		if r.mode != oldest {
+			if err := s.take(i, log, log.Last); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func sizeOf(logs []longlog.Run) (size int) {
+	for i := range logs {
+		for _, e := range logs[i].Entries {
+			size += len(e.Stored)
+		}
+	}
+	return size
+}
+
+// take adds entries to a run, up to an index.
+func (s *serving) take(i int, log *longlog.Run, last uint64) error {
+	r, start := &s.runs[i], len(s.out.buf)
+	switch log.Status {
+	case longlog.Elsewhere:
+		r.status = elsewhere
+	case longlog.Rewound:
+		r.status = rewound
+	case longlog.Gone:
+		r.status, r.next = gone, log.First
+	}
+	var taken *longlog.Entry
+	for n := 0; n < len(log.Entries) && r.next <= last && s.hasRoom(); n++ {
+		taken = &log.Entries[n]
+		if data := taken.Writes(); len(data) > 0 {
+			count, time, err := s.out.addEntry(s.asks[i].shard, &r.place, data)
+			if err != nil {
+				return fmt.Errorf("entry %d of shard %d: %w", r.next, s.asks[i].shard, err)
+			}
+			r.count, r.time = r.count+count, time
+		}
+		r.next, s.read = r.next+1, s.read+len(taken.Stored)
+	}
+	if taken != nil {
+		r.status, r.follows = partial, 0
+		if len(taken.Writes()) > 0 {
+			r.follows = taken.Checksum()
+		}
+		s.claim(r, start)
+	}
+	return nil
+}
+
+// claim gives a run what has been encoded from an offset on.
+func (s *serving) claim(r *run, start int) {
+	if added := s.out.buf[start:len(s.out.buf):len(s.out.buf)]; len(r.changes) == 0 {
+		r.changes = added
+	} else {
+		r.changes = append(r.changes, added...)
+	}
+}
+
+var errFull = errors.New("the reply is full")
+
+// copyPiece adds a shard's next records to its run, if it can bring that exactly up to them.
+func (s *serving) copyPiece(i int, records *Records) error {
+	r, shard := &s.runs[i], s.asks[i].shard
+	if records.Generation != s.layout.Generation(shard) {
+		return nil
+	}
+	if r.next == 0 {
+		r.next = records.Index + 1
+	}
+	if r.next <= records.Index {
+		logs, err := s.source.Read([]longlog.Cursor{s.cursor(i)}, s.Room)
+		if err == nil {
+			err = s.take(i, &logs[0], records.Index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if r.next != records.Index+1 || r.status < crowdedOut {
+		return nil
+	}
+	start, after := len(s.out.buf), []byte(r.after)
+	err := records.Scan(r.after, func(key, head []byte) error {
+		if !s.hasRoom() {
+			return errFull
+		}
+		if s.out.wants(key) {
+			s.out.addRecord(shard, records.Index, &records.Times, key, head)
+			r.count++
+		}
+		after, s.read = append(after[:0], key...), s.read+len(key)+len(head)
+		return nil
+	})
+	s.claim(r, start)
+	r.status, r.time, r.after = partial, records.Times.Time, string(after)
+	if errors.Is(err, errFull) {
+		return nil
+	}
+	r.mode, r.after = exact, ""
+	return err
+}

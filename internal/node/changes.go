@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/engine/changes"
+)
+
+const (
+	// changesPoll is the rest between passes that have reached the end. It is most of a consumer's lag, and what makes a pass worth its cost.
+	changesPoll = 100 * time.Millisecond
+	// changesFill is how long passes go on to fill a page, when there is more.
+	changesFill = 200 * time.Millisecond
+
+	// A request holds so much memory for each shard. A page that is being made holds so many times its size.
+	memoryPerShard, memoryPerByte = 256, 4
+	// leastPage is the smallest that is worth making when memory is short.
+	leastPage = 16 << 10
+)
+
+// consumers is what a node has for the consumers of changes. Their memory is their own, so none can keep a write out.
+type consumers struct {
+	// free is in bytes.
+	free    atomic.Int64
+	queries *semaphore.Weighted
+	client  *http.Client
+	// silent has, by node, the monotonic time at which it last failed a query.
+	silent sync.Map
+	owners func() changes.Owners
+	given  atomic.Uint64
+	lags   lags
+}
+
+func (c *consumers) init(n *Node) {
+	c.free.Store(n.config.Memory / 16)
+	c.queries, c.client = semaphore.NewWeighted(queriesAtOnce), n.newQueryClient()
+	c.owners = sync.OnceValue(func() changes.Owners { return make(changes.Owners, n.catalog.Map().Shards) })
+}
+
+// A loan is the memory that one request holds.
+type loan struct {
+	free *atomic.Int64
+	size int
+}
+
+// resize reports whether there is that much. The loan counts either way.
+func (l *loan) resize(size int) bool {
+	left := l.free.Add(int64(l.size - size))
+	l.size = size
+	return left >= 0
+}
+
+// Changes answers a checked request with what render makes of its page, or else with the refusal. That counts as in memory until ctx ends.
+func (n *Node) Changes(ctx context.Context, request *api.ChangesRequest, render func(*api.ChangePage, [][]byte) []byte) ([]byte, *api.Answer) {
+	now := n.Now()
+	if now == 0 || !n.running.Load() {
+		return nil, withoutTime()
+	}
+	memory, layout := &loan{free: &n.consumers.free}, n.catalog.Map()
+	defer context.AfterFunc(ctx, func() { memory.resize(0) })
+	if !memory.resize(leastPage + memoryPerShard*layout.Shards/int(max(request.Parts, 1)) + 32*len(request.Cursor)) {
+		return nil, tooManyConsumers()
+	}
+	reader, refusal := changes.Open(request, layout, now)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if refusal := n.fill(ctx, request, reader, memory); refusal != nil {
+		return nil, refusal
+	}
+	began := time.Now()
+	body := render(reader.Page(max(n.Now(), now)))
+	memory.resize(len(body))
+	n.consumers.given.Add(uint64(reader.Count()))
+	_ = n.background.Spend(ctx, time.Since(began)) // It fails only if the consumer has gone.
+	return body, nil
+}
+
+func withoutTime() *api.Answer {
+	return api.Refusal(api.Cause_NOT_SERVING, "this node does not know the cluster's time: ask another")
+}
+
+func tooManyConsumers() *api.Answer {
+	return api.Refusal(api.Cause_OVERLOADED, "this node has no room for another consumer of changes")
+}
+
+// fill makes passes until the page is worth sending.
+func (n *Node) fill(ctx context.Context, request *api.ChangesRequest, reader *changes.Reader, memory *loan) *api.Answer {
+	began, idle, size, rest := time.Now(), memory.size, 0, time.Duration(0)
+	if reader.AtEnd() && request.Until == 0 {
+		rest = min(changesPoll, request.Wait())
+	}
+	for {
+		if reader.Count() == 0 {
+			// The consumer has all that there is up to here.
+			n.consumers.lags.note(request.Name, reader.Through())
+			memory.resize(idle)
+		}
+		if sleep.For(ctx, rest) != nil {
+			return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
+		}
+		if reader.Count() == 0 {
+			// Pages get smaller as consumers get more.
+			size = min(request.Size(), max(int(memory.free.Load())/(4*memoryPerByte), leastPage))
+			if !memory.resize(idle + memoryPerByte*size) {
+				return tooManyConsumers()
+			}
+		}
+		if refusal := n.pass(ctx, reader, size); refusal != nil {
+			return refusal
+		}
+		took := time.Since(began)
+		filled := reader.AtEnd() || reader.Size() >= size/2 || took >= changesFill
+		switch {
+		case filled && (reader.HasNews() || took >= request.Wait()):
+			return nil
+		case reader.AtEnd():
+			rest = min(changesPoll, request.Wait()-took)
+		case reader.Advanced():
+			rest = 0
+		default:
+			rest = changesPoll / 10
+		}
+	}
+}
+
+func (n *Node) pass(ctx context.Context, reader *changes.Reader, size int) *api.Answer {
+	now, began, waited := n.Now(), time.Now(), time.Duration(0)
+	if now == 0 {
+		return withoutTime()
+	}
+	defer func() { _ = n.background.Spend(ctx, time.Since(began)-waited) }() // It fails only if the consumer has gone.
+	return reader.Pass(n.catalog.Map(), n.consumers.owners(), now, size, func(exchanges []*changes.Exchange) {
+		sent := time.Now()
+		n.exchange(ctx, exchanges)
+		waited += time.Since(sent)
+	})
+}
