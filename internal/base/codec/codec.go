@@ -158,6 +158,16 @@ func (r *Reader) Bytes() []byte {
 	return r.buf[r.at-n : r.at : r.at]
 }
 
+// Take is Bytes for a string whose length is known.
+func (r *Reader) Take(n int) []byte {
+	if n > r.Len() {
+		r.Fail()
+		return nil
+	}
+	r.at += n
+	return r.buf[r.at-n : r.at : r.at]
+}
+
 // View returns the bytes of s without copying them. They must not be changed.
 func View(s string) []byte {
 	return unsafe.Slice(unsafe.StringData(s), len(s))

@@ -65,7 +65,7 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
 		return false, nil
 	}
-	decided.Answer, decided.Change = effect.Answer, effect.WriteChange(h.key)
+	decided.Answer = effect.Answer
 	if len(effect.Patch) > 0 {
 		o.change(h, effect, decided)
 	} else if len(h.latest) > 0 {
@@ -73,5 +73,6 @@ func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies b
 	} else {
 		o.noteEnds(h, effect)
 	}
+	o.env.evaluator.LogChange(decided, h.key, ops)
 	return true, emptied
 }

@@ -125,10 +125,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	if len(effect.Events) > 0 {
 		o.noteFollowUp(source, queued.Client, queued.Seq)
 	}
-	// The effect's events still point into the packed operations, so the change goes behind them.
-	packed := len(o.env.packedOps)
-	o.env.packedOps = effect.AppendFollowUpChange(o.env.packedOps, head.key)
-	w := entry.Write{Client: queued.Client, Seq: queued.Seq, Change: o.env.packedOps[packed:]}
+	w := entry.Write{Client: queued.Client, Seq: queued.Seq}
 	if len(effect.Patch) > 0 {
 		o.change(head, effect, &w)
 	} else if len(head.latest) > 0 {
@@ -136,6 +133,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	} else {
 		o.noteEnds(head, effect)
 	}
+	o.env.evaluator.LogChange(&w, head.key, o.env.packedOps)
 	o.add(&w)
 	o.env.Stats.FollowUpsApplied++
 	return true

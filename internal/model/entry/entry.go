@@ -80,18 +80,25 @@ func (e Event) DropsBefore() uint64 {
 	return r.Uint()
 }
 
+// A seq is a time, and leaves its top byte free. That has the length of a change, unless the change is too long for it.
+const seqBits, maxShortChange = 56, math.MaxUint8
+
 // AppendWrite adds w to an entry.
 func AppendWrite(buf []byte, w *Write) []byte {
 	buf = codec.AppendBytes(buf, w.Client)
-	buf = codec.AppendFixed(buf, w.Seq)
+	short, long := w.Change, []byte(nil)
+	if len(short) > maxShortChange {
+		short, long = nil, short
+	}
+	buf = append(codec.AppendFixed(buf, w.Seq|uint64(len(short))<<seqBits), short...)
 	buf = codec.AppendFixed(buf, w.Fingerprint)
 	buf = codec.AppendBytes(buf, w.Answer)
 	buf = codec.AppendBytes(buf, w.Key)
 	buf = codec.AppendBytes(buf, w.Head)
-	if w.Moved == 0 && len(w.Change) == 0 {
+	if w.Moved == 0 && len(long) == 0 {
 		buf = codec.AppendUint(buf, len(w.Events))
-	} else { // They go as an event of no field, so entries from below format 5 read as they are.
-		buf = codec.AppendBytes(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), w.Change)
+	} else { // They go as an event of no field, so other writes pay nothing for them.
+		buf = codec.AppendBytes(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), long)
 	}
 	for _, event := range w.Events {
 		buf = codec.AppendBytes(buf, event.Field)
@@ -134,16 +141,19 @@ func (r *Reader) Next(w *Write) bool {
 		return false
 	}
 	w.Client = r.codec.Bytes()
-	w.Seq = r.codec.Fixed()
+	seq := r.codec.Fixed()
+	w.Seq, w.Change = seq&(1<<seqBits-1), r.codec.Take(int(seq>>seqBits))
 	w.Fingerprint = r.codec.Fixed()
 	w.Answer = r.codec.Bytes()
 	w.Key = r.codec.Bytes()
 	w.Head = r.codec.Bytes()
-	w.Events, w.Moved, w.Change = w.Events[:0], 0, nil
+	w.Events, w.Moved = w.Events[:0], 0
 	for range r.codec.Count() {
 		field, position, text := r.codec.Bytes(), r.codec.Uint(), r.codec.Bytes()
 		if len(field) == 0 {
-			w.Moved, w.Change = position, text
+			if w.Moved = position; len(text) > 0 {
+				w.Change = text
+			}
 			continue
 		}
 		w.Events = append(w.Events, Event{Field: field, Position: position, Text: text})

@@ -42,15 +42,16 @@ func TestAChangeReadsBackAsItWasAsked(t *testing.T) {
 		head = record.Under(effect.Patch, head)
 		head = append([]byte(nil), head...)
 		key, followUp := []byte("key"), random.IntN(2) == 0
-		w := entry.Write{Change: effect.AppendFollowUpChange(nil, key)}
+		var w entry.Write
 		if !followUp {
-			w.Answer, w.Change = effect.Answer, effect.WriteChange(key)
+			w.Answer = effect.Answer
 		}
 		if len(head) > 0 {
-			w.Key, w.Head, w.Events = key, head, effect.Events
+			w.Key, w.Head, w.Events = key, [][]byte{head, effect.Patch}[random.IntN(2)], effect.Events
 		} else {
 			emptied++
 		}
+		evaluator.LogChange(&w, key, packed)
 
 		var logged entry.Write
 		var change record.Change
@@ -75,6 +76,12 @@ func TestAChangeReadsBackAsItWasAsked(t *testing.T) {
 }
 
 func TestAChangeLogsNothingTwice(t *testing.T) {
-	scan := evaluate(t, nil, client.Move("state", "", "out_for_delivery"), client.Append("history", "left the depot"))
-	require.Equal(t, "m\x05state\x00A", string(scan.WriteChange([]byte("parcel/1Z9"))))
+	ops := operation.Pack(nil, client.Move("state", "", "out_for_delivery"), client.Append("history", "left the depot"), client.Add("cents", -1))
+	var evaluator record.Evaluator
+	effect, err := evaluator.Evaluate(nil, ops, &entry.Times{}, 0)
+	require.NoError(t, err)
+	w := entry.Write{Key: []byte("parcel/1Z9"), Head: effect.Patch, Events: effect.Events, Completion: entry.Completion{Answer: effect.Answer}}
+	without := len(entry.AppendWrite(nil, &w))
+	evaluator.LogChange(&w, w.Key, ops)
+	require.Len(t, entry.AppendWrite(nil, &w), without+5)
 }

@@ -24,8 +24,6 @@ type Effect struct {
 	Ended []Ended
 	// firstAt is the offset among the head's fields of the first that the write has used.
 	firstAt int
-	// abridged has the operations, as a change logs them.
-	abridged []byte
 }
 
 // ApplyTo is Apply for the head that the effect was worked out on.
@@ -39,21 +37,21 @@ type Evaluator struct {
 	// had is their number, or -1 if they have not been counted. Added is by how many the record has grown.
 	had, added int
 	// fields are those that the operations have used so far.
-	fields   []field
-	events   []entry.Event
-	patch    []byte
-	answer   answer
-	abridged []byte
-	effect   Effect
-	op       operation.Op
+	fields []field
+	events []entry.Event
+	patch  []byte
+	answer answer
+	change []byte
+	effect Effect
+	op     operation.Op
 
 	// room is where those lists start out, so that an evaluator can be prefetched in one piece.
 	room struct {
-		answer   [48]byte
-		patch    [96]byte
-		abridged [48]byte
-		events   [1]entry.Event
-		fields   [2]field
+		answer [48]byte
+		patch  [96]byte
+		change [32]byte
+		events [1]entry.Event
+		fields [2]field
 	}
 }
 
@@ -63,7 +61,7 @@ type Evaluator struct {
 func (e *Evaluator) Evaluate(head, ops []byte, now *entry.Times, lineage uint64) (*Effect, error) {
 	if e.fields == nil {
 		e.fields, e.events, e.patch, e.answer = e.room.fields[:], e.room.events[:], e.room.patch[:], e.room.answer[:]
-		e.abridged = e.room.abridged[:]
+		e.change = e.room.change[:]
 	}
 	e.old, e.fields, e.events = fieldsOf(head), e.fields[:0], e.events[:0]
 	e.next, e.had, e.added, e.effect.firstAt = 0, -1, 0, 0
@@ -93,12 +91,11 @@ func (e *Evaluator) Evaluate(head, ops []byte, now *entry.Times, lineage uint64)
 			return nil, err
 		}
 	}
-	e.abridged = abridge(e.abridged[:0], ops, deletes)
 	if (deletes || len(head) == 0) && e.count() == 0 {
 		if expires {
 			return nil, errNoRecord
 		}
-		e.effect = Effect{Answer: e.answer, Ended: e.effect.Ended, abridged: e.abridged}
+		e.effect = Effect{Answer: e.answer, Ended: e.effect.Ended}
 		return &e.effect, nil
 	}
 	if expires {
@@ -110,7 +107,7 @@ func (e *Evaluator) Evaluate(head, ops []byte, now *entry.Times, lineage uint64)
 	if deletes {
 		e.patch = without(Under(e.patch, head), e.fields)
 	}
-	e.effect.Patch, e.effect.Events, e.effect.Answer, e.effect.abridged = e.patch, e.events, e.answer, e.abridged
+	e.effect.Patch, e.effect.Events, e.effect.Answer = e.patch, e.events, e.answer
 	return &e.effect, nil
 }
 
