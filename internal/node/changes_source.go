@@ -71,9 +71,7 @@ func (n *Node) answerQuery(ctx context.Context, query *changes.Query, send func(
 	if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
 		n.fail(err)
 	}
-	// A read of the log waits for a round too, about as long as the tips did.
-	busy := time.Since(began)
-	if err = errors.Join(err, n.background.Spend(ctx, max(busy-source.rounds*source.round, busy/8))); err == nil {
+	if err = errors.Join(err, n.background.Spend(ctx, time.Since(began)-source.waited)); err == nil {
 		send(reply)
 	}
 	return err
@@ -83,23 +81,23 @@ func (n *Node) answerQuery(ctx context.Context, query *changes.Query, send func(
 type changeSource struct {
 	ctx  context.Context
 	node *Node
-	// It has waited for so many rounds, and for the first so long.
-	rounds, round time.Duration
+	// waited is the time that it has spent waiting for rounds.
+	waited time.Duration
 }
 
+func (s *changeSource) waitedSince(began time.Time) { s.waited += time.Since(began) }
+
 func (s *changeSource) Tips(shards []uint32, until uint64) ([]changes.Tip, error) {
-	began := time.Now()
-	defer func() { s.rounds, s.round = 1, time.Since(began) }()
+	defer s.waitedSince(time.Now())
 	return ask(s.ctx, s.node, func(c *core.Core) []changes.Tip { return c.Tips(shards, until) })
 }
 
-func (s *changeSource) Read(cursors []longlog.Cursor, maxSize int) ([]longlog.Run, error) {
-	s.rounds++
-	return s.node.ReadLog(s.ctx, cursors, maxSize)
+func (s *changeSource) Read(cursors []longlog.Cursor, maxSize int) []longlog.Run {
+	return s.node.core.LongLog().Read(cursors, maxSize)
 }
 
 func (s *changeSource) Pin(shard uint32, use func(changes.Records) error) error {
-	s.rounds++
+	began := time.Now()
 	var records changes.Records
 	// To give up on the answer would leave the shard pinned.
 	snapshot, err := ask(context.Background(), s.node, func(c *core.Core) state.Snapshot {
@@ -111,7 +109,7 @@ func (s *changeSource) Pin(shard uint32, use func(changes.Records) error) error 
 		records.Generation, records.Index, records.Times = summary.Replica.Generation(), summary.Applied.Index, summary.Times
 		return s.node.store.Export(shard)
 	})
-	if snapshot == nil {
+	if s.waitedSince(began); snapshot == nil {
 		return err
 	}
 	records.Scan = func(after string, visit func(key, head []byte) error) error {

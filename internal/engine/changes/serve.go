@@ -3,6 +3,7 @@ package changes
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -11,8 +12,8 @@ import (
 
 // A Tip is the end of a replica's applied log. Its Index is 0 if the node has no replica that may be read.
 type Tip struct {
-	Index, Time uint64
-	Owned       bool
+	Generation, Index, Time uint64
+	Owned                   bool
 	// Leader is 0 if the replica knows of none.
 	Leader cluster.NodeID
 }
@@ -29,8 +30,8 @@ type Records struct {
 type Source interface {
 	// Tips also has the owners among them log the time, if their logs end before until.
 	Tips(shards []uint32, until uint64) ([]Tip, error)
-	// Read serves cursors in order, until it has about maxSize bytes.
-	Read(cursors []longlog.Cursor, maxSize int) ([]longlog.Run, error)
+	// Read is that of the long log.
+	Read(cursors []longlog.Cursor, maxSize int) []longlog.Run
 	// Pin holds a shard's records for as long as use runs. If it can't just now, it does nothing.
 	Pin(shard uint32, use func(Records) error) error
 }
@@ -83,7 +84,9 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	return reply, nil
 }
 
-func (s *serving) hasRoom() bool { return max(s.read, len(s.out.buf)) < s.Room }
+func (s *serving) room() int { return s.Room - max(s.read, len(s.out.buf)) }
+
+func (s *serving) hasRoom() bool { return s.room() > 0 }
 
 // judgeTips starts the runs, and returns those whose logs are to be read.
 func (s *serving) judgeTips() (toRead []int) {
@@ -91,9 +94,11 @@ func (s *serving) judgeTips() (toRead []int) {
 		r, tip := &s.runs[i], &s.tips[i]
 		*r = run{place: s.asks[i].place, status: crowdedOut, owned: tip.Owned, leader: tip.Leader}
 		switch short := tip.Index+1 < r.next; {
+		case tip.Index == 0 || tip.Generation != s.layout.Generation(s.asks[i].shard):
+			r.status = elsewhere
 		case short && tip.Time > s.latest:
 			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
-		case short || tip.Index == 0:
+		case short:
 			r.status = elsewhere
 		case r.next == 0 && r.mode != copying:
 			r.next = tip.Index + 1
@@ -109,44 +114,46 @@ func (s *serving) cursor(i int) longlog.Cursor {
 	return longlog.Cursor{Shard: shard, Generation: s.layout.Generation(shard), Next: r.next, Follows: r.follows}
 }
 
+// soughtAtOnce is for the shards that start at their oldest entry. Finding that takes the disk, and is in vain if they get no room.
+const soughtAtOnce = 16
+
 func (s *serving) readLogs(toRead []int) error {
-	if len(toRead) == 0 {
-		return nil
-	}
-	cursors, anyOldest := make([]longlog.Cursor, len(toRead)), false
-	for n, i := range toRead {
-		if cursors[n] = s.cursor(i); s.runs[i].mode == oldest {
-			cursors[n].Next, anyOldest = 1, true
-		}
-	}
-	if anyOldest {
-		ends, err := s.source.Read(cursors, 0)
-		if err != nil {
-			return err
-		}
-		for n, i := range toRead {
-			if s.runs[i].mode == oldest && ends[n].Status == longlog.Gone {
-				cursors[n].Next = min(ends[n].First, s.runs[i].next)
+	for len(toRead) > 0 {
+		var cursors []longlog.Cursor
+		for sought := 0; len(cursors) < len(toRead) && sought < soughtAtOnce; {
+			i := toRead[len(cursors)]
+			at := s.cursor(i)
+			if s.runs[i].mode == oldest && s.hasRoom() {
+				at.Next, sought = min(s.firstKept(at), at.Next), sought+1
+			} else if s.runs[i].mode == oldest {
+				at.Next = 0
 			}
+			cursors = append(cursors, at)
 		}
-	}
-	logs, err := s.source.Read(cursors, s.Room)
-	if err != nil {
-		return err
-	}
-	s.out.buf = make([]byte, 0, sizeOf(logs))
-	for n, i := range toRead {
-		r, log := &s.runs[i], &logs[n]
-		if from := cursors[n].Next; r.mode == oldest && (len(log.Entries) > 0 || from == r.next) {
-			r.next, r.mode = from, exact
-		}
-		if r.mode != oldest {
+		logs := s.source.Read(cursors, s.room())
+		s.out.buf = slices.Grow(s.out.buf, sizeOf(logs))
+		for n, at := range cursors {
+			i, log := toRead[n], &logs[n]
+			r := &s.runs[i]
+			if r.mode == oldest && (len(log.Entries) > 0 && s.hasRoom() || at.Next == r.next) {
+				r.next, r.mode = at.Next, exact
+			}
+			if r.mode == oldest {
+				continue
+			}
 			if err := s.take(i, log, log.Last); err != nil {
 				return err
 			}
 		}
+		toRead = toRead[len(cursors):]
 	}
 	return nil
+}
+
+// firstKept relies on no log having an entry 1.
+func (s *serving) firstKept(at longlog.Cursor) uint64 {
+	at.Next = 1
+	return s.source.Read([]longlog.Cursor{at}, 1)[0].First
 }
 
 func sizeOf(logs []longlog.Run) (size int) {
@@ -161,12 +168,12 @@ func sizeOf(logs []longlog.Run) (size int) {
 // take adds entries to a run, up to an index.
 func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 	r, start := &s.runs[i], len(s.out.buf)
-	switch log.Status {
-	case longlog.Elsewhere:
+	switch {
+	case log.Status == longlog.Elsewhere || log.Generation != s.tips[i].Generation:
 		r.status = elsewhere
-	case longlog.Rewound:
+	case log.Status == longlog.Rewound:
 		r.status = rewound
-	case longlog.Gone:
+	case log.Status == longlog.Gone:
 		r.status, r.next = gone, log.First
 	}
 	var taken *longlog.Entry
@@ -212,11 +219,7 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		r.next = records.Index + 1
 	}
 	if r.next <= records.Index {
-		logs, err := s.source.Read([]longlog.Cursor{s.cursor(i)}, s.Room)
-		if err == nil {
-			err = s.take(i, &logs[0], records.Index)
-		}
-		if err != nil {
+		if err := s.take(i, &s.source.Read([]longlog.Cursor{s.cursor(i)}, s.room())[0], records.Index); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {
 		}
 		tip, summary := &tips[i], replica.Summary()
 		tip.Index, tip.Time, tip.Owned = summary.Applied.Index, summary.Times.Time, replica.Owns()
+		tip.Generation = summary.Replica.Generation()
 		tip.Leader, _ = replica.Leader()
 		// However often consumers ask, they get a shard to log the time only so often.
 		rested := tip.Time+uint64(timeout.Tick.Microseconds()) < c.now.Cluster
