@@ -44,11 +44,17 @@ var exitStatuses = map[admin.Health]int{admin.Degraded: 2, admin.Unavailable: 3}
 func printStatus(w io.Writer, s admin.Status) {
 	fmt.Fprintf(w, "cluster\t%s, map revision %d\n", s.Cluster, s.Revision)
 	fmt.Fprintf(w, "settings\t%d replicas, window %s, outcomes kept %s\n", s.Replicas, s.Window, s.KeepOutcomes)
+	if s.OwnerZones != "" {
+		fmt.Fprintf(w, "zones\towners keep to %s\n", s.OwnerZones)
+	}
 	if s.Readable > s.Format {
 		fmt.Fprintf(w, "format\t%d; `waybill upgrade finalize` would raise it to %d\n", s.Format, s.Readable)
 	}
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)
 	fmt.Fprintf(w, "shards\t%d: %d owned, %d moving, %d short of a replica\n", s.Shards, s.ShardsOwned, s.ShardsMoving, s.ShardsDegraded)
+	if s.ShardsLent > 0 {
+		fmt.Fprintf(w, "owners\t%d shards are not with their preferred owners\n", s.ShardsLent)
+	}
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
 	if l := s.LongLog; l.Bytes > 0 {
 		fmt.Fprintf(w, "long log\treaches back %v of %s, and takes up to %s a node\n", time.Duration(l.Reach)*time.Second, s.KeepLog, humanize.Bytes(l.Bytes))

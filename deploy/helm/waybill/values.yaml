@@ -11,7 +11,7 @@ zoneLabel: topology.kubernetes.io/zone
 # Before you lower this, take the pods that will go out of the cluster with `waybill node remove`.
 nodesPerZone: 1
 
-# These can't be changed once the cluster is founded.
+# These count only when the cluster is founded. `waybill config` changes replicas and keepOutcomes later.
 shards: 2000
 replicas: 3
 window: 15m

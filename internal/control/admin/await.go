@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,7 +40,9 @@ func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error
 }
 
 // AwaitReady returns when every node is ready, and every shard is served and has all the replicas that there are nodes for.
+// It also waits for as long as shards are passing to their preferred owners, as a new owner can't vouch for its followers at once.
 func (c *Client) AwaitReady(ctx context.Context) error {
+	fewestLent, since := math.MaxInt, time.Now()
 	return c.await(ctx, func() (string, bool, error) {
 		s, err := c.Status(ctx)
 		if s.NodesReady == s.Nodes && s.ShardsOwned < s.Shards {
@@ -47,6 +50,12 @@ func (c *Client) AwaitReady(ctx context.Context) error {
 		}
 		if s.NodesReady == s.Nodes && s.ShardsDegraded > 0 && s.Nodes >= s.Replicas {
 			return fmt.Sprintf("%d of %d shards are short of a replica", s.ShardsDegraded, s.Shards), false, err
+		}
+		if s.NodesReady == s.Nodes && s.ShardsLent > 0 {
+			if s.ShardsLent < fewestLent {
+				fewestLent, since = s.ShardsLent, time.Now()
+			}
+			return fmt.Sprintf("%d of %d shards are passing to their owners", s.ShardsLent, s.Shards), time.Since(since) > transferWait, err
 		}
 		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes), s.NodesReady == s.Nodes, err
 	})

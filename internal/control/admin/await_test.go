@@ -42,3 +42,15 @@ func TestNobodyWaitsForReplicasThatThereAreNoNodesFor(t *testing.T) {
 	defer node.Close()
 	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
 }
+
+// A shard that changes hands looks short of a replica, for as long as a slow machine takes over that.
+func TestReadyNodesAreNotEnoughWhileShardsPassToTheirOwners(t *testing.T) {
+	var lent atomic.Int64
+	lent.Store(3)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 3, NodesReady: 3, Shards: 3, ShardsOwned: 3, ShardsLent: int(lent.Add(-1))})
+	}))
+	defer node.Close()
+	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
+	require.Zero(t, lent.Load())
+}

@@ -37,11 +37,12 @@ type Status struct {
 	// WantMemory has the nodes whose filters and indexes do not fit, with a budget that would do. That too leaves it Healthy, as the cure is a restart.
 	WantMemory map[string]uint64 `json:"want_memory,omitempty"`
 
-	Cluster      string `json:"cluster"`
-	Revision     uint64 `json:"revision"`
-	Replicas     int    `json:"replicas"`
-	Window       string `json:"window"`
-	KeepOutcomes string `json:"keep_outcomes"`
+	Cluster      string        `json:"cluster"`
+	Revision     uint64        `json:"revision"`
+	Replicas     int           `json:"replicas"`
+	Window       string        `json:"window"`
+	KeepOutcomes string        `json:"keep_outcomes"`
+	OwnerZones   cluster.Zones `json:"owner_zones,omitempty"`
 	// Format is in use, and Readable the newest that every node that is up reads.
 	Format   cluster.Format `json:"format"`
 	Readable cluster.Format `json:"readable"`
@@ -59,6 +60,8 @@ type Status struct {
 	ShardsFenced int `json:"shards_fenced,omitempty"`
 	// ShardsMoving have an owner, and have not reached their placement.
 	ShardsMoving int `json:"shards_moving"`
+	// ShardsLent have another owner than the one that they prefer.
+	ShardsLent int `json:"shards_lent"`
 	// ShardsDegraded have an owner, and fewer replicas that count than they should.
 	ShardsDegraded int     `json:"shards_degraded"`
 	Load           float64 `json:"load"`
@@ -109,7 +112,7 @@ func (h *handler) status(r *http.Request) (any, error) {
 func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Status {
 	status := Status{
 		Cluster: state.ID, Revision: state.Revision, Replicas: state.Replicas,
-		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(),
+		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(), OwnerZones: state.OwnerZones,
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
 		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
 		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
@@ -137,6 +140,9 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.FollowUps.Add(shard.FollowUps)
 		if !seen.Placed(i) {
 			status.ShardsMoving++
+		}
+		if shard.Owner != state.Placements[i].Nodes[0] {
+			status.ShardsLent++
 		}
 		if seen.Holders(i) < state.Replicas {
 			status.ShardsDegraded++

@@ -111,9 +111,9 @@ func (t *transfer) isTimeToYield(ticksLed int) bool {
 	} else if !hasTurn(quick) {
 		return false
 	}
-	// The survivors of a failover share its shards out quickly.
+	// The survivors of a failover share its shards out quickly. Nor is there a reason to wait with a shard that nobody has used.
 	home := t.target().Nodes
-	return len(home) == 0 || t.heir() != home[0] || hasTurn(timeout.Return(t.env.Map.Shards))
+	return t.ownership.load == 0 || len(home) == 0 || t.heir() != home[0] || hasTurn(timeout.Return(t.env.Map.Shards))
 }
 
 func (t *transfer) canTakeOver(m membership.Member) bool {

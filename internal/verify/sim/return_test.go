@@ -20,7 +20,11 @@ func TestANodeThatWasCutOffGetsItsShardsGraduallyOnceItHasCaughtUp(t *testing.T)
 		owned := func() int { return len(away.process.core.Report().Owned) }
 		share := owned()
 		s.isolate(away, 25*time.Second)
-		s.runFor(24 * time.Second)
+		s.runFor(20 * time.Second)
+		for _, key := range s.keys[:shape.shards] {
+			s.submit(witness, recordRequest(key), nil, nil)
+		}
+		s.runFor(4 * time.Second)
 		// What it lacks takes one owner so long to read.
 		witness.workDelay = 5 * time.Second
 		s.runFor(5 * time.Second)

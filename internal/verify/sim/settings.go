@@ -50,11 +50,13 @@ func (s *shape) zoneOf(node cluster.NodeID) string {
 }
 
 func (w *world) changeSetting() {
-	switch layout := w.layout(); w.dice.IntN(5) {
+	switch layout := w.layout(); w.dice.IntN(6) {
 	case 0:
 		w.configure("owner-zones", pick(w.dice, layout.Nodes...).Zone+","+pick(w.dice, layout.Nodes...).Zone)
 	case 1, 2:
 		w.configure("replicas", fmt.Sprint(max(w.shape.replicas, min(pick(w.dice, 3, 3, 4, 5, 5), len(layout.Nodes)))))
+	case 3:
+		w.configure("keep-log", pick(w.dice, "0s", "3s", "1h"))
 	default:
 		w.configure("keep-outcomes", fmt.Sprint(w.shape.window*pick[time.Duration](w.dice, 1, 2, 4, 100)))
 		w.configure("keep-log", fmt.Sprint(w.layout().KeepOutcomes))
