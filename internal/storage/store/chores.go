@@ -74,7 +74,7 @@ func (v *survey) due(c *cell) (newer []*segment, all bool) {
 		}
 	}
 	newer = v.outgrown(free)
-	large := totalWeight(newer) >= max(v.sizes.fullCell()/3, v.sizes.bottomSegment())
+	large := totalWeight(newer) >= v.sizes.bottomSegment()
 	if len(free) < len(c.segments) {
 		if large {
 			return nil, false
@@ -126,7 +126,7 @@ func (v *survey) addCell(c *cell) {
 	}
 	if c.segments[0].level == bottomLevel {
 		if v.mustSplit(c) || !slices.ContainsFunc(v.landings, c.overlaps) {
-			v.add(c.segments, bottomLevel, v.sizes.bottomSegment())
+			v.add(c.segments, bottomLevel, evenly(totalWeight(c.segments), v.sizes.bottomSegment()))
 		}
 		return
 	}
@@ -136,7 +136,7 @@ func (v *survey) addCell(c *cell) {
 	}
 	inputs := c.segments[:count]
 	if level := v.below(c); level < bottomLevel {
-		v.add(inputs, level, min(max(weight/v.sizes.spread, v.sizes.segment/8), v.sizes.segment))
+		v.add(inputs, level, v.sizes.bottomSegment())
 		return
 	}
 	v.landings = append(v.landings, c.span)
@@ -145,42 +145,52 @@ func (v *survey) addCell(c *cell) {
 	}
 }
 
+// evenly returns the weight of each part, if a whole is split into equal ones of at least some weight.
+func evenly(whole, least int) int { return whole/max(whole/least, 1) + 1 }
+
 func (v *survey) mustSplit(c *cell) bool {
 	_, all := v.due(c)
 	return all && v.excess(c) >= overfull
 }
 
-// below returns the level that a cell is merged into: the next that has anything under it, or a level
-// before that, if it would otherwise be spread too thinly. That is how the tree gets deeper.
-func (v *survey) below(c *cell) int {
-	next := c.segments[0].level + 1
-	for level := next; level <= bottomLevel; level++ {
-		if cells := len(v.levels[level].within(c.span)); cells > 2*v.sizes.spread {
-			return next
-		} else if cells > 0 {
-			return level
+// below returns the level that a cell is merged into. That is the lowest over which it would not
+// be spread too thinly, unless a higher one has something under it. So the tree grows from the bottom up.
+func (v *survey) below(c *cell) (level int) {
+	under := len(v.levels[bottomLevel].within(c.span))
+	for level = c.segments[0].level + 1; level < bottomLevel; level++ {
+		if under > 2*v.sizes.spread*v.sizes.width(level+1) || len(v.levels[level].within(c.span)) > 0 {
+			break
 		}
 	}
-	return bottomLevel
+	return level
 }
 
 // planJoins merges runs of bottom cells that have shrunk, or were always small.
 func (v *survey) planJoins() {
-	var run []*segment
-	weight, cells := 0, 0
-	for _, c := range v.levels[bottomLevel] {
-		if weight += totalWeight(c.segments); weight > v.sizes.segment || slices.ContainsFunc(c.segments, (*segment).taken) {
-			run, weight, cells = run[:0], 0, 0
-			continue
-		}
-		if run, cells = append(run, c.segments...), cells+1; cells >= v.sizes.spread {
-			all := hull(run)
-			if !slices.ContainsFunc(v.landings, all.overlaps) && !anyBetween(v.live.staged, all.start.slot, all.end.slot) {
-				sortByAge(run)
-				v.add(run, bottomLevel, 0)
+	for rest := v.levels[bottomLevel]; len(rest) > 1; {
+		count, total, heaviest, capped := 0, 0, 0, false
+		for ; count < len(rest) && !slices.ContainsFunc(rest[count].segments, (*segment).taken); count++ {
+			weight := totalWeight(rest[count].segments)
+			if capped = total+weight > v.sizes.bottomSegment(); capped {
+				break
 			}
-			run, weight, cells = nil, 0, 0
+			total, heaviest = total+weight, max(heaviest, weight)
 		}
+		if capped && count > 1 && total >= 2*heaviest || count > 1 && total >= v.sizes.spread*heaviest {
+			v.addJoin(rest[:count])
+		}
+		rest = rest[max(count, 1):]
+	}
+}
+
+func (v *survey) addJoin(cells level) {
+	var run []*segment
+	for _, c := range cells {
+		run = append(run, c.segments...)
+	}
+	if all := hull(run); !slices.ContainsFunc(v.landings, all.overlaps) && !anyBetween(v.live.staged, all.start.slot, all.end.slot) {
+		sortByAge(run)
+		v.add(run, bottomLevel, totalWeight(run)+1)
 	}
 }
 

@@ -1,12 +1,14 @@
 package store
 
+import "slices"
+
 // These chores get room back.
 
 const (
 	// enoughVacated bounds the cost of getting a byte back from shards that have left, at the copying of nine others.
 	enoughVacated = 0.1
-	// Erased records may take one part in so many of the store. A cell is then merged when it is about a third garbage.
-	erasedShare = 6
+	// Erased records may take one part in so many of the store. The less that is, the more often the live ones are copied.
+	erasedShare = 4
 )
 
 func (v *survey) planGarbage(all []*segment) {
@@ -46,31 +48,49 @@ func (v *survey) planExpiredRecords() {
 	}
 }
 
-// planErased takes erasures down to what they erase, from the cell that has the most.
+// planErased takes erasures down to what they erase, at the pace at which they come. So the disk's use stays level.
 // Each counts for a record of the usual size, as nothing has read the one that it erases.
 func (v *survey) planErased() {
-	var fullest *cell
-	var all, bottom census
-	most := 0
+	var upper, bottom erasures
+	var all, settled census
 	for level, cells := range v.levels {
 		for _, c := range cells {
-			erasures, taken := 0, false
+			count, weight := 0, 0
 			for _, s := range c.segments {
-				erasures, taken = erasures+s.erasures, taken || s.taken()
-				if all.size, all.items = all.size+s.size, all.items+s.items-s.erasures; level == bottomLevel && s == c.segments[0] {
-					bottom.size, bottom.items = bottom.size+s.size, bottom.items+s.items
-				}
+				count, weight = count+s.erasures, weight+s.weight()
+				all.size, all.items = all.size+s.size, all.items+s.items-s.erasures
 			}
-			if !taken {
-				if all.erasures += erasures; erasures > most {
-					fullest, most = c, erasures
-				}
+			if level < bottomLevel {
+				upper.add(c, count, float64(count))
+				continue
 			}
+			bottom.add(c, count, float64(count)/float64(weight+v.sizes.segment))
+			settled.size, settled.items = settled.size+c.segments[0].size, settled.items+c.segments[0].items
 		}
 	}
-	garbage := all.erasures * max(all.size/max(all.items, 1), bottom.size/max(bottom.items, 1))
+	garbage := (upper.count + bottom.count) * max(all.size/max(all.items, 1), settled.size/max(settled.items, 1))
 	if allowed := all.size/erasedShare + v.sizes.minSegment; garbage > allowed {
 		v.urgency = max(v.urgency, maxUrgency*(garbage-allowed)/allowed)
-		v.addCell(fullest)
+		// Usually the upper cells fill soon enough by themselves.
+		if upper.count > bottom.count {
+			v.addCell(upper.best)
+		} else {
+			v.addCell(bottom.best)
+		}
+	}
+}
+
+// erasures counts those in some cells that no chore has taken, and finds the cell that is most worth merging.
+type erasures struct {
+	count int
+	best  *cell
+	worth float64
+}
+
+func (e *erasures) add(c *cell, count int, worth float64) {
+	if count > 0 && !slices.ContainsFunc(c.segments, (*segment).taken) {
+		if e.count += count; worth > e.worth {
+			e.best, e.worth = c, worth
+		}
 	}
 }

@@ -26,8 +26,8 @@ type carrier struct {
 	// lengths has each parcel's events. Those below oldest are erased.
 	lengths []uint64
 	oldest  int
-	// merged is the weight that all chores have read, and heaviest that of the largest.
-	writes, merged, heaviest int
+	// heaviest is the weight of the largest chore.
+	heaviest int
 }
 
 func newCarrier(t *testing.T, shards int, scattered bool) *carrier {
@@ -52,7 +52,6 @@ func (c *carrier) apply(parcel int, w entry.Write) {
 	shard, key := c.place(parcel)
 	w.Key = []byte(key)
 	c.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
-	c.writes++
 }
 
 func scanText(parcel int, position uint64) string {
@@ -82,13 +81,18 @@ func (c *carrier) deadline(parcel int) uint64 { return uint64(parcel/2) + 100*c.
 
 func (c *carrier) save() {
 	require.NoError(c.t, c.BeginCheckpoint(state.Checkpoint{})())
+	c.heaviest = max(c.heaviest, doAllChores(c.t, c.Store))
+}
+
+// doAllChores returns the weight of the largest.
+func doAllChores(t testing.TB, s *Store) (heaviest int) {
 	for {
-		chore, err := c.takeChore()
-		if require.NoError(c.t, err); chore == nil {
-			return
+		chore, err := s.takeChore()
+		if require.NoError(t, err); chore == nil {
+			return heaviest
 		}
-		c.merged, c.heaviest = c.merged+totalWeight(chore.inputs), max(c.heaviest, totalWeight(chore.inputs))
-		require.NoError(c.t, c.do(c.t.Context(), chore))
+		heaviest = max(heaviest, totalWeight(chore.inputs))
+		require.NoError(t, s.do(t.Context(), chore))
 	}
 }
 
@@ -130,7 +134,6 @@ func TestNoMergeGrowsWithTheStore(t *testing.T) {
 		parcels := 20_000 / thinning
 		c.run(parcels, parcels)
 		all, deepest := c.view.all(), c.check()
-		t.Log(len(all), totalWeight(all)/c.sizes.segment, deepest, c.heaviest/c.sizes.segment, c.merged/c.writes)
 		require.Less(t, c.heaviest, 3*c.sizes.fullCell())
 		require.Less(t, deepest, 6*c.sizes.spread)
 		require.Less(t, len(all), 4*totalWeight(all)/c.sizes.segment, "the files are too many")
@@ -158,7 +161,6 @@ func TestTheDiskIsLevelIfParcelsExpireAsTheyArrive(t *testing.T) {
 		c.save()
 		c.check()
 		purged := totalWeight(c.view.all())
-		t.Log(sizes, purged, len(c.view.all()), c.merged/c.writes)
 		require.Less(t, slices.Max(sizes), slices.Min(sizes)*4/3)
 		require.Less(t, slices.Max(sizes), 2*purged)
 		require.Less(t, c.heaviest, 3*c.sizes.fullCell())

@@ -49,7 +49,18 @@ func sizesFor(stageMemory int64) *sizes {
 }
 
 // bottomSegment is the weight of the segments that a cell on the bottom level is split into.
-func (s *sizes) bottomSegment() int { return 2 * s.segment }
+func (s *sizes) bottomSegment() int { return max(s.fullCell()/3, s.segment) }
 
 // fullCell is the weight at which a cell is merged.
 func (s *sizes) fullCell() int { return s.spread * s.segment }
+
+// width is how many bottom cells a new cell of a level lies over, at most. The lowest have room to grow by a third.
+func (s *sizes) width(level int) int {
+	switch level {
+	case bottomLevel:
+		return 1
+	case bottomLevel - 1:
+		return 3 * s.spread / 2
+	}
+	return s.spread * s.width(level+1)
+}

@@ -51,6 +51,8 @@ func (r *rewrite) newRowWriter() *rowWriter {
 		if w.borders.staged = r.live.staged; len(w.borders.cells) == 0 || r.inputs[0].level == oldLevel {
 			w.asOldest()
 		}
+	} else {
+		w.borders.under, w.borders.width = r.levels[bottomLevel].within(r.span), r.sizes.width(r.level)
 	}
 	return w
 }

@@ -45,7 +45,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-merge-passes-a-level", breaks: TrueStore,
 		file: "storage/store/chores.go",
-		old:  "} else if cells > 0 {", new: "} else if cells > 0 && level == bottomLevel {",
+		old:  " || len(v.levels[level].within(c.span)) > 0", new: "",
 	},
 	{
 		name: "store-keeps-an-old-deadline", breaks: TrueStore,
