@@ -61,9 +61,8 @@ func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
 func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }
 
 var (
-	errMostSearch = cluster.TakesTraffic.Because("checking the store for damage, as most nodes are")
-	errHalted     = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
-	errStuck      = errors.New("this node is stuck, and takes no part")
+	errHalted = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
+	errStuck  = errors.New("this node is stuck, and takes no part")
 )
 
 // Ready returns nil if the node is cluster.Ready, and otherwise the gravest reason why not.
@@ -83,8 +82,6 @@ func (n *Node) Ready() error {
 		return errMissed
 	case err == nil:
 		return n.catalog.Ready()
-	case n.searchExcused.Load():
-		return errMostSearch
 	}
 	return err
 }

@@ -175,7 +175,8 @@ func (n *Node) collectStore(m metricSink) {
 	m.gauge("store_event_bytes", "Disk space of histories.", stored.EventBytes)
 	m.gauge("store_completion_record_bytes", "Disk space of completion records.", stored.RecordBytes)
 	m.gauge("store_buffered_bytes", "Applied entries that await a checkpoint.", stored.BufferedBytes)
-	m.gauge("store_compaction_debt_bytes", "What compactions have yet to rewrite.", stored.CompactionDebt)
+	m.gauge("store_compaction_debt_bytes", "What the merges that are due have to rewrite.", stored.CompactionDebt)
+	m.gauge("store_late_to_erase_bytes", "Files that may hold records erased over erase-within ago.", n.store.LateToPurge())
 	m.gauge("store_unchecked_bytes", "What the search for damage, at each start and daily, has yet to read.", stored.UncheckedBytes)
 }
 

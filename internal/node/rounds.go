@@ -13,7 +13,7 @@ import (
 
 var (
 	errNoCluster = errors.New("looking for the cluster")
-	errChecking  = errors.New("checking the store for damage")
+	errChecking  = cluster.TakesTraffic.Because("checking the store for damage")
 	errDisplaced = errors.New("the map has a node of this name at another address")
 	errOtherMap  = errors.New("the map does not follow from the one that this node started with")
 	errStopped   = errors.New("the node has stopped")
@@ -84,7 +84,7 @@ func (n *Node) publishStatus() {
 	was := *n.status.Load()
 	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
 	if is.ready == nil && !n.store.Checked() {
-		// Whoever waits for this node may take another away next.
+		// Whoever waits for this node may take another away next. A load balancer need not wait, as this may take hours.
 		is.ready = errChecking
 	} else if is.ready == cluster.ErrRetired && !n.catalog.Map().Retired {
 		// The core can't tell the two apart, but a restore takes that for proof that this node will serve no more.
@@ -133,6 +133,7 @@ func (n *Node) layout() *cluster.Map {
 func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 	self, _ := opened.NodeNamed(n.config.Catalog.Name)
 	for last := opened; ; {
+		n.store.PurgeWithin(last.PurgeTimes())
 		select {
 		case <-n.catalog.Changed():
 			layout := n.layout()

@@ -18,7 +18,7 @@ func sixNodes() *Map {
 func TestASettingReadsBackAsItCanBeSet(t *testing.T) {
 	for _, c := range [][3]string{
 		{"owner-zones", "b, a,b", "a,b"}, {"owner-zones", "all", "all"}, {"replicas", "5", "5"},
-		{"keep-outcomes", "12030m", "200h30m"}, {"keep-log", "72h0m0s", "72h"}, {"erase-within", "168h1s", "168h0m1s"},
+		{"keep-outcomes", "12030m", "200h30m"}, {"keep-log", "72h0m0s", "72h"}, {"erase-within", "253h1s", "253h0m1s"},
 		{"copy-rate", "100MB/s", "100MB"}, {"copy-rate", "1GiB", "1GiB"}, {"copy-rate", "1234567", "1234567B"}, {"copy-rate", "unlimited", "unlimited"},
 	} {
 		m := sixNodes()
@@ -38,7 +38,7 @@ func TestABadSettingChangesNothing(t *testing.T) {
 		{"replicas", "6", "add nodes"}, {"replicas", "0", "from 1"}, {"replicas", "2", "--keep-less"},
 		{"keep-outcomes", "3d", "such as 72h"}, {"keep-outcomes", "-1h", "such as 72h"}, {"keep-outcomes", "72h", "--keep-less"},
 		{"keep-log", "47h", "--keep-less"}, {"copy-rate", "100", "such as 100MB"},
-		{"erase-within", "167h", "can't be less"}, {"erase-within", "0s", "more than"},
+		{"erase-within", "252h", "can't be less than 252h2m"}, {"erase-within", "0s", "more than"},
 	} {
 		m := sixNodes()
 		require.ErrorContains(t, m.Configure(c[0], c[1], false), c[2])
@@ -50,9 +50,9 @@ func TestABadSettingChangesNothing(t *testing.T) {
 func TestErasureFollowsWhatIsKeptUnlessItWasChosen(t *testing.T) {
 	m := sixNodes()
 	require.NoError(t, m.Configure("keep-log", "1000h", false))
-	require.Equal(t, 1000*time.Hour, m.EraseWithin())
-	require.NoError(t, m.Configure("erase-within", "1000h", false))
-	require.ErrorContains(t, m.Configure("keep-outcomes", "1001h", false), "erase-within (1000h)")
+	require.Equal(t, 1500*time.Hour+2*time.Minute, m.EraseWithin())
+	require.NoError(t, m.Configure("erase-within", "1501h", false))
+	require.ErrorContains(t, m.Configure("keep-outcomes", "1001h", false), "erase-within (1501h)")
 }
 
 func TestMoreReplicasAskMoreOnlyOfLaterGenerations(t *testing.T) {

@@ -53,7 +53,7 @@ var Options = []Option{
 		getCopyRate, setCopyRate,
 	},
 	{
-		"erase-within", "the `time` after which an erased record is in no file; at least keep-outcomes and keep-log",
+		"erase-within", "the `time` after which an erased record is in no file; at least 1.5 times keep-outcomes and keep-log, plus 2m",
 		func(s *Settings) string { return Spell(s.EraseWithin()) }, setErasure,
 	},
 }

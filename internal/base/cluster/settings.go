@@ -38,18 +38,29 @@ func DefaultSettings() Settings {
 // defaultErasure is the month that privacy laws commonly allow.
 const defaultErasure = 30 * 24 * time.Hour
 
-// EraseWithin is how soon an erased record's text is gone from all files. It is never less than outcomes and the log are kept.
+// EraseWithin is how soon an erased record's text is gone from all files.
 func (s Settings) EraseWithin() time.Duration {
-	return max(cmp.Or(s.ChosenErasure, defaultErasure), s.longestKept())
+	return max(cmp.Or(s.ChosenErasure, defaultErasure), s.soonestErasure())
 }
 
 func (s Settings) longestKept() time.Duration { return max(s.Window, s.KeepOutcomes, s.KeepLog) }
 
+// soonestErasure leaves time to give outcomes and the log up, even on an idle node, and then to rewrite their files.
+func (s Settings) soonestErasure() time.Duration { return s.longestKept() + s.longestKept()/2 + 2*time.Minute }
+
+// PurgeTimes returns how much of EraseWithin is left to a store, once a checkpoint has saved an erasure, or has given outcomes up.
+func (s Settings) PurgeTimes() (records, outcomes time.Duration) {
+	records = s.EraseWithin() - time.Minute
+	// Outcomes outlast their time by two fifteenths of the window, and in an idle shard by an eighth of that time too.
+	kept := max(s.Window, s.KeepOutcomes)
+	return records, records - kept - kept/3
+}
+
 // Check refuses settings that contradict each other.
 func (s Settings) Check() error {
-	if s.ChosenErasure != 0 && s.ChosenErasure < s.longestKept() {
-		return fmt.Errorf("erase-within (%v) can't be less than keep-outcomes (%v), keep-log (%v) or the window (%v)",
-			Spell(s.ChosenErasure), Spell(s.KeepOutcomes), Spell(s.KeepLog), Spell(s.Window))
+	if s.ChosenErasure != 0 && s.ChosenErasure < s.soonestErasure() {
+		return fmt.Errorf("erase-within (%v) can't be less than %v: one and a half times the longest of keep-outcomes (%v), keep-log (%v) and the window (%v), plus 2m",
+			Spell(s.ChosenErasure), Spell(s.soonestErasure()), Spell(s.KeepOutcomes), Spell(s.KeepLog), Spell(s.Window))
 	}
 	return nil
 }

@@ -7,8 +7,8 @@ import "slices"
 const (
 	// enoughVacated bounds the cost of getting a byte back from shards that have left, at the copying of nine others.
 	enoughVacated = 0.1
-	// Erased records may take one part in so many of the store. The less that is, the more often the live ones are copied.
-	erasedShare = 4
+	// The store may hold one erased record for so many live ones. The fewer it holds, the more often those are copied.
+	livePerErased = 3
 )
 
 func (v *survey) planGarbage(all []*segment) {
@@ -49,28 +49,26 @@ func (v *survey) planExpiredRecords() {
 }
 
 // planErased takes erasures down to what they erase, at the pace at which they come. So the disk's use stays level.
-// Each counts for a record of the usual size, as nothing has read the one that it erases.
 func (v *survey) planErased() {
 	var upper, bottom erasures
-	var all, settled census
+	// The oldest segment of a bottom cell has the records that were live when it was last merged.
+	live := v.sizes.minSegment / itemWeight
 	for level, cells := range v.levels {
 		for _, c := range cells {
 			count, weight := 0, 0
 			for _, s := range c.segments {
 				count, weight = count+s.erasures, weight+s.weight()
-				all.size, all.items = all.size+s.size, all.items+s.items-s.erasures
 			}
 			if level < bottomLevel {
 				upper.add(c, count, float64(count))
 				continue
 			}
 			bottom.add(c, count, float64(count)/float64(weight+v.sizes.segment))
-			settled.size, settled.items = settled.size+c.segments[0].size, settled.items+c.segments[0].items
+			live += c.segments[0].items
 		}
 	}
-	garbage := (upper.count + bottom.count) * max(all.size/max(all.items, 1), settled.size/max(settled.items, 1))
-	if allowed := all.size/erasedShare + v.sizes.minSegment; garbage > allowed {
-		v.urgency = max(v.urgency, maxUrgency*(garbage-allowed)/allowed)
+	if excess := livePerErased*(upper.count+bottom.count) - live; excess > 0 {
+		v.urgency = max(v.urgency, min(maxUrgency*excess/(live+v.sizes.fullCell()/itemWeight), maxUrgency-1))
 		// Usually the upper cells fill soon enough by themselves.
 		if upper.count > bottom.count {
 			v.addCell(upper.best)

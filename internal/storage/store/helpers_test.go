@@ -109,7 +109,7 @@ func tidyFully(t testingT, s *Store) {
 // purgeFully also purges all that is tainted, however lately.
 func purgeFully(t testingT, s *Store) {
 	t.Helper()
-	s.PurgeWithin(0)
+	s.PurgeWithin(0, 0)
 	tidyFully(t, s)
 }
 

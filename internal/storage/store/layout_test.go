@@ -118,6 +118,14 @@ func (c *carrier) check() (deepest int) {
 	return deepest
 }
 
+// totalSize is before compression, which would flatter the bottom level.
+func totalSize(segments []*segment) (size int) {
+	for _, s := range segments {
+		size += s.size
+	}
+	return size
+}
+
 func eachCarrier(t *testing.T, test func(*testing.T, *carrier)) {
 	for _, shards := range []int{1, 50} {
 		for _, scattered := range []bool{false, true} {
@@ -154,13 +162,13 @@ func TestTheDiskIsLevelIfParcelsExpireAsTheyArrive(t *testing.T) {
 		var sizes []int
 		for range 2 * steps {
 			c.run(kept/steps, kept)
-			sizes = append(sizes, totalWeight(c.view.all()))
+			sizes = append(sizes, totalSize(c.view.all()))
 		}
 		c.check()
 		c.simulation.FanIn = 2
 		c.save()
 		c.check()
-		purged := totalWeight(c.view.all())
+		purged := totalSize(c.view.all())
 		require.Less(t, slices.Max(sizes), slices.Min(sizes)*4/3)
 		require.Less(t, slices.Max(sizes), 2*purged)
 		require.Less(t, c.heaviest, 3*c.sizes.fullCell())

@@ -30,21 +30,45 @@ func firstTainted(segments []*segment) (at uint64) {
 	return at
 }
 
-// grace is how long a taint may wait, in the units of now. The longer it is, the more erasures share each
-// rewrite. It leaves half of the time allowed for the work, which may be to rewrite the whole store.
-func (s *Store) grace(all []*segment) (grace, allowed uint64) {
-	if s.simulation != nil {
-		return uint64(s.simulation.FanIn - 2), 0
-	}
-	grace = uint64(totalWeight(all)) * 1000 / cheapPurge
-	if allowed = uint64(s.purgeWithin.Load()); allowed > 0 {
-		grace = min(grace, allowed/2)
-	}
-	return grace, allowed
+// A deadline says when taints are overdue, in the units of Store.now.
+type deadline struct {
+	now uint64
+	// grace is how long one may wait. The longer it is, the more erasures share each rewrite.
+	grace uint64
+	// allowed is when its bytes must be gone, or 0 if there is no limit.
+	allowed uint64
 }
 
-// PurgeWithin sets how soon bytes must leave the disk, once a checkpoint or a Replace has given them up.
-func (s *Store) PurgeWithin(limit time.Duration) { s.purgeWithin.Store(max(limit.Milliseconds(), 1)) }
+// deadline leaves half of the time allowed for the work, which may be to rewrite the whole store.
+func (s *Store) deadline(all []*segment, allowed int64) deadline {
+	d := deadline{now: s.now(), grace: uint64(totalWeight(all)) * 1000 / cheapPurge, allowed: uint64(allowed)}
+	if s.simulation != nil {
+		d.grace = uint64(s.simulation.FanIn - 2)
+	} else if allowed > 0 {
+		d.grace = min(d.grace, d.allowed/2)
+	}
+	return d
+}
+
+// overdue is true of a taint from the future too. The clock was then set back, and its age is not known.
+func (d deadline) overdue(taintedAt uint64) bool { return taintedAt != 0 && d.now-taintedAt >= d.grace }
+
+// urgency rises from the half of the time allowed to three quarters.
+func (d deadline) urgency(taintedAt uint64) int {
+	if d.allowed == 0 {
+		return 0
+	}
+	return int(4*maxUrgency*min(d.now-taintedAt, d.allowed)/d.allowed) - 2*maxUrgency
+}
+
+// PurgeWithin sets how soon records and completion records must leave the disk, once a checkpoint or a Replace has given them up.
+func (s *Store) PurgeWithin(records, completions time.Duration) {
+	s.purgeRows.Store(max(records.Milliseconds(), 1))
+	s.purgeRecords.Store(max(completions.Milliseconds(), 1))
+}
+
+// LateToPurge returns the size of the segments that should have been purged by now.
+func (s *Store) LateToPurge() uint64 { return s.purgeLate.Load() }
 
 // taint notes which segments may have bytes of vacated slots, or expired completion records. The caller holds s.writing.
 func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
@@ -67,16 +91,23 @@ func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
 
 // planPurge adds the chores for overdue taints. When there are none, it clears the manifest of what they replaced.
 func (s *Store) planPurge(v *survey, all []*segment) error {
-	now := s.now()
-	grace, allowed := s.grace(all)
-	// A taint from the future means that the clock was set back, and then its age is not known.
-	overdue := func(taintedAt uint64) bool { return taintedAt != 0 && now-taintedAt >= grace }
-	due := those(all, func(in *segment) bool { return overdue(in.taintedAt) })
-	if len(due) > 0 && allowed > 0 {
-		// It hurries more and more from the half of the time allowed to three quarters.
-		age := min(now-firstTainted(due), allowed)
-		v.urgency = max(v.urgency, int(4*maxUrgency*age/allowed)-2*maxUrgency)
+	rows, records := s.deadline(all, s.purgeRows.Load()), s.deadline(all, s.purgeRecords.Load())
+	var due []*segment
+	var late uint64
+	for _, in := range all {
+		d := rows
+		if in.level == recordsLevel {
+			d = records
+		}
+		if !d.overdue(in.taintedAt) {
+			continue
+		}
+		due, v.urgency = append(due, in), max(v.urgency, d.urgency(in.taintedAt))
+		if d.allowed > 0 && d.now > in.taintedAt+d.allowed {
+			late += uint64(in.size)
+		}
 	}
+	s.purgeLate.Store(late)
 	first := len(v.chores)
 	for _, in := range due {
 		if in.cuts == 0 && in.old == nil {
@@ -86,7 +117,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	// Cuts can't be dropped above records that are not converted yet.
 	for level := 0; len(due) > 0 && v.old == nil && level <= bottomLevel; level++ {
 		for _, c := range v.levels[level] {
-			if slices.ContainsFunc(c.segments, func(in *segment) bool { return in.cuts > 0 && overdue(in.taintedAt) }) {
+			if slices.ContainsFunc(c.segments, func(in *segment) bool { return in.cuts > 0 && rows.overdue(in.taintedAt) }) {
 				v.addCell(c)
 			}
 		}
@@ -96,7 +127,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	}
 	// A purge that never pauses must not keep the manifest waiting, nor have it written after each step.
 	m := &s.manifest
-	if overdue(m.taintedAt) && (len(due) == 0 || now-m.writtenAt >= grace/4) {
+	if rows.overdue(m.taintedAt) && (len(due) == 0 || rows.now-m.writtenAt >= rows.grace/4) {
 		return s.writeManifest(s.view)
 	}
 	return nil

@@ -77,8 +77,9 @@ type Store struct {
 
 	// lastNumber was given to a table, or as an id or a rank.
 	lastNumber atomic.Uint64
-	// purgeWithin is in milliseconds, or 0 if there is no limit.
-	purgeWithin atomic.Int64
+	// These are the limits of PurgeWithin in milliseconds, or 0 if there are none.
+	purgeRows, purgeRecords atomic.Int64
+	purgeLate               atomic.Uint64
 	// urgency is that of the last survey, and debt the weight of its chores.
 	urgency atomic.Int32
 	debt    atomic.Uint64

@@ -1,0 +1,77 @@
+package test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// filesWith returns every file under a folder that has one of some texts.
+func filesWith(t *testing.T, dir string, texts ...string) (found []string) {
+	err := filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || !file.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(data, []byte(text)) }) {
+			found = append(found, strings.TrimPrefix(path, dir))
+		}
+		return err
+	})
+	if os.IsNotExist(err) {
+		return filesWith(t, dir, texts...) // A file was rewritten under our eyes, and its successor may have a text.
+	}
+	require.NoError(t, err)
+	return found
+}
+
+// Nothing is written after the erasures, so only the passing of time can clear the logs and the outcomes.
+func TestAnErasedRecordIsInNoFileAfterEraseWithin(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	const kept, eraseWithin = 15 * time.Second, 143 * time.Second
+	c := start(t, devcluster.Config{
+		Nodes: 3, Shards: 2, Window: kept, KeepOutcomes: kept,
+		Flags: []string{"--keep-log", kept.String(), "--erase-within", eraseWithin.String()},
+	})
+	node := c.Nodes()[0]
+	seq, all := uint64(0), filepath.Dir(node.Dir)
+	apply := func(key string, ops ...op) {
+		seq = max(seq+1, c.now(node))
+		answer := c.write(node, write{Client: "hub", Seq: seq, Key: key, Ops: ops})
+		require.Equal(t, "APPLIED", answer.Outcome, answer.Reason)
+	}
+	expired, deleted, address, note, stays := rand.Text(), rand.Text(), rand.Text(), rand.Text(), rand.Text()
+	apply("parcel/stays", event(stays))
+	for _, key := range []string{expired, deleted} {
+		apply(key, op{"set": {"field": "address", "to": address}}, event(note))
+	}
+	// Each node has the address with the records, and with the outcomes.
+	require.Eventually(t, func() bool {
+		return len(slices.DeleteFunc(filesWith(t, all, address), func(path string) bool { return filepath.Ext(path) != ".table" })) >= 2*len(c.Nodes())
+	}, patience, time.Second)
+
+	apply(expired, expire(1))
+	apply(deleted, op{"delete": {"field": "address"}}, op{"delete": {"field": "history"}})
+	erased := time.Now()
+	c.Nodes()[1].Kill()
+	c.restart(c.Nodes()[1])
+	for left := []string{""}; len(left) > 0; left = filesWith(t, all, expired, deleted, address, note) {
+		require.Less(t, time.Since(erased), eraseWithin, "it is still in %v", left)
+		time.Sleep(3 * time.Second)
+	}
+	t.Log("it was gone after", time.Since(erased))
+	for _, node := range c.Nodes() {
+		require.NotEmpty(t, filesWith(t, node.Dir, stays))
+	}
+}
