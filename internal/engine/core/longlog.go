@@ -83,7 +83,7 @@ func (c *Core) StageLog(summary shard.Summary, data state.Staged, r io.Reader) (
 
 // parts returns what the store and the long log each have to swap.
 func (r *replacement) parts() (state.Replacement, longlog.Replacement) {
-	swap := state.Replacement{Summary: r.summary.Encode(), Data: r.data, Purge: r.purge}
+	swap := state.Replacement{Summary: r.summary.Encode(), Data: r.data}
 	logSwap := longlog.Replacement{Replica: inLongLog(&r.summary)}
 	if both, ok := r.data.(withLog); ok {
 		swap.Data, logSwap.Copy = both.Staged, both.log

@@ -20,8 +20,6 @@ type replacement struct {
 	doubt shard.Doubt
 	// relapses is the node's count by then.
 	relapses uint64
-	// purge is set if the state that is replaced may hold records that expire.
-	purge bool
 	// founds is set for the first replica of a generation.
 	founds bool
 }
@@ -119,7 +117,6 @@ func (c *Core) accept(r *replacement) bool {
 		return false
 	}
 	if s.replica != nil {
-		r.purge = r.summary.Expiring || s.replica.Summary().Expiring
 		s.stop()
 	}
 	return true

@@ -40,7 +40,7 @@ func (o *Owner) eraseIfExpired(h *head) {
 func (o *Owner) erase(h *head, effect *record.Effect, change []byte) {
 	var w entry.Write
 	o.change(h, effect, &w)
-	o.add(&entry.Write{Key: h.key, Moved: w.Moved, Change: change})
+	o.add(&entry.Write{Key: h.key, Change: change})
 }
 
 // patrolDeadlines erases the expired records that nobody asks for.

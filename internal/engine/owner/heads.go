@@ -135,7 +135,7 @@ func (o *Owner) appliedHead(h *head) []byte {
 // change gives a head an effect, or an erasure's, in the open entry. It gives w what to log:
 // the patch only if the head is large, since a store reads a whole head from one place.
 func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
-	open, was := o.open(), record.ExpiresAt(h.latest)
+	open := o.open()
 	c := change{id: h.id, creates: len(h.latest) == 0, hasEvents: len(effect.Events) > 0}
 	if effect.Ended != nil {
 		o.noteEnds(h, effect)
@@ -164,7 +164,7 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 	if record.Marked(w.Head) {
 		o.applied.Expiring, o.deadlineSet = true, o.env.Now.Mono
 	}
-	w.Key, w.Events, w.Moved = h.key, effect.Events, record.Moved(was, w.Head)
+	w.Key, w.Events = h.key, effect.Events
 }
 
 // applyChanges tells all who watch for an entry's changes.

@@ -31,9 +31,6 @@ type Write struct {
 	// Head is the record's new head, or for a large one a patch to it. Both are encoded by package record.
 	Head   []byte
 	Events []Event
-	// Moved tells the store which deadline the record had, so that it need not read the old head: see record.Moved.
-	// It is 0 if the record neither had nor has one, and in entries below format 5.
-	Moved uint64
 
 	// Change has what consumers of changes need besides, encoded by package record. It is empty if the write is no change.
 	Change []byte
@@ -95,10 +92,10 @@ func AppendWrite(buf []byte, w *Write) []byte {
 	buf = codec.AppendBytes(buf, w.Answer)
 	buf = codec.AppendBytes(buf, w.Key)
 	buf = codec.AppendBytes(buf, w.Head)
-	if w.Moved == 0 && len(long) == 0 {
+	if len(long) == 0 {
 		buf = codec.AppendUint(buf, len(w.Events))
-	} else { // They go as an event of no field, so other writes pay nothing for them.
-		buf = codec.AppendBytes(codec.AppendUint(append(codec.AppendUint(buf, len(w.Events)+1), 0), w.Moved), long)
+	} else { // It goes as an event of no field, so other writes pay nothing for it.
+		buf = codec.AppendBytes(append(codec.AppendUint(buf, len(w.Events)+1), 0, 0), long)
 	}
 	for _, event := range w.Events {
 		buf = codec.AppendBytes(buf, event.Field)
@@ -147,13 +144,11 @@ func (r *Reader) Next(w *Write) bool {
 	w.Answer = r.codec.Bytes()
 	w.Key = r.codec.Bytes()
 	w.Head = r.codec.Bytes()
-	w.Events, w.Moved = w.Events[:0], 0
+	w.Events = w.Events[:0]
 	for range r.codec.Count() {
 		field, position, text := r.codec.Bytes(), r.codec.Uint(), r.codec.Bytes()
 		if len(field) == 0 {
-			if w.Moved = position; len(text) > 0 {
-				w.Change = text
-			}
+			w.Change = text
 			continue
 		}
 		w.Events = append(w.Events, Event{Field: field, Position: position, Text: text})

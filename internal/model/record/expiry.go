@@ -40,17 +40,6 @@ func ExpiresAt(head []byte) uint64 {
 	return binary.LittleEndian.Uint64(head[1:])
 }
 
-// Moved returns entry.Write.Moved for a write that logs head over the deadline was. It is small if the deadline stays.
-func Moved(was uint64, head []byte) uint64 {
-	if len(head) > 0 && !Marked(head) {
-		return 0
-	}
-	return 1 + (was ^ ExpiresAt(head))
-}
-
-// MovedFrom returns the deadline that a record had before a write whose Moved is not 0.
-func MovedFrom(moved uint64, head []byte) uint64 { return (moved - 1) ^ ExpiresAt(head) }
-
 // Expired reports whether a record's time is up when its shard's odometer shows now.
 func Expired(head []byte, now uint64) bool {
 	at := ExpiresAt(head)

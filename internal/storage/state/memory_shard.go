@@ -60,9 +60,6 @@ func (s *memoryShard) apply(data []byte) error {
 	r := entry.Read(data)
 	for r.Next(&w) {
 		client, key := string(w.Client), string(w.Key)
-		if was := record.ExpiresAt(s.heads[key]); w.Moved != 0 && record.MovedFrom(w.Moved, w.Head) != was {
-			return fmt.Errorf("a write mistakes the deadline of %q, which is %d", key, was)
-		}
 		if w.Erases() {
 			delete(s.heads, key)
 			maps.DeleteFunc(s.histories, func(id historyID, _ []memoryEvent) bool { return id.key == key })

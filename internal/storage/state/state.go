@@ -50,6 +50,7 @@ type Reader interface {
 
 	// Due returns, in order, up to limit deadlines that come after the given one
 	// and have passed by now. Unlike the others, it sees only durable state.
+	// If they are many, or take long to find, it may hold the later ones back for now.
 	Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error)
 }
 
@@ -166,7 +167,4 @@ type Staged interface {
 type Replacement struct {
 	Summary Summary
 	Data    Staged
-	// Purge asks that the old state leaves the disk soon, even where it is a small
-	// part of a file, because it may hold records that expire.
-	Purge bool
 }

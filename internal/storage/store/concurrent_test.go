@@ -104,7 +104,7 @@ func (b *busyStore) replace(shard uint32, stored, modelled state.Staged) error {
 	b.job.Lock()
 	defer b.job.Unlock()
 	summary := state.Summary{Shard: shard, Data: []byte("replaced")}
-	if err := b.store.Replace([]state.Replacement{{Summary: summary, Data: stored, Purge: true}}); err != nil {
+	if err := b.store.Replace([]state.Replacement{{Summary: summary, Data: stored}}); err != nil {
 		return err
 	}
 	return b.model.Replace([]state.Replacement{{Summary: summary, Data: modelled}})

@@ -98,7 +98,7 @@ func TestReplacedStateIsPurged(t *testing.T) {
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	require.True(t, onDisk(t, disk, "Zq8vXw2J") && onDisk(t, disk, "Rk5mPb7Y"))
 
-	require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 1}, Purge: true}}))
+	require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 1}}}))
 	requireGone(t, disk, "Zq8vXw2J")
 	requireGone(t, disk, "Rk5mPb7Y")
 	_, err := s.Events(2, "key", "field", 1, 100)

@@ -162,10 +162,6 @@ func (w *writer) write(s, model state.Store, shard uint32, count int) {
 	data := entry.AppendTimes(nil, entry.Times{})
 	for range count {
 		write := w.next(model, shard)
-		// Some are as in entries below format 5.
-		if old, _ := model.Head(shard, string(write.Key)); len(write.Key) > 0 && w.expiring && w.random.IntN(8) > 0 {
-			write.Moved = fields.Moved(fields.ExpiresAt(old), write.Head)
-		}
 		model.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), write))
 		data = entry.AppendWrite(data, write)
 	}

@@ -244,7 +244,7 @@ func (m *machine) replace(t *rapid.T) {
 	if other := drawShard(t); other != shard && m.random.IntN(4) == 0 {
 		others = append(others, state.Replacement{Summary: m.summary(other)})
 	}
-	require.NoError(t, m.store.Replace(append(others, state.Replacement{Summary: summary, Data: data.store, Purge: m.expiring})))
+	require.NoError(t, m.store.Replace(append(others, state.Replacement{Summary: summary, Data: data.store})))
 	require.NoError(t, m.model.Replace(append(others, state.Replacement{Summary: summary, Data: data.model})))
 	m.noteDurable()
 }

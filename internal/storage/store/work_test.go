@@ -97,16 +97,16 @@ func TestACheckpointReadsNoOldRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := openMetered(t)
-			saveAll := func(w entry.Write, was uint64, step int) {
+			saveAll := func(w entry.Write, step int) {
 				for n := 0; n < records; n += step {
-					w.Key, w.Moved = []byte(longKey(n)), fields.Moved(was, w.Head)
+					w.Key = []byte(longKey(n))
 					s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
 				}
 				s.save()
 			}
-			saveAll(entry.Write{Head: fields.AppendExpiry(nil, 0, was), Events: scans(1, manyEvents+1)}, 0, 1)
+			saveAll(entry.Write{Head: fields.AppendExpiry(nil, 0, was), Events: scans(1, manyEvents+1)}, 1)
 			const step = 20
-			require.Zero(t, s.readBy(func() { saveAll(w, was, step) }))
+			require.Zero(t, s.readBy(func() { saveAll(w, step) }))
 			due, err := s.Due(0, state.Deadline{}, was, records)
 			require.NoError(t, err)
 			require.Len(t, due, records-records/step)
