@@ -10,6 +10,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 3. [Effects or commands](effects-or-commands.md). What a log entry holds. Both were built.
 4. [The shared log](shared-log.md). One sync for 2,000 shards.
 5. [The store](store.md). From 24 µs a write to 3, by not giving Pebble a key for each thing.
+- [A store that has grown old](old-store.md): cells and levels, erasure, and conversion.
 6. [Raft's fast path](steady-replicas.md). The ordinary case without the library, and the library for all else.
 7. [Failover](failover.md). Heartbeats between nodes, and elections that do not collide.
 8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy.
@@ -91,6 +92,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
 | [Light load](light-load.md) | Waiting for company only while processors are short |
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
+| [A store that has grown old](old-store.md) | Merges of bounded size, deadlines without a list, erasure, and conversion |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [CI](ci.md) | Stages side by side, and what it used to hide |
 | [Comparing with peers](comparing-with-peers.md) | Each at its best |

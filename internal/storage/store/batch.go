@@ -166,7 +166,7 @@ func (b *batch) addRow(h *head, erased bool) {
 		if cuts = b.applyDrops().cuts(); erased {
 			cuts = erasure
 		}
-		if len(b.view.mayHave(h.point)) == 0 {
+		if !b.view.mayHaveBelow(h.point, topLevel, nil) {
 			cuts = nil
 		}
 	}

@@ -85,3 +85,22 @@ func cellsOf(segments []*segment) (cells level) {
 func sortByAge(segments []*segment) {
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
 }
+
+// mayHaveBelow reports whether a record may be under a level, or on it in a segment that is older than some.
+// It asks the oldest first, as those have most records.
+func (v *view) mayHaveBelow(p point, level int, newer []*segment) bool {
+	hash := p.hash()
+	for _, l := range slices.Backward(v.levels[level:]) {
+		if at := l.from(p); at < len(l) {
+			for _, s := range l[at].segments {
+				if len(newer) > 0 && s.level == level && s.rank > newer[0].rank {
+					break
+				}
+				if (s.level > level || !slices.Contains(newer, s)) && s.mayHave(p, hash) {
+					return true
+				}
+			}
+		}
+	}
+	return v.old != nil && v.old.mayHave(p, hash)
+}

@@ -89,10 +89,8 @@ func (r *rewrite) copyTo(w *rowWriter) func(*row) error {
 
 // mayHaveOlder reports whether a segment below the inputs may have a record. Other chores only ever move such a one further down.
 func (r *rewrite) mayHaveOlder(record point) bool {
-	oldest := r.inputs[0]
-	return slices.ContainsFunc(r.mayHave(record), func(s *segment) bool {
-		return s.level > oldest.level || s.level == oldest.level && s.rank <= oldest.rank && !slices.Contains(r.inputs, s)
-	})
+	level := r.inputs[0].level
+	return level != oldLevel && r.mayHaveBelow(record, level, r.inputs)
 }
 
 func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {

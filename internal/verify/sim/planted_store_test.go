@@ -95,7 +95,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-checkpoint-forgets-an-erasure", breaks: TrueStore,
 		file: "storage/store/batch.go",
-		old:  "len(b.view.mayHave(h.point)) == 0", new: "len(b.view.mayHave(h.point)) <= 1",
+		old:  "!b.view.mayHaveBelow(h.point, topLevel, nil)", new: "len(b.view.mayHave(h.point)) <= 1",
 	},
 	{
 		name: "store-salvages-and-tells-nobody", breaks: TrueStore,
