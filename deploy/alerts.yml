@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "The p99 of fsync on {{ $labels.instance }} is over 50 ms."
 
+      - alert: WaybillLateToErase
+        expr: waybill_store_late_to_erase_bytes > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} may still hold records that were erased over erase-within ago."
+
       - alert: WaybillOverloaded
         expr: avg_over_time(waybill_overloaded[5m]) > 0.2
         for: 5m

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -44,25 +45,26 @@ func TestAnErasedRecordIsInNoFileAfterEraseWithin(t *testing.T) {
 		Nodes: 3, Shards: 2, Window: kept, KeepOutcomes: kept,
 		Flags: []string{"--keep-log", kept.String(), "--erase-within", eraseWithin.String()},
 	})
-	node := c.Nodes()[0]
-	seq, all := uint64(0), filepath.Dir(node.Dir)
-	apply := func(key string, ops ...op) {
-		seq = max(seq+1, c.now(node))
-		answer := c.write(node, write{Client: "hub", Seq: seq, Key: key, Ops: ops})
-		require.Equal(t, "APPLIED", answer.Outcome, answer.Reason)
+	all := filepath.Dir(c.Nodes()[0].Dir)
+	hub, err := client.Dial(t.Context(), client.Config{Name: "hub", Addrs: c.Addresses()})
+	require.NoError(t, err)
+	defer hub.Close()
+	apply := func(key string, ops ...client.Op) {
+		_, err := hub.Write(t.Context(), key, ops...)
+		require.NoError(t, err)
 	}
 	expired, deleted, address, note, stays := rand.Text(), rand.Text(), rand.Text(), rand.Text(), rand.Text()
-	apply("parcel/stays", event(stays))
+	apply("parcel/stays", client.Append("history", stays))
 	for _, key := range []string{expired, deleted} {
-		apply(key, op{"set": {"field": "address", "to": address}}, event(note))
+		apply(key, client.Set("address", address), client.Append("history", note))
 	}
 	// Each node has the address with the records, and with the outcomes.
 	require.Eventually(t, func() bool {
 		return len(slices.DeleteFunc(filesWith(t, all, address), func(path string) bool { return filepath.Ext(path) != ".table" })) >= 2*len(c.Nodes())
 	}, patience, time.Second)
 
-	apply(expired, expire(1))
-	apply(deleted, op{"delete": {"field": "address"}}, op{"delete": {"field": "history"}})
+	apply(expired, client.ExpireAfter(time.Second))
+	apply(deleted, client.Delete("address"), client.Delete("history"))
 	erased := time.Now()
 	c.Nodes()[1].Kill()
 	c.restart(c.Nodes()[1])

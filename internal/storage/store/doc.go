@@ -1,147 +1,130 @@
-// Package store keeps the applied state of a node's shards in one Pebble database.
+// Package store keeps the applied state of a node's shards on its disk.
 //
 // A shard's state has three parts. Each record has a head, which is its present
 // values, and histories of events. Each write also leaves a completion record,
 // which answers its retries. Package state has the interface, and a model of it
 // in a few plain maps: read that first.
 //
-// # Why a tree on top of a tree
+// # Why a store of its own
 //
-// A write changes all three parts, on three replicas. With a Pebble key for each,
-// that cost 24 µs a replica, most of it in compactions that rewrote what had not
-// changed. Here it costs under 2, because the store uses three things that Pebble
-// cannot know:
+// A write changes all three parts, on three replicas. With a key for each in a general
+// engine, that cost 24 µs a replica. Here it costs about 1, because the store knows that:
 //
 //   - The node's log has made every write durable already, so nothing is in a hurry.
-//   - An event never changes, so it need not be sorted with any other.
+//   - A write says all that it changes, so saving it needs no read.
 //   - Completion records expire in about the order in which they came.
 //
-// So the store sorts and merges for itself, and packs many items under one key.
-// It leaves to Pebble what is hard to get right: tables with checksums, adding and
-// removing them atomically, consistent views, and the cache. Pebble's own log and
-// memtable are never written. journal/store.md has the measurements.
+// Package table has the files. journal/store.md and journal/old-store.md have the measurements.
 //
 // # Words
 //
 //	tape      the entries applied since the last checkpoint began, in memory
-//	epoch     one commit that adds data or changes slots; epochs count up
-//	pack      about 4 KiB of items of one kind and one slot, under one key
-//	segment   all packs of one kind from a range of epochs, in tables of their own
 //	slot      what keys name in place of a shard; a snapshot gives a shard a new one
-//	stretch   where some consecutive events are: epoch, pack and offset
-//	lists     the few things that do have a key each, and that Pebble compacts
-//	view      the segments and slots as one commit left them
-//	cut       says that some of a record's events are gone, until it is settled into litter
-//	litter    notes of where an erased record's bytes still lie
+//	pack      4 to 32 KiB of items of one kind and one slot, which are read together
+//	segment   a table of heads with one of their events, or a table of completion records
+//	weight    a segment's bytes, and 64 for each item
+//	cell      segments of one level whose keys overlap
+//	row       a record's head with its events
+//	stretch   consecutive events of one history
+//	cut       says that some of a record's events are gone from older segments
+//	view      the segments and slots as one commit left them; an epoch counts the commits
+//	chore     a merge: it replaces some segments by what is live in them
 //
 // # The life of a write
 //
-//	Apply         checkpoint                    the tidier
-//	  │               ┌─ heads, by key ─────────▶ merged in tiers; the newest wins
-//	  ▼               │     │ stretches
-//	 tape ─▶ sort ────┼─ texts ◀┘ ──────────────▶ copied together; keys never change
-//	                  └─ records, by client ────▶ merged 16 at a time; the expired go
+//	Apply ─▶ tape ─▶ checkpoint ─┬─▶ completion records, by client: a list, merged 16 at a time
+//	                             ▼
+//	top level      ════════════════════════════    one cell, with up to 12 checkpoints
+//	               ════════ ════════ ══════════    as many levels as the store's size needs
+//	bottom level   ══ ══ ══ ══ ══ ══ ══ ══ ══ ══   nearly all the data, by slot and key
 //
-// Apply only copies an entry to the end of one of the tape's tracks (tape.go).
-// A checkpoint freezes the tape, sorts each shard's part, and writes three segments (batch.go).
-// Pebble ingests their tables all at once, with the shards' summaries and the
-// place in the log to replay from (checkpoint.go, commit.go). A segment's keys
-// start with its epoch, so they overlap nothing: Pebble puts the tables on its
-// bottom level, and never touches them again.
+// Apply only copies an entry to the tape (tape.go). A checkpoint freezes the tape, sorts each
+// shard's part, and writes two segments (batch.go). One edit of the manifest commits them, with
+// the shards' summaries and the place in the log to replay from (commit.go, manifest.go).
 //
-// A read takes the tapes and the view in one step, and goes from new to old:
+// A full cell is merged, and the result is shared out among the cells below it, which are not read (chores.go, borders.go).
+// A full bottom cell is merged and split. So no chore takes much more than one cell, which weighs about
+// 12 checkpoints, however large the store and however many its shards. A byte is copied once for each level,
+// and there is one more level for each twelvefold growth. Only a record is never split, so one with a history
+// of many gigabytes makes merges of that size, each time that it has doubled.
 //
-//   - Head looks in the tapes (index.go), then in the segments whose filters admit
-//     the key (filter.go). It stops at the first whole head. Those before it were
-//     patches, which large records log (head.go).
-//   - Events adds up the stretches in all of the record's heads, and fetches their
-//     packs. A head lists only the first 32 events of a history. The later ones'
-//     stretches are in the lists, so a head stays small (history.go). It passes over
-//     what is cut. If two events have one position, the one that was written later counts.
-//   - Find looks through the last few entries, then in the tapes' indexes, and then
-//     seeks once in each segment that is recent enough (find.go).
+// A read takes the tapes and its segments in one step, and goes from new to old (view.go):
+//
+//   - Head looks in the tapes (index.go), then in the segments whose filters admit the key (lookup.go).
+//     It stops at the first whole head. Those before it were patches, which large records log.
+//   - Events reads a pack in each of those segments, all at once (events.go).
+//   - Find looks through the last few entries, then in the tapes' indexes, and then in each
+//     segment of completion records that is recent enough (find.go).
+//   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
 //
 // # Formats
 //
-// keys.go lists every key. The items in packs are made of varints and of byte
-// strings with their lengths:
+// keys.go has the tables' keys, and manifest.go the manifest. The items in packs are
+// made of varints and of byte strings with their lengths:
 //
-//	heads     key, value, stretches, whole (the older heads no longer count)
-//	stretch   field, first position, count, epoch, pack number, offset
+//	heads     key, value
+//	events    key, field, first position, count, and for each event client, seq, text
 //	records   step in seq, fingerprint, answer; a step of 0 is followed by client and seq
-//	texts     client, seq, text
 //
-// A pack of heads or records is keyed by its last item, so one seek finds the
-// pack that would hold a given one. A segment's last key describes it (segment.go).
+// A store or a snapshot of formats 2 to 4 is read through package legacy, and converted (convert.go).
 //
 // # Invariants
 //
-//  1. Data and summaries change in one ingestion. After a crash the store is
+//  1. Data and summaries change in one edit. After a crash the store is
 //     exactly as some commit left it, and the log is replayed from there.
-//  2. What was confirmed is never silently lost. Pebble takes a damaged manifest
-//     for a torn one, so a file's name has the last epoch as well (mark.go).
+//  2. What was confirmed is never silently lost. A damaged manifest looks like
+//     a torn one, so a file's name has the last confirmed epoch as well (mark.go).
 //  3. Every applied write is in the view or in a tape, and never in both. A
-//     commit swaps the view and drops its tape under one lock (view.go).
-//  4. A segment never changes. A rewrite replaces neighbours by one that covers
-//     their epochs, so the segments of a kind stay in order of age.
-//  5. An event keeps its epoch, pack and offset for as long as it is in this
-//     store, as heads in other segments point there. An erasure leaves zeros.
-//  6. In a slot, pack numbers rise with epochs, and a client's records rise from
-//     segment to segment to tape. Snapshots rely on the first, and Find on the second.
-//  7. A slot with data is never handed out again. Whatever is in a slot that
+//     commit swaps the view and drops its tape under one lock.
+//  4. Of two segments with the same record, the newer is on a higher level, or has a higher rank in the same cell.
+//     So a chore takes neighbours in age, moves down only a cell's oldest, and passes no level that has anything under them.
+//  5. A segment with a record's events or cuts has a head of it too, so one filter speaks for both.
+//  6. A cut, and an erased record's empty head, stay until no older segment may have the record.
+//  7. In a slot, a client's completion records rise from segment to segment to tape.
+//  8. A slot with data is never handed out again. Whatever is in a slot that
 //     neither a shard nor a staged snapshot holds is garbage (slots.go).
-//  8. A completion record goes only when a durable summary has given it up.
-//  9. The first error ends the store (failure.go). No write follows a failed one,
-//     and no code works around damage while the store is open.
+//  9. A completion record goes only when a durable summary has given it up.
+//  10. The first error ends the store (failure.go). No write follows a failed one.
 //
-// # Costs
-//
-// The node takes no writes while a checkpoint is far behind, and all replicas do the
-// same work. So a checkpoint's cost must grow in line with what it saves and removes,
-// whatever the operations, and it reads no old record: a write says which deadline it
-// moved (expiry.go), and an erasure or a trim leaves a cut (cut.go). Lists lose their keys
-// one by one, and whoever reads lists or litter sets bounds, so as to pass no one else's
-// tombstones. work_test.go counts.
+// The node takes no writes while a checkpoint is far behind, and all replicas do the same work. So a checkpoint
+// reads nothing, and its cost is in line with what it saves, whatever the operations. work_test.go counts.
 //
 // # Tidying
 //
-// One goroutine does the chores, smallest first (tidy.go, chores.go, rewrite.go).
-// It merges segments only when that makes each eight times larger, so a byte is
-// copied a few times in its life. It rewrites a segment for its garbage, which it
-// estimates from 32 to 64 samples: expired records at a half or more, and shards
-// that have moved away at a tenth. Then it settles cuts (settle.go). Last comes the purge,
-// which rewrites the tables that still hold an erased record or trimmed events (purge.go).
-// A rewrite that is about to fill the disk is broken off, and tried again later (room.go).
+// After each commit the tidier surveys the segments' censuses, and starts up to five chores side by side (tidy.go).
+// They rest for three quarters of the time, and less as they fall behind (pacer.go). In order of precedence, they are for:
+//
+//   - full cells, and small segments that have piled up (chores.go);
+//   - conversion;
+//   - erased bytes whose time is up (purge.go);
+//   - room: erased records, expired completion records, and shards that have left (garbage.go);
+//   - neighbouring bottom cells that are small.
+//
+// A chore that is about to fill the disk is broken off, and tried again later (room.go).
 //
 // # Snapshots
 //
-// A snapshot has a shard's texts as they lie, then its heads and records, merged,
-// then its lists and cuts, and last the writes that were still on tape (export.go, frame.go).
-// That is the order of the receiver's keys, so it sorts nothing. It checks each
-// frame (inspect.go), and commits a few megabytes at a time into a fresh slot
-// (stage.go). Packs keep their numbers, and only the epochs in stretches are
-// rewritten (piece.go). Replace then points the shard at the slot. A snapshot that
-// breaks off needs no undoing, by invariant 7. One that would take the disk's reserve
-// is broken off (room.go).
+// A snapshot has a shard's completion records and rows, merged, and then the writes that were
+// still on tape (export.go, frame.go). Both ends read and write in order. The receiver checks each frame
+// (inspect.go), and fills a fresh slot: a large shard's rows go straight to the bottom level (stage.go), and
+// small shards share commits to the top (piece.go). Replace then points the shard at the slot. A snapshot
+// that breaks off needs no undoing, by invariant 8.
 //
 // # Damage
 //
-// Followers are never read and texts seldom rewritten, so damage could lie unseen
-// until the other replicas were gone too. The scrub reads every table from the disk
-// at each start, and daily (scrub.go). A block is bad if it fails its checksum, or if
-// the disk cannot return it (disk.go). One in a segment costs the shards that were
-// in it (salvage.go). Any other damage costs the whole store.
+// Followers are seldom read and the bottom seldom rewritten, so damage could lie unseen until the
+// other replicas were gone too. The scrub goes round all tables, and hurries for the first round after
+// a start (scrub.go). A pack is bad if it fails its checksum, or if the disk cannot return it. That costs
+// the shards that may be in it (salvage.go). A bad manifest or a missing file costs the whole store.
 //
 // # Locks
 //
-// In the order in which they are taken: building, for a whole epoch, which may
-// take seconds; writing, for a moment, around each change to the database; and mu,
-// around the view and the tapes. The tidier takes the first only to commit
-// settlements, so it works beside a checkpoint. Readers take only the last.
+// The lock writing is held for a commit, with its syncs, and for a survey. After it comes mu, around the view
+// and the tapes. Tables are written under neither. Readers take only mu, and hold the segments that they need.
 //
 // # Tests
 //
-// model_test.go runs random calls on the store and on the model, with crashes.
-// fault_test.go fails each write and spoils each file. The simulator runs whole
+// model_test.go runs random calls on the store and on the model, with crashes. fault_test.go fails
+// each write and spoils each file. layout_test.go grows stores of several levels. The simulator runs whole
 // clusters on this store, with packs of a few bytes (simulation.go).
 package store
