@@ -46,7 +46,9 @@ func (s Settings) EraseWithin() time.Duration {
 func (s Settings) longestKept() time.Duration { return max(s.Window, s.KeepOutcomes, s.KeepLog) }
 
 // soonestErasure leaves time to give outcomes and the log up, even on an idle node, and then to rewrite their files.
-func (s Settings) soonestErasure() time.Duration { return s.longestKept() + s.longestKept()/2 + 2*time.Minute }
+func (s Settings) soonestErasure() time.Duration {
+	return s.longestKept() + s.longestKept()/2 + 2*time.Minute
+}
 
 // PurgeTimes returns how much of EraseWithin is left to a store, once a checkpoint has saved an erasure, or has given outcomes up.
 func (s Settings) PurgeTimes() (records, outcomes time.Duration) {
