@@ -69,6 +69,7 @@ func newDrillCommand() *cobra.Command {
 	// This and --secure check more promises. They are off because they cost CPU, which a drill on one machine is
 	// short of. Turn them on after a change to either: journal/follow-ups.md, journal/security.md.
 	flags.BoolVar(&config.FollowUps, "follow-ups", false, followUpsHelp)
+	addMaxStale(flags, &config.MaxStale)
 	flags.IntVar(&config.StormClients, "storm-clients", config.StormClients, "clients on the hot shard (5000 in the scenarios)")
 	flags.Float64Var(&config.StormRate, "storm-rate", config.StormRate, "their writes a second (10000 in the scenarios)")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "number of nodes at the start")

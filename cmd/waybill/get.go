@@ -19,7 +19,7 @@ import (
 
 func newGetCommand() *cobra.Command {
 	var flags clientFlags
-	var maxStale staleness
+	var maxStale time.Duration
 	cmd := &cobra.Command{
 		Use:     "get KEY",
 		Short:   "Read a record",
@@ -28,7 +28,7 @@ func newGetCommand() *cobra.Command {
 		Args:    exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.once(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				record, err := c.MaxStale(time.Duration(maxStale)).Get(ctx, args[0])
+				record, err := c.MaxStale(maxStale).Get(ctx, args[0])
 				if err != nil {
 					return readFailure(args[0], err)
 				}
@@ -40,7 +40,7 @@ func newGetCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	maxStale.register(cmd)
+	addMaxStale(cmd.Flags(), &maxStale)
 	return cmd
 }
 

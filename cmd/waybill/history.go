@@ -18,7 +18,7 @@ type historyCommand struct {
 	from, limit uint64
 	last        int
 	follow      bool
-	maxStale    staleness
+	maxStale    time.Duration
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func newHistoryCommand() *cobra.Command {
 		},
 	}
 	h.register(cmd)
-	h.maxStale.register(cmd)
+	addMaxStale(cmd.Flags(), &h.maxStale)
 	cmd.Flags().Uint64Var(&h.from, "from", 0, "the first position to print (default the first that is kept)")
 	cmd.Flags().Uint64Var(&h.limit, "limit", 0, "the most events to print (default all)")
 	cmd.Flags().IntVar(&h.last, "last", 0, "print only so many of the newest events, up to 1000")
@@ -53,7 +53,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		return err
 	}
 	defer c.Close()
-	c = c.MaxStale(time.Duration(h.maxStale))
+	c = c.MaxStale(h.maxStale)
 
 	from, left := h.from, cmp.Or(h.limit, math.MaxUint64)
 	show := func(page *api.HistoryPage) error {

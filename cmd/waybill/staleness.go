@@ -4,14 +4,14 @@ import (
 	"errors"
 	"time"
 
-	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // staleness is the flag --max-stale.
 type staleness time.Duration
 
-func (s *staleness) register(cmd *cobra.Command) {
-	cmd.Flags().Var(s, "max-stale", "let a near replica answer reads, if it is no further behind than this (default strong reads)")
+func addMaxStale(flags *pflag.FlagSet, into *time.Duration) {
+	flags.Var((*staleness)(into), "max-stale", "let a near replica answer reads, if it is no further behind than this (default strong reads)")
 }
 
 func (s *staleness) Type() string { return "duration" }

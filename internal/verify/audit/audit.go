@@ -130,7 +130,7 @@ func (a *auditor) take(x *exchange, clockError time.Duration) {
 	a.counts.Exchanges++
 	a.checkForm(x)
 	a.timeline.add(x)
-	x.Sent, x.Received = x.Sent.Add(-clockError), x.Received.Add(clockError)
+	x.Sent, x.Received = x.Sent.Add(-clockError-maxStale(x)), x.Received.Add(clockError)
 	a.scratch = trace.AppendExchange(a.scratch[:0], x)
 	a.byKey.add(x.Request.Key(), a.scratch)
 	a.dealFollowUps(x)

@@ -34,7 +34,7 @@ func (a *auditor) checkBalance(f *field) {
 		}
 		f.vouch(at(s.Sent))
 		if surplus[s.value] != 1 {
-			promise := FreshReads
+			promise := freshness(s.exchange)
 			if s.Kind == trace.Final {
 				promise = Saved
 			}

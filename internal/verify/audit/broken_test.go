@@ -256,6 +256,17 @@ var stories = []struct {
 		s.read(10, "k", total(40))
 		s.read(20, "k", total(pick[int64](bad, 40, 0)))
 	}},
+	{"a read is staler than it allowed", audit.StaleReads, func(s *story, bad bool) {
+		s.send(0, pay, applied(40))
+		s.read(pick(bad, 101, 102), "k", total(0)).Request.GetRecord().MaxStaleMillis = 100
+		s.read(200, "k", total(40)).Request.GetRecord().MaxStaleMillis = 100
+	}},
+	{"a stale read binds no strong one", audit.FreshReads, func(s *story, bad bool) {
+		s.send(0, pay, applied(40)).Received = ms(50)
+		s.read(5, "k", total(40)).Request.GetRecord().MaxStaleMillis = 100
+		s.read(10, "k", total(40)).Request.GetRecord().MaxStaleMillis = pick[uint32](bad, 100, 0)
+		s.read(20, "k", total(0))
+	}},
 	{"a stale state", audit.FreshReads, func(s *story, bad bool) {
 		s.send(0, write("a", 0, "k", move("", "x")), applied("x"))
 		s.read(10, "k", &api.Record{States: map[string]string{"s": pick(bad, "x", "")}})

@@ -151,9 +151,13 @@ func (a *auditor) unexplained(f *field, v value, gap int64, evidence []*exchange
 
 // checkRealTime checks that nothing was answered before something of lower rank was sent.
 func (a *auditor) checkRealTime(c *chain) {
-	var soonest, soonestWrite *link // Among the links after this one.
+	var soonest, soonestWrite *link   // Among the links after this one.
+	var soonestRead, higherRead *link // The same for strong reads, and for those of them that saw a higher rank.
 	for i := len(c.links) - 1; i >= 0; i-- {
 		k := &c.links[i]
+		if i+1 < len(c.links) && c.links[i+1].to != k.to {
+			higherRead = soonestRead
+		}
 		switch {
 		case soonest == nil || k.from < 0:
 		case k.write != nil:
@@ -162,14 +166,17 @@ func (a *auditor) checkRealTime(c *chain) {
 				a.broke(Linearizable, shown(soonest.evidence(), k.write.content), "%v took effect on %v before it was sent", k.write, c.field)
 			}
 		case soonestWrite != nil && soonestWrite.received < k.sent:
-			promise := FreshReads
+			promise := freshness(k.read)
 			if k.read.Kind == trace.Final {
 				promise = Saved
 			}
 			a.broke(promise, shown(soonestWrite.evidence(), k.read), "a read saw %v at %s, %v after %v was acknowledged at %s",
 				c.field, c.show(k.value), (k.sent - soonestWrite.received).duration(), soonestWrite.write, c.show(soonestWrite.value))
-		case soonest.received < k.sent:
-			a.broke(FreshReads, shown(soonest.read, k.read), "%v went back from %s to %s between two reads", c.field, c.show(soonest.value), c.show(k.value))
+		case higherRead != nil && higherRead.received < k.sent:
+			a.broke(freshness(k.read), shown(higherRead.read, k.read), "%v went back from %s to %s between two reads", c.field, c.show(higherRead.value), c.show(k.value))
+		}
+		if k.read != nil && maxStale(k.read) == 0 && (soonestRead == nil || k.received < soonestRead.received) {
+			soonestRead = k
 		}
 		if k.write != nil && (soonestWrite == nil || k.received < soonestWrite.received) {
 			soonestWrite = k

@@ -41,6 +41,20 @@ func idOf(r *api.Request) (id, bool) {
 	return id{}, false
 }
 
+// maxStale is 0 for a strong read. A stale one is judged as if it had been sent that much earlier. But it may show a write that
+// the owner has yet to apply, so it binds no later read, and has no place in a linear order.
+func maxStale(x *exchange) time.Duration {
+	return time.Duration(x.Request.MaxStaleMillis()) * time.Millisecond
+}
+
+// freshness returns the promise that a read breaks if it misses a write.
+func freshness(x *exchange) Promise {
+	if maxStale(x) != 0 {
+		return StaleReads
+	}
+	return FreshReads
+}
+
 func outcomeOf(x *exchange) api.Outcome { return x.Response.GetAnswer().GetOutcome() }
 
 // settles reports whether an outcome says for good what became of an id.

@@ -276,7 +276,7 @@ func (a *auditor) countFreshReads(l *ledger) {
 	for _, reads := range [][]*exchange{l.reads, l.pages} {
 		for _, x := range reads {
 			if at(x.Sent) > first {
-				a.tested(FreshReads, at(x.Sent), at(x.Received))
+				a.tested(freshness(x), at(x.Sent), at(x.Received))
 			}
 		}
 	}

@@ -84,6 +84,9 @@ func operationsOf(l *ledger) (operations []porcupine.Operation, evidence []*exch
 		}
 	}
 	for _, x := range slices.Concat(l.reads, l.pages) {
+		if maxStale(x) != 0 {
+			continue
+		}
 		operations = append(operations, porcupine.Operation{Input: x, Call: int64(at(x.Sent)), Return: int64(at(x.Received))})
 		evidence = append(evidence, x)
 	}

@@ -50,8 +50,8 @@ func (a *auditor) checkPages(l *ledger) {
 	for _, x := range l.pages {
 		request, events := x.Request.GetHistory(), x.Response.GetHistory().GetEvents()
 		first := tenants[slot{request.Field, request.From}].source
-		if len(events) == 0 && request.From > 1 && first != nil && first.Received.Before(x.Sent) {
-			a.broke(FreshReads, shown(first, x), "a page of %s ends before an event that was already known", l.key)
+		if len(events) == 0 && request.From > 1 && first != nil && maxStale(first) == 0 && first.Received.Before(x.Sent) {
+			a.broke(freshness(x), shown(first, x), "a page of %s ends before an event that was already known", l.key)
 		}
 		for _, event := range events {
 			here, seen := slot{request.Field, event.Position}, tenant{id{event.Client, event.Seq}, event.Event, x}

@@ -17,6 +17,7 @@ const (
 	FollowUpsOnce                // followups.go
 	FollowUpOrder                // followups.go
 	FreshReads                   // chain.go
+	StaleReads                   // chain.go, balance.go, pages.go
 	Atomic                       // atomic.go
 	Linearizable                 // linear.go, chain.go
 	Edits                        // edits.go
@@ -39,6 +40,7 @@ var promises = [promiseCount]struct{ name, text, cases string }{
 	FollowUpsOnce: {"follow-ups", "Each follow-up of an applied write applies once, and no other does", "those of settled writes whose records were read in the end"},
 	FollowUpOrder: {"follow-up-order", "Follow-ups from one shard to another keep the order of their writes", "pairs in one history whose writes did not overlap"},
 	FreshReads:    {"fresh-reads", "A read reflects every write acknowledged before it", "reads that followed an acknowledged write"},
+	StaleReads:    {"stale-reads", "One with max_stale reflects every write acknowledged over that long before it", "such reads that followed an acknowledged write by that long"},
 	Atomic:        {"atomic", "A write's operations apply all or not at all", "reads of fields that are written together"},
 	Linearizable:  {"linearizable", "Each key behaves as one copy, conditions included", "operations that Porcupine ordered"},
 	Edits:         {"edits", "So does a key with set, trim or delete, down to its events", "operations on such keys that Porcupine ordered"},

@@ -41,6 +41,8 @@ type Config struct {
 	Clients int
 	// FollowUps gives one to every cash write.
 	FollowUps bool
+	// MaxStale, if set, is that of the load's reads. Some probes have one in any case.
+	MaxStale time.Duration
 	// StormClients write to one shard during a storm, StormRate times a second in all.
 	StormClients int
 	StormRate    float64

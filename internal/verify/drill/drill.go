@@ -121,7 +121,7 @@ func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {
 	config.Members = d.addresses // The founders may all be gone by the final reads.
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
 	config.Scanners = d.Clients - config.Hubs
-	config.Nodes, config.FollowUps = d.usageSources(), d.FollowUps
+	config.Nodes, config.FollowUps, config.MaxStale = d.usageSources(), d.FollowUps, d.MaxStale
 	if d.Regions != nil && d.Regions.Spread {
 		config.Regions = d.clients
 	}

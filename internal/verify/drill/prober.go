@@ -53,8 +53,8 @@ func (p *prober) run(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxProbes)
 	probes := probes
-	if p.OldBinary == "" { // An older program may take no batches.
-		probes = append(slices.Clip(probes), (*probe).sendBatches)
+	if p.OldBinary == "" { // An older program may take neither.
+		probes = append(slices.Clip(probes), (*probe).sendBatches, (*probe).readStale)
 	}
 	if p.FollowUps {
 		probes = slices.Concat(probes, feedProbes)

@@ -66,6 +66,9 @@ func (p *prober) exchange(ctx context.Context, n *node, path string, query url.V
 
 func encodeRequest(request *api.Request) (path string, query url.Values, body proto.Message) {
 	query = url.Values{"key": {request.Key()}}
+	if millis := request.MaxStaleMillis(); millis != 0 {
+		query.Set("max_stale", fmt.Sprint(millis, "ms"))
+	}
 	switch r := request.Request.(type) {
 	case *api.Request_Write:
 		return "/v1/write", nil, r.Write

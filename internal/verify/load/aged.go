@@ -212,7 +212,8 @@ func (f *filler) wait() error {
 // readHistory takes one page, which holds any history of a parcel.
 func (s *seat) readHistory(m *member, a arrival, target ledger.Target) {
 	r := s.run
-	key, read, group := r.ledger.Key(target), r.ledger.BeginRead(target), meter.Histories
+	read := r.beginRead(target)
+	key, group := r.ledger.Key(read.Target()), meter.Histories
 	if s.bad {
 		group = meter.BadReads
 	}
@@ -228,7 +229,7 @@ func (s *seat) readHistory(m *member, a arrival, target ledger.Target) {
 		s.mu.Lock()
 		s.endAndUnlock(m)
 	}
-	if err := m.client.HistoryAsync(context.Background(), key, ledger.FieldHistory, 1, api.MaxPageEvents, done); err != nil {
+	if err := m.client.MaxStale(r.MaxStale).HistoryAsync(context.Background(), key, ledger.FieldHistory, 1, api.MaxPageEvents, done); err != nil {
 		done(nil, err)
 	}
 }

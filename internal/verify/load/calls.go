@@ -103,11 +103,14 @@ func (r *run) failed(w ledger.Write, call span, id client.ID, err error) (known 
 
 func (s *seat) read(m *member, a arrival, target ledger.Target) {
 	r := s.run
-	key, read, began := r.ledger.Key(target), r.ledger.BeginRead(target), r.now()
+	read := r.beginRead(target)
+	key, began := r.ledger.Key(read.Target()), r.now()
 	done := func(record *api.Record, err error) {
 		call := span{began, r.now()}
 		if r.trace != nil {
-			s.record(a, call, 0, recordRequest(key), recordResponse(record, err))
+			request := recordRequest(key)
+			request.GetRecord().MaxStaleMillis = api.StaleMillis(r.MaxStale)
+			s.record(a, call, 0, request, recordResponse(record, err))
 		}
 		wait := meter.Never
 		if err == nil || errors.Is(err, client.ErrNotFound) {
@@ -120,7 +123,7 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 		s.mu.Lock()
 		s.endAndUnlock(m)
 	}
-	if err := m.client.GetAsync(context.Background(), key, done); err != nil {
+	if err := m.client.MaxStale(r.MaxStale).GetAsync(context.Background(), key, done); err != nil {
 		done(nil, err)
 	}
 }

@@ -95,9 +95,10 @@ type Shape struct {
 	Mix Mix `json:"mix"`
 	// FollowUps gives every cash write one, which adds the cash to a driver's record.
 	FollowUps bool `json:"follow_ups,omitempty"`
-	// Reads is the number of strong reads for each standard write.
-	Reads    float64 `json:"reads"`
-	Counters int     `json:"counters"`
+	// Reads is the number of reads for each standard write. They are strong unless MaxStale is set.
+	MaxStale time.Duration `json:"max_stale_ns,omitempty"`
+	Reads    float64       `json:"reads"`
+	Counters int           `json:"counters"`
 	// Skew is the exponent of the counters' Zipf distribution. 0 is uniform.
 	Skew      float64 `json:"skew"`
 	EventSize int     `json:"event_size"`
@@ -185,7 +186,7 @@ func (c Config) Check() error {
 	amounts := []float64{
 		c.Rate, c.BadLinks, c.Crude, c.Churn, c.Reads, c.Skew, c.RetryRate, c.Hot.Rate, c.Mix.Scans, c.Mix.Counts, c.Mix.Cash,
 		float64(c.Scanners), float64(c.Hubs), float64(c.Hot.Writers), float64(c.Hot.Counters), float64(c.EventSize),
-		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime), float64(c.ReconnectAt),
+		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime), float64(c.ReconnectAt), float64(c.MaxStale),
 	}
 	switch {
 	case slices.ContainsFunc(amounts, func(x float64) bool { return !(x >= 0 && x < 1e18) }):

@@ -38,6 +38,7 @@ type run struct {
 	landings landings
 	doubts   doubts
 	turns    turns
+	noted    notedReads
 	routes   routes
 	// These belong to an aged run. disk has the first and the last sample, or none.
 	filledIn time.Duration

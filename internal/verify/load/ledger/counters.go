@@ -91,16 +91,26 @@ func (cs *counters) applied(w Write, results []*api.Result) error {
 }
 
 func (cs *counters) read(r Read, total int64) error {
+	if r.stale {
+		return cs.check(&cs.all[r.target.index], total, r.floor)
+	}
 	return cs.observe(&cs.all[r.target.index], total, r.floor)
 }
 
-// observe checks a total from an answer, and makes it the floor of later requests.
-func (cs *counters) observe(c *counter, total, least int64) error {
+func (cs *counters) check(c *counter, total, least int64) error {
 	if total < least {
 		return fmt.Errorf("the total is %d, but earlier answers make it at least %d", total, least)
 	}
 	if issued := c.issued.Load(); total > issued && !cs.shared {
 		return fmt.Errorf("the total is %d, but only %d was sent", total, issued)
+	}
+	return nil
+}
+
+// observe checks a total from an answer, and makes it the floor of later requests.
+func (cs *counters) observe(c *counter, total, least int64) error {
+	if err := cs.check(c, total, least); err != nil {
+		return err
 	}
 	for {
 		highest := c.highest.Load()

@@ -187,6 +187,7 @@ func (l *Ledger) Pick(kind Kind, random *rand.Rand) Target {
 
 // Read holds what was already acknowledged when a strong read began.
 type Read struct {
+	stale  bool
 	target Target
 	before progress
 	digest uint32
@@ -207,6 +208,18 @@ func (l *Ledger) BeginRead(t Target) Read {
 	}
 	return Read{target: t, floor: l.counters.all[t.index].highest.Load()}
 }
+
+// Target returns what is read.
+func (r Read) Target() Target { return r.target }
+
+// Stale returns the read for one that is sent its max_stale later. What that shows binds no other read.
+func (r Read) Stale() Read {
+	r.stale = true
+	return r
+}
+
+// Unbounded returns a stale read of the same target, which need reflect no write.
+func (r Read) Unbounded() Read { return Read{target: r.target}.Stale() }
 
 // EndRead checks a read's answer. A nil record stands for "not found".
 func (l *Ledger) EndRead(r Read, record *api.Record) {
