@@ -22,11 +22,14 @@ type node struct {
 	wasListed bool   // in any map
 	cluster   string // that it last said it was of
 
+	place *place
+
 	link       *Link
 	dialling   bool
 	failures   uint8         // lost and failed connections since it last answered
 	dialAt     time.Duration // the earliest next dial of it as an owner
 	troubledTo time.Duration // when its last trouble is forgotten
+	refusedTo  time.Duration // the same, for sending calls elsewhere, which a ping does not show
 }
 
 func (n *node) gone() bool { return !n.listed && !n.seed }
@@ -59,7 +62,7 @@ func (m *clusterMap) nodeAt(addr string) *node {
 			return n
 		}
 	}
-	n := &node{addr: addr}
+	n := &node{addr: addr, place: new(place)}
 	m.nodes = append(m.nodes, n)
 	return n
 }
@@ -75,7 +78,10 @@ func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
 	m.byID.Clear()
 	for _, address := range addresses {
 		n := m.nodeAt(address.Address)
-		n.listed, n.wasListed, n.zone = true, true, address.Zone
+		if !n.wasListed || n.zone != address.Zone {
+			m.settle(n, address.Zone)
+		}
+		n.listed, n.wasListed = true, true
 		if m.direct {
 			m.byID.Put(address.Id, n)
 		}
@@ -87,6 +93,18 @@ func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
 		return n.gone()
 	})
 	return orphans
+}
+
+// settle has n share the place of its zone's other nodes.
+func (m *clusterMap) settle(n *node, zone string) {
+	shared := new(place)
+	if i := slices.IndexFunc(m.nodes, func(other *node) bool { return other.wasListed && other.zone == zone }); i >= 0 {
+		shared = m.nodes[i].place
+	}
+	if !n.wasListed && n.place.distance != 0 {
+		shared.note(n.place.distance)
+	}
+	n.zone, n.place = zone, shared
 }
 
 func (m *clusterMap) takeOwners(got *api.ShardMap) {

@@ -18,6 +18,7 @@
 //	stamper     the identity, and seqs                stamper.go
 //	clusterMap  nodes and owners                      clustermap.go, stranger.go
 //	links       connections, and the search for one   links.go, search.go
+//	homing      the search for a nearer one           homing.go
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go
 //	window      how many calls in flight              window.go

@@ -9,12 +9,13 @@ import (
 
 // Link is a connection, as the session sees it.
 type Link struct {
-	conn     Conn
-	node     *node
-	openedAt time.Duration
-	provenTo time.Duration // set by each final answer
-	closed   bool
-	out      callList // the attempts that it owes an answer, in the order of their sending
+	conn       Conn
+	node       *node
+	openedAt   time.Duration
+	acceptedIn time.Duration // as in its Dial
+	provenTo   time.Duration // set by each final answer
+	closed     bool
+	out        callList // the attempts that it owes an answer, in the order of their sending
 	// placeless counts those of them that the throttle does not.
 	placeless int
 	throttle  throttle
@@ -49,6 +50,8 @@ type Dial struct {
 	at       time.Duration
 	cancel   func()
 	accepted bool
+	// acceptedIn is how long that took.
+	acceptedIn time.Duration
 }
 
 // links holds the client's connections.
@@ -65,6 +68,8 @@ type links struct {
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
 	home   *Link
 	search search
+	// lost is the node whose sound connection has just broken, until the next dial.
+	lost *node
 	// culled is set from keepOnly until an answer. A node that is quick to accept, and never serves, must not cancel every dial to a slower one.
 	culled bool
 	// ownersAt is when it may dial owners again.
@@ -76,7 +81,7 @@ type links struct {
 // Accepted says that d's machine has taken the connection, and the handshakes have begun.
 func (s *Session) Accepted(now time.Duration, d *Dial) {
 	s.begin(now)
-	d.accepted = true
+	d.accepted, d.acceptedIn = true, s.now-d.at
 	if s.links.endsSilence(d) {
 		s.wakeAt(s.links.keepOnly(d, s.now))
 	}
@@ -87,6 +92,9 @@ func (s *Session) Accepted(now time.Duration, d *Dial) {
 func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.Duration) *Link {
 	s.begin(now)
 	defer s.run()
+	if s.homing.dials(d) {
+		return s.visitDialled(d, conn)
+	}
 	defer s.unstall()
 	ls := &s.links
 	if !ls.endDial(d) || d.node.gone() {
@@ -109,26 +117,42 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 		s.window.shut(s.now)
 		// Others still lack their first connection, and most of all if this one came quickly.
 		ls.ownersAt = s.now + newJitter(ls.rand).of(firstConnections)
+		ls.cancelDials()
 	}
-	if ls.single || afterOutage {
+	if s.cluster.shards == 0 {
+		s.pace.roundTrip = roundTrip // Later there are better measures: a handshake is slow whenever either end is busy.
+	}
+	d.node.place.note(roundTrip)
+	link := s.newLink(d, conn)
+	s.useLink(link)
+	s.lookAround()
+	return link
+}
+
+func (s *Session) newLink(d *Dial, conn Conn) *Link {
+	link := &Link{conn: conn, node: d.node, openedAt: s.now, acceptedIn: d.acceptedIn, out: callList{hook: byLink}}
+	link.probe = probe{askedAt: never, frameGrewAt: never, silences: s.pace.silences}
+	return link
+}
+
+// useLink lets calls go by link. It takes the place of a scanner's other connections.
+func (s *Session) useLink(link *Link) {
+	ls := &s.links
+	if ls.single {
 		ls.cancelDials()
 	}
 	for ls.single && len(ls.open) > 0 {
 		s.closeLink(ls.open[0])
 	}
-	if s.cluster.shards == 0 {
-		s.pace.roundTrip = roundTrip // Later there are better measures: a handshake is slow whenever either end is busy.
-	}
-	link := &Link{conn: conn, node: d.node, openedAt: s.now, out: callList{hook: byLink}}
-	link.probe = probe{askedAt: never, frameGrewAt: never, silences: s.pace.silences}
-	ls.open, ls.opened, d.node.link = append(ls.open, link), true, link
-	return link
+	ls.open, ls.opened, ls.lost, link.node.link = append(ls.open, link), true, nil, link
 }
 
 // DialFailed ends d.
 func (s *Session) DialFailed(now time.Duration, d *Dial, err error) {
 	s.begin(now)
-	if s.links.endDial(d) {
+	if s.homing.dials(d) {
+		s.nextVisit()
+	} else if s.links.endDial(d) {
 		s.trouble = err
 		s.links.failed(d.node, s.now)
 		if d.Patient {
@@ -151,6 +175,9 @@ func (s *Session) Broke(now time.Duration, link *Link, err error) {
 }
 
 func (s *Session) linkFailed(link *Link, err error) {
+	if v := s.homing.visit; v != nil && v.link == link {
+		s.nextVisit()
+	}
 	if link.closed {
 		return
 	}
@@ -160,6 +187,15 @@ func (s *Session) linkFailed(link *Link, err error) {
 	if len(s.links.open) == 0 {
 		pardonCutOff(s.cluster.nodes, s.now)
 	}
+	switch {
+	case link.provenTo == 0 || link.node.refusedTo > s.now || err == errSilent || err == errStuck:
+		// Silence may be a whole zone's, and a second wait would be too long. The client leaves, and a visit brings it back.
+	case len(s.links.open) == 0:
+		s.links.lost = link.node
+	case s.homing.visit == nil:
+		s.nextVisit() // A hub server has other connections for the moment that this takes.
+	}
+	s.lookAround()
 	s.refreshWithin(refreshAfterTrouble)
 }
 

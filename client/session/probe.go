@@ -132,11 +132,15 @@ func (s *Session) probeLinks() {
 			if p.condemned() {
 				link.conn.CloseIfSilent()
 			} else if p.pingedAt = s.now; p.pingIsWorthSending(&s.pace) {
-				link.conn.Send(&api.Request{Tag: pingTag | uint64(s.now), Request: &api.Request_Ping{Ping: &api.Empty{}}}, 0)
+				s.ping(link)
 			}
 		}
 		s.wakeAt(link.probeAt(&s.pace))
 	}
+}
+
+func (s *Session) ping(link *Link) {
+	link.conn.Send(&api.Request{Tag: pingTag | uint64(s.now), Request: &api.Request_Ping{Ping: &api.Empty{}}}, 0)
 }
 
 // takeStatus takes a pong, or a notice about the whole stream.

@@ -11,7 +11,7 @@ import (
 // Received takes a response. It does not keep r itself.
 func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	s.begin(now)
-	if s.closed {
+	if s.closed || s.takeVisitors(link, r) {
 		return
 	}
 	link.probe.heard()

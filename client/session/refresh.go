@@ -80,6 +80,7 @@ func (s *Session) takeMap(r *api.Response) *api.Answer {
 	}
 	if first {
 		s.startRetries()
+		s.lookAround()
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type search struct {
 	latest    *node
 	dialledAt time.Duration
 	jitter    jitter
+	// headStart is how long the latest dial has to be accepted in, if it is a second chance.
+	headStart time.Duration
 	// Until holdTo, redirected calls wait for a dial. Then the old connection is better than none.
 	holdTo time.Duration
 }
@@ -40,7 +42,8 @@ func (ls *links) forwarder(nodes []*node, avoid *node, now time.Duration) (link 
 	// A hub server has many connections that it seldom uses, and does not know which of those are dead.
 	open := func(n *node) bool { return n.link != nil && n != avoid }
 	proven := func(n *node) bool { return open(n) && now < n.link.provenTo && n.troubledTo <= now }
-	for _, fits := range []func(*node) bool{proven, open} {
+	provenAndNear := func(n *node) bool { return proven(n) && nearest(nodes, n) }
+	for _, fits := range []func(*node) bool{provenAndNear, proven, open} {
 		if n := choose(nodes, ls.rand, now, fits); n != nil {
 			ls.home = n.link
 			return ls.home, never
@@ -63,6 +66,11 @@ func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Durat
 		return at
 	}
 	free := func(n *node) bool { return n.link == nil && !n.dialling }
+	if n := ls.secondChance(nodes, now, free); n != nil {
+		ls.dial(n, now)
+		ls.search.latest, ls.search.dialledAt, ls.search.headStart = n, now, min(2*n.place.far()+shortPause, firstBackoff)
+		return ls.nextDialAt()
+	}
 	n := choose(nodes, ls.rand, now, free)
 	if latest := ls.search.latest; !ls.reachedListed && latest != nil && latest.listed {
 		// A gateway may be the only way in. Whatever its trouble, it gets every other dial.
@@ -74,6 +82,22 @@ func (ls *links) dialAnother(nodes []*node, now time.Duration) (again time.Durat
 	ls.dial(n, now)
 	ls.search = search{dials: oneMore(ls.search.dials), latest: n, dialledAt: now, jitter: newJitter(ls.rand), holdTo: ls.search.holdTo}
 	return ls.nextDialAt()
+}
+
+// secondChance returns a node in the zone of a connection that has just broken, unless another zone is known to be as near.
+// The same node will do if it is the only one. If the whole zone is gone, this costs only a head start.
+func (ls *links) secondChance(nodes []*node, now time.Duration, free func(*node) bool) *node {
+	lost := ls.lost
+	ls.lost = nil
+	if lost == nil || slices.ContainsFunc(nodes, func(n *node) bool { return n.place != lost.place && !lost.place.nearerThan(n.place) }) ||
+		!slices.ContainsFunc(nodes, func(n *node) bool { return n.place != lost.place }) {
+		return nil
+	}
+	n := choose(nodes, ls.rand, now, func(n *node) bool { return free(n) && n.place == lost.place && n.troubledTo <= now })
+	if n == nil && free(lost) && !lost.gone() {
+		return lost
+	}
+	return n
 }
 
 func (ls *links) nextDialAt() time.Duration {
@@ -95,7 +119,7 @@ func (ls *links) nextDialAt() time.Duration {
 	wait := s.jitter.of(backoff(failures, limit))
 	// A dead machine never answers, and a paused node accepts connections and says nothing, so dials overlap.
 	if s.latest != nil && s.latest.dialling {
-		wait = max(wait, firstBackoff)
+		wait = max(wait, cmp.Or(s.headStart, firstBackoff))
 	}
 	// But a client that has lost its node is likely one of thousands, whose handshakes are why its own is slow.
 	if shaking > 0 && ls.opened {
@@ -152,7 +176,7 @@ func (ls *links) leave(nodes []*node, link *Link, cutOff bool, now time.Duration
 		}
 		until += troubleMemory
 	}
-	n.troubledTo, ls.home = max(n.troubledTo, until), nil
+	n.troubledTo, n.refusedTo, ls.home = max(n.troubledTo, until), now+troubleMemory, nil
 	if len(ls.open) == 1 && now >= ls.search.holdTo && now >= ls.nextDialAt() {
 		ls.search.holdTo = now + 2*firstBackoff
 		ls.dialAnother(nodes, now)
@@ -177,11 +201,11 @@ func (ls *links) failed(n *node, now time.Duration) {
 func (ls *links) served(link *Link, now time.Duration) {
 	link.provenTo = now + proofLasts
 	link.node.failures, link.node.troubledTo, link.probe.silences, ls.search.dials = 0, 0, 0, 0
-	ls.culled = false
+	ls.culled, link.node.refusedTo = false, 0
 }
 
 // choose returns, of the nodes that fit, one in the zone whose trouble is longest ago, since the nodes of a
-// zone tend to fail together. In it, it goes by each node's own trouble, and then by chance: the
+// zone tend to fail together. Then it goes by each node's own trouble, by distance, and then by chance: the
 // clients of a failed node must not all choose the same.
 func choose(nodes []*node, random *rand.Rand, now time.Duration, fits func(*node) bool) (best *node) {
 	var zones map[string]time.Duration
@@ -194,7 +218,7 @@ func choose(nodes []*node, random *rand.Rand, now time.Duration, fits func(*node
 			best, ties, zones = n, 1, troubleByZone(nodes, now)
 			continue
 		}
-		order := cmp.Or(cmp.Compare(zones[n.zone], zones[best.zone]), cmp.Compare(n.trouble(now), best.trouble(now)))
+		order := cmp.Or(cmp.Compare(zones[n.zone], zones[best.zone]), cmp.Compare(n.trouble(now), best.trouble(now)), n.place.compare(best.place))
 		if order < 0 {
 			best, ties = n, 1
 		} else if order == 0 {

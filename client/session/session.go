@@ -72,6 +72,7 @@ type Session struct {
 	peak    peak
 
 	refresh refresh
+	homing  homing
 	trouble error
 }
 
@@ -90,6 +91,7 @@ func New(config Config, host Host) *Session {
 		budget:  newBudget(config.MaxInFlight),
 		window:  newWindow(config.MaxInFlight),
 		refresh: refresh{at: never},
+		homing:  homing{at: never},
 	}
 }
 
@@ -140,6 +142,7 @@ func (s *Session) Close(now time.Duration) {
 	s.closed = true
 	s.GiveUpAll(now, ErrClosed)
 	s.links.closeAll()
+	s.endVisit()
 }
 
 func (s *Session) begin(now time.Duration) { s.now = max(s.now, now) }
@@ -153,6 +156,7 @@ func (s *Session) run() {
 		s.alarm = never
 		s.probeLinks()
 		s.refreshIfDue()
+		s.visitIfDue()
 		s.unstall()
 		for _, link := range s.links.open {
 			s.release(link)

@@ -67,6 +67,8 @@ type network struct {
 	decide func(item) fate
 	// onAnswer is called as a node's answer to an HTTP request is about to be passed on.
 	onAnswer func(path string, status int)
+	// ways has those to some nodes, by their names.
+	ways map[string]*way
 }
 
 func newNetwork(t *testing.T, cluster *devcluster.Cluster) *network {
@@ -193,6 +195,9 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 
 // serve carries one HTTP request. To lose it or its answer is to hang up.
 func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster.Node) {
+	if n.travel(w, r, node) {
+		return
+	}
 	n.asked.Add(1)
 	var online context.Context
 	var meddle func(http.ResponseWriter, *http.Request) bool

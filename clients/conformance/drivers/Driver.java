@@ -59,14 +59,14 @@ public final class Driver {
             case "retry" -> reply = show(client.retry(id, writeOf(id.key, command)));
             case "cancel" -> reply = show(client.cancel(id));
             case "outcome" -> reply = show(client.outcome(id));
-            case "get" -> reply = show(client.get(key), field);
+            case "get" -> reply = show(client.get(key, command.optLong("max_stale_ms")), field);
             case "records" -> {
                 var keys = new ArrayList<String>();
                 for (int i = 0; i < command.getJSONArray("keys").length(); i++) {
                     keys.add(command.getJSONArray("keys").getString(i));
                 }
                 reply.put("records", new JSONArray());
-                for (StoredRecord record : client.getAll(keys, command.getInt("limit"))) {
+                for (StoredRecord record : client.getAll(keys, command.getInt("limit"), command.optLong("max_stale_ms"))) {
                     reply.getJSONArray("records").put(show(record, field));
                 }
             }
@@ -75,8 +75,8 @@ public final class Driver {
                 reply.put("number", FUTURES.size());
             }
             case "wait_async" -> reply = show(FUTURES.get(command.getInt("number") - 1).get());
-            case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit")));
-            case "newest" -> reply = show(client.newest(key, field, command.getInt("limit")));
+            case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit"), command.optLong("max_stale_ms")));
+            case "newest" -> reply = show(client.newest(key, field, command.getInt("limit"), command.optLong("max_stale_ms")));
             case "follow" -> reply = show(client.awaitEvents(key, field, cursor));
             case "put" -> reply.put("number", outbox.put(writeOf(key, command), command.getString("note")));
             case "last" -> reply.put("number", outbox.last());

@@ -41,12 +41,12 @@ const verbs = {
   retry: ({ id, ops, then }) => client.retry(id, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
   cancel: ({ id }) => client.cancel(id, inTime()),
   outcome: ({ id }) => client.outcome(id, inTime()),
-  get: ({ key }) => client.get(key),
-  async records({ keys, field, limit }) {
-    return { records: (await client.getAll(keys, { last: limit })).map((record) => ({ ...record, events: record?.events[field]?.events })) };
+  get: ({ key, max_stale_ms: maxStaleMillis }) => client.get(key, { maxStaleMillis }),
+  async records({ keys, field, limit, max_stale_ms: maxStaleMillis }) {
+    return { records: (await client.getAll(keys, { last: limit, maxStaleMillis })).map((record) => ({ ...record, events: record?.events[field]?.events })) };
   },
-  history: ({ key, field, from, limit }) => client.history(key, field, { from: BigInt(from), limit }),
-  newest: ({ key, field, limit }) => client.newest(key, field, limit),
+  history: ({ key, field, from, limit, max_stale_ms: maxStaleMillis }) => client.history(key, field, { from: BigInt(from), limit, maxStaleMillis }),
+  newest: ({ key, field, limit, max_stale_ms: maxStaleMillis }) => client.newest(key, field, limit, { maxStaleMillis }),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
   async put({ key, ops, then, note, ticket }) {
     return { number: await outbox[ticket ? "putAsync" : "put"](key, ops.map(opOf), { note, followUps: followUpsOf(then) }) };

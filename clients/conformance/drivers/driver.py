@@ -59,6 +59,7 @@ def run(command):
     then = [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])]
     if id := command.get("id"):
         id = waybill.WriteID(id["client"], int(id["seq"]), id["key"], id.get("lineage", ""), id.get("seal", 0))
+    stale = {"max_stale": command.get("max_stale_ms", 0) / 1000}
     match command["do"]:
         case "write":
             return show(client.write(key, ops, then=then, timeout=timeout))
@@ -69,18 +70,18 @@ def run(command):
         case "outcome":
             return show(client.outcome(id, timeout=timeout))
         case "get":
-            return show_record(client.get(key))
+            return show_record(client.get(key, **stale))
         case "records":
-            return {"records": [show_record(record, command["field"]) for record in client.get_all(command["keys"], last=command["limit"])]}
+            return {"records": [show_record(record, command["field"]) for record in client.get_all(command["keys"], last=command["limit"], **stale)]}
         case "write_async":
             futures.append(client.write_async(key, ops, then=then))
             return {"number": len(futures)}
         case "wait_async":
             return show(futures[number - 1].result())
         case "history":
-            return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"]))
+            return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"], **stale))
         case "newest":
-            return show_page(client.newest(key, command["field"], command["limit"]))
+            return show_page(client.newest(key, command["field"], command["limit"], **stale))
         case "follow":
             return show_page(next(client.follow(key, command["field"], command["cursor"])))
         case "put":

@@ -44,6 +44,8 @@ class Client:
     name names the device, and must be the token's name. nodes are URLs. renew_token is asked for
     another token when a node refuses the present one. Every timeout is in seconds, and None is for ever.
 
+    A near replica may answer a read with max_stale. It then reflects every write that was acknowledged over so many seconds before.
+
     In a forked process it has connections and an identity of its own.
     """
 
@@ -110,28 +112,30 @@ class Client:
         except Unavailable as error:
             return Unknown(id, error.cause, error.reason)
 
-    def get(self, key: str, *, timeout: float | None = 30) -> Record | None:
+    def get(self, key: str, *, max_stale: float = 0, timeout: float | None = 30) -> Record | None:
         """Reads a record, with every write that has been acknowledged. None means never written."""
-        body = self._parts().transport.read("/v1/record", {"key": text(key)}, _within(timeout))
+        body = self._parts().transport.read("/v1/record", {"key": text(key)} | _stale(max_stale), _within(timeout))
         return None if body is None else record_of(body)
 
-    def get_all(self, keys: Iterable[str], *, last: int = 0, timeout: float | None = 30) -> list[Record | None]:
+    def get_all(self, keys: Iterable[str], *, last: int = 0, max_stale: float = 0, timeout: float | None = 30) -> list[Record | None]:
         """Reads up to 1,000 records in one round trip, each with the last so many events of its histories. They are no snapshot of one moment."""
         if isinstance(keys, str):
             raise TypeError("keys must be a list of keys, not a str")
         if len(keys := [text(key) for key in keys]) > _MAX_KEYS or not all(fits(key, MAX_KEY_BYTES) for key in keys):
             raise ValueError(f"a call takes up to {_MAX_KEYS} keys, of 1 to {MAX_KEY_BYTES} bytes each")
-        query = {"keys": keys, "last": integer(last, 0, _MAX_PAGE_EVENTS)}
+        query = {"keys": keys, "last": integer(last, 0, _MAX_PAGE_EVENTS), **_stale(max_stale)}
         body = self._parts().transport.read("/v1/records", query, _within(timeout), post=True) if keys else None
         return [record_of(record) if record.get("found") else None for record in body["records"]] if body else []
 
-    def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, timeout: float | None = 30) -> Page:
+    def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, max_stale: float = 0, timeout: float | None = 30) -> Page:
         """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100."""
-        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0)}, _within(timeout)))
+        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0), **_stale(max_stale)}, _within(timeout)))
 
-    def newest(self, key: str, field: str, count: int, *, timeout: float | None = 30) -> Page:
+    def newest(self, key: str, field: str, count: int, *, max_stale: float = 0, timeout: float | None = 30) -> Page:
         """Reads the newest events of a history, 1,000 at most, oldest first."""
         count, patience = min(integer(count, 0), _MAX_PAGE_EVENTS), _within(timeout)
+        if (stale := _stale(max_stale)) and count and "next" not in (body := self._page(key, field, {"last": count, **stale}, patience)):
+            return page_of(body)  # Several pages need a cursor, which only the owner can give.
         events, query = [], {"last": count}
         while len(events) < count:  # A page that is full ends before the newest.
             body = self._page(key, field, query, patience)
@@ -178,8 +182,15 @@ class Client:
         return self._by_process[pid]
 
     def _page(self, key: str, field: str, query: dict, patience: Patience) -> dict:
-        query = {"key": text(key), "field": text(field), "cursor": "new"} | query
-        return self._parts().transport.read("/v1/history", query, patience)
+        query = {"key": text(key), "field": text(field)} | ({} if "max_stale" in query else {"cursor": "new"}) | query
+        return self._parts().transport.read("/v1/history", query, patience) or {}
+
+
+def _stale(seconds: float) -> dict[str, str]:
+    if isinstance(seconds, bool) or not seconds >= 0:
+        raise ValueError(f"max_stale is a number of seconds from 0 up, and not {seconds}")
+    millis = int(min(seconds * 1000, 2**32 - 1))
+    return {"max_stale": f"{millis}ms"} if millis else {}
 
 
 def _within(timeout: float | None) -> Patience:

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import math
 import random
 import re
 import socket
@@ -12,6 +13,7 @@ from typing import Iterable
 from urllib.parse import urlsplit
 
 from .clock import uptime
+from .compass import Compass
 from .names import Name
 
 _CONNECT_TIMEOUT = 3.0
@@ -23,6 +25,8 @@ _LARGE, _READ_BYTES = 8 << 10, 120 << 10
 _MAX_ANSWER_BYTES = 16 << 20
 # Four batches and a claim.
 _MAX_IDLE_CONNECTIONS = 5
+# A distance is the least of so many round trips.
+_PROBES = 4
 
 
 class Link:
@@ -39,8 +43,11 @@ class Link:
         self._names = [Name(node.hostname or "", node.port or (443 if node.scheme == "https" else 80)) for node in self._nodes]
         self._tls = (tls or ssl.create_default_context()) if "https" in schemes else None
         self._lock = threading.RLock()  # A signal's handler may close the link while its own thread holds this.
-        # Counts the nodes that were left.
+        # It rises whenever the connections are dropped. Modulo their number, it is the address in use.
         self.visit = 0
+        self._compass, self._surveying = Compass(len(self._nodes)), False
+        # The last visit that a broken connection ended, and when.
+        self._broke, self._broke_at = -1, -math.inf
         self._idle: list[socket.socket] = []
         self._busy: set[socket.socket] = set()
         self._slow = self._closed = False
@@ -48,9 +55,9 @@ class Link:
         self._cluster, self._named = "", [""] * len(self._nodes)
 
     def exchange(
-        self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float
+        self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
     ) -> tuple[http.client.HTTPResponse, bytes]:
-        """Sends a request, which the node may hold for wait seconds, and reads its answer."""
+        """Sends a request, which the node may hold for wait seconds, and reads its answer. A caller may keep its own connection."""
 
         def allow(seconds: float) -> float:
             if (left := min(seconds, deadline - uptime())) <= 0 or self._closed:
@@ -59,7 +66,7 @@ class Link:
 
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
-        idle = self._take(visit)
+        idle = self._take(visit) if own is None else own.pop() if own else None
         sock = idle or self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
         try:
             with self._lock:
@@ -89,23 +96,29 @@ class Link:
         except TimeoutError:
             self._slow |= large
             raise
+        except (OSError, http.client.HTTPException):
+            if idle and own is None and uptime() - self._broke_at > _SILENCE:
+                self._broke, self._broke_at = visit, uptime()
+            raise
         finally:
-            self._give_back(visit, sock, reusable)
+            self._give_back(visit, sock, reusable, own)
 
-    def hear(self, visit: int, cluster: str) -> None:
+    def hear(self, visit: int, cluster: str, token: str) -> None:
         """An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore."""
+        self._survey_if_due(token)
         if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
                 if not self._cluster or 2 * self._named.count(cluster) > len(self._nodes):
                     self._cluster = cluster
 
-    def leave(self, visit: int) -> None:
-        """Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere."""
+    def leave(self, visit: int) -> bool:
+        """Goes on to another address, or returns False if only an old connection has broken."""
         with self._lock:
+            here = visit % len(self._nodes)
             if visit == self.visit:  # Else another thread has left it already.
-                self.visit += 1
-                self._drop_idle()
+                self._move(here if visit == self._broke else self._compass.after(here))
+            return visit != self._broke
 
     def close(self) -> None:
         with self._lock:
@@ -114,6 +127,44 @@ class Link:
             for sock in self._busy:
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(sock, socket.SHUT_RDWR)  # SSLSocket's own would let its user go on in the clear.
+
+    def _move(self, address: int) -> None:
+        """The connections go in any case, as behind a balancer only a new one leads elsewhere."""
+        self.visit += 1 + (address - self.visit - 1) % len(self._nodes)
+        self._drop_idle()
+
+    def _survey_if_due(self, token: str) -> None:
+        with self._lock:
+            if self._surveying or not self._compass.is_due():
+                return
+            self._surveying = True
+        try:
+            threading.Thread(target=self._survey, args=(self.visit, token), name="waybill survey", daemon=True).start()
+        except RuntimeError:  # Python is ending, or the system has no thread to spare.
+            self._surveying = False
+
+    def _survey(self, visit: int, token: str) -> None:
+        here = visit % len(self._nodes)
+        best = self._compass.survey(here, lambda address: self._measure(address, token))
+        with self._lock:
+            self._surveying = False
+            if visit == self.visit and best != here:
+                self._move(best)
+
+    def _measure(self, address: int, token: str) -> float:
+        least, own = math.inf, list[socket.socket]()
+        try:
+            for _ in range(_PROBES):
+                began = uptime()
+                if self.exchange(address, "/readyz?traffic", token, b"", began + _CONNECT_TIMEOUT, 0, own)[0].status != 200:
+                    return math.inf
+                least = min(least, uptime() - began)
+            return least
+        except (OSError, http.client.HTTPException):
+            return math.inf
+        finally:
+            for sock in own:
+                sock.close()
 
     def _drop_idle(self) -> None:
         """It leaves the list as it is, as the call that a handler has interrupted may be about to take from it."""
@@ -132,10 +183,12 @@ class Link:
         with self._lock:
             return idle.pop() if visit == self.visit and (idle := self._idle) else None
 
-    def _give_back(self, visit: int, sock: socket.socket, reusable: bool) -> None:
+    def _give_back(self, visit: int, sock: socket.socket, reusable: bool, own: list[socket.socket] | None) -> None:
         with self._lock:
             self._busy.discard(sock)
-            if reusable and visit == self.visit and len(self._idle) < _MAX_IDLE_CONNECTIONS and not self._closed:
+            if reusable and own is not None:
+                own.append(sock)
+            elif reusable and visit == self.visit and len(self._idle) < _MAX_IDLE_CONNECTIONS and not self._closed:
                 self._idle.append(sock)
             else:
                 sock.close()

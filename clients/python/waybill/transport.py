@@ -98,9 +98,9 @@ class Transport:
             renewed = False
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
             if last.cause in _TRY_ELSEWHERE or last.crowded:
-                self._link.leave(visit)
+                left = self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
-                    moved = True
+                    moved = left
                     continue
             # A request that a node kept for long has waited enough.
             self.monitor.pause_until(min(sent + backoff * random.uniform(0.75, 1.25), patience.deadline))
@@ -214,7 +214,7 @@ class Transport:
         try:
             response = Response(head.status, json.loads(body), shard, head.will_close, window or 0, data or path.partition("?")[2].encode())
             if response.is_from_node(path):
-                self._link.hear(visit, head.getheader("Waybill-Cluster", ""))
+                self._link.hear(visit, head.getheader("Waybill-Cluster", ""), token)
                 if response.crowded:
                     self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
                 return response

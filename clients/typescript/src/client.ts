@@ -23,10 +23,20 @@ export interface WriteOptions extends CallOptions {
   followUps?: readonly FollowUp[];
 }
 
+export interface ReadOptions extends CallOptions {
+  /** Lets a near replica answer. The read then reflects every write that was acknowledged over so many milliseconds before. */
+  maxStaleMillis?: number;
+}
+
 const maxPageEvents = 1000;
 const maxRecords = 1000;
 
 const signalOf = (options: CallOptions) => options.signal ?? AbortSignal.timeout(30_000);
+
+function staleOf({ maxStaleMillis = 0 }: ReadOptions): Record<string, string> {
+  const millis = Math.min(Number(integer(maxStaleMillis, 0n)), 2 ** 32 - 1);
+  return millis > 0 ? { max_stale: `${millis}ms` } : {};
+}
 
 /** What an outbox needs of its client. */
 export let partsOf: (client: Client) => { name: string; transport: Transport };
@@ -103,32 +113,38 @@ export class Client {
   }
 
   /** Reads a record, with every write that has been acknowledged. Undefined means never written. */
-  async get(key: string, options: CallOptions = {}): Promise<StoredRecord | undefined> {
-    const body = await this.#transport.read("/v1/record", { key: text(key) }, { signal: signalOf(options), inLine: true });
+  async get(key: string, options: ReadOptions = {}): Promise<StoredRecord | undefined> {
+    const body = await this.#transport.read("/v1/record", { key: text(key), ...staleOf(options) }, { signal: signalOf(options), inLine: true });
     return body && recordOf(body);
   }
 
   /** Reads up to 1,000 records in one request, each with the `last` events of its histories. Undefined means never written. */
-  async getAll(keys: readonly string[], options: CallOptions & { last?: number } = {}): Promise<(RecordWithEvents | undefined)[]> {
+  async getAll(keys: readonly string[], options: ReadOptions & { last?: number } = {}): Promise<(RecordWithEvents | undefined)[]> {
     if (keys.length > maxRecords || !keys.every((key) => fits(text(key), maxKeyBytes))) {
       throw new RangeError(`a call reads at most ${maxRecords} records, and a key has 1 to ${maxKeyBytes} bytes`);
     }
     if (keys.length === 0) {
       return [];
     }
-    const request = { keys, last: Number(integer(options.last ?? 0, 0n, BigInt(maxPageEvents))) };
+    const request = { keys, last: Number(integer(options.last ?? 0, 0n, BigInt(maxPageEvents))), ...staleOf(options) };
     return bodyOf(await this.#transport.call("/v1/records", request, { signal: signalOf(options), inLine: true }))!.records.map(withEventsOf);
   }
 
   /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100. */
-  async history(key: string, field: string, options: CallOptions & { from?: bigint; limit?: number } = {}): Promise<Page> {
-    const query = { from: integer(options.from ?? 0, 0n), limit: integer(options.limit ?? 100, 0n) };
+  async history(key: string, field: string, options: ReadOptions & { from?: bigint; limit?: number } = {}): Promise<Page> {
+    const query = { from: integer(options.from ?? 0, 0n), limit: integer(options.limit ?? 100, 0n), ...staleOf(options) };
     return pageOf(await this.#page(key, field, query, signalOf(options)));
   }
 
   /** Reads the newest events of a history, 1,000 at most, oldest first. */
-  async newest(key: string, field: string, count: number, options: CallOptions = {}): Promise<Page> {
+  async newest(key: string, field: string, count: number, options: ReadOptions = {}): Promise<Page> {
     const [wanted, signal] = [Math.min(Number(integer(count, 0n)), maxPageEvents), signalOf(options)];
+    if (staleOf(options).max_stale && wanted > 0) {
+      const body = await this.#page(key, field, { last: String(wanted), ...staleOf(options) }, signal);
+      if (!body.next) { // Several pages need a cursor, which only the owner can give.
+        return pageOf(body);
+      }
+    }
     const events: Page["events"] = [];
     let query: Record<string, string> = { last: String(wanted) };
     while (events.length < wanted) { // A page that is full ends before the newest.
@@ -164,6 +180,7 @@ export class Client {
   }
 
   async #page(key: string, field: string, query: Record<string, string>, signal: AbortSignal): Promise<Body> {
-    return (await this.#transport.read("/v1/history", { key: text(key), field: text(field), cursor: "new", ...query }, { signal, inLine: true }))!;
+    const whole = { key: text(key), field: text(field), ...(!query.max_stale && { cursor: "new" }), ...query };
+    return (await this.#transport.read("/v1/history", whole, { signal, inLine: true })) ?? {};
   }
 }

@@ -1,6 +1,6 @@
 // A client for Waybill, where every retry is applied exactly once. The outbox is in "@parcelwise/waybill/outbox".
 
-export { Client, type CallOptions, type ClientOptions, type WriteOptions } from "./client.js";
+export { Client, type CallOptions, type ClientOptions, type ReadOptions, type WriteOptions } from "./client.js";
 export { QueueFull, Refused, Unavailable } from "./errors.js";
 export { add, append, deleteField, expire, move, setState, trim, type FollowUp, type Op } from "./ops.js";
 export type { Applied, Failed, Outcome, Result, WriteID } from "./outcomes.js";

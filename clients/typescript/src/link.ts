@@ -1,11 +1,11 @@
 // The connections to the node that is in use, and one exchange on them.
 
-import { randomInt } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
+import { Compass } from "./compass.js";
 import { newLookup } from "./names.js";
 
 /** A node answers within this many milliseconds, also in a failover. Each byte that moves starts it again. */
@@ -14,10 +14,19 @@ const silence = 10_000;
 const slowest = 2;
 const piece = 8 << 10;
 const maxAnswerBytes = 16 << 20;
+// A distance is the least of so many round trips, each of which may take so long.
+const probes = 4;
+const probeTime = 3000;
 
 export class Link {
-  /** Counts the nodes that were left. */
-  visit: number;
+  /** It rises whenever the connections are dropped. Modulo their number, it is the address in use. */
+  visit = 0;
+  readonly #compass: Compass;
+  #surveying = false;
+  #closed = false;
+  // The last visit that a broken connection ended, and when.
+  #broke = -1;
+  #brokeAt = -Infinity;
   readonly #nodes: URL[];
   readonly #secure: boolean;
   readonly #tls?: SecureContextOptions;
@@ -32,7 +41,7 @@ export class Link {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
       throw new TypeError("nodes must be URLs, such as https://10.0.0.1:7400");
     }
-    this.#nodes = nodes.map((node) => new URL(node));
+    this.#nodes = nodes.map((node) => ({ url: new URL(node), lot: Math.random() })).sort((a, b) => a.lot - b.lot).map(({ url }) => url);
     if (this.#nodes.some((node) => /[^/]/.test(node.pathname) || node.search || node.username || node.password)) {
       throw new TypeError("a node's URL has only a host and a port: a path, a query or a user would not be sent");
     }
@@ -42,18 +51,22 @@ export class Link {
     }
     this.#tls = { ...tls };
     this.#agent = this.#newAgent();
-    this.visit = randomInt(nodes.length);
+    this.#compass = new Compass(nodes.length);
   }
 
-  /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. */
-  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number) {
+  /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
+  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
+    const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
     const headers = {
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
     };
-    const url = new URL(path, this.#nodes[this.visit % this.#nodes.length]);
-    const request = (this.#secure ? https : http).request(url, { agent: this.#agent, headers, signal, method: data ? "POST" : "GET" });
+    const url = new URL(path, this.#nodes[visit % this.#nodes.length]);
+    const request = (this.#secure ? https : http).request(url, { agent, headers, signal, method: data ? "POST" : "GET" });
+    if (probe) { // It must not keep a program from ending.
+      request.on("socket", (socket) => socket.unref());
+    }
     const [size, began] = [data?.length ?? 0, performance.now()];
     const patience = silence + (this.#slow ? size / slowest : 0);
 
@@ -65,7 +78,7 @@ export class Link {
         this.#slow ||= size > piece;
         reset(request.socket);
         request.destroy(new Error("the node did not answer"));
-      }, milliseconds);
+      }, milliseconds).unref();
     };
     const sendFrom = (at: number) => {
       if (!sending) {
@@ -98,6 +111,12 @@ export class Link {
         this.#slow = performance.now() - began > silence / 2;
       }
       return { head, body: Buffer.concat(pieces).toString() };
+    } catch (error) {
+      const broke = request.reusedSocket && ["ECONNRESET", "EPIPE"].includes((error as NodeJS.ErrnoException).code ?? "");
+      if (broke && !probe && performance.now() - this.#brokeAt > silence) {
+        [this.#broke, this.#brokeAt] = [visit, performance.now()];
+      }
+      throw error;
     } finally {
       sending = false;
       clearTimeout(timer);
@@ -108,7 +127,10 @@ export class Link {
   }
 
   /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
-  hear(visit: number, cluster: string): void {
+  hear(visit: number, cluster: string, token: string): void {
+    if (!this.#surveying && this.#compass.isDue()) {
+      void this.#survey(this.visit, token);
+    }
     if (/^[!-~]+$/.test(cluster)) {
       this.#named[visit % this.#nodes.length] = cluster;
       if (!this.#cluster || 2 * this.#named.filter((named) => named === cluster).length > this.#nodes.length) {
@@ -117,18 +139,56 @@ export class Link {
     }
   }
 
-  /** Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere. */
-  leave(visit: number): void {
+  /** Goes on to another address, or returns false if only an old connection has broken. */
+  leave(visit: number): boolean {
+    const here = visit % this.#nodes.length;
     if (visit === this.visit) { // Else another call has left it already.
-      this.visit++;
-      this.#agent.maxFreeSockets = 0;
-      Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
-      this.#agent = this.#newAgent();
+      this.#move(visit === this.#broke ? here : this.#compass.after(here));
     }
+    return visit !== this.#broke;
   }
 
   close(): void {
+    this.#closed = true;
     this.#agent.destroy();
+  }
+
+  /** The connections go in any case, as behind a balancer only a new one leads elsewhere. */
+  #move(address: number): void {
+    const count = this.#nodes.length;
+    this.visit += count - (this.visit % count) + address;
+    this.#agent.maxFreeSockets = 0;
+    Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
+    this.#agent = this.#newAgent();
+  }
+
+  async #survey(visit: number, token: string): Promise<void> {
+    this.#surveying = true;
+    const here = visit % this.#nodes.length;
+    const best = await this.#compass.survey(here, (address) => this.#measure(address, token));
+    this.#surveying = false;
+    if (visit === this.visit && best !== here) {
+      this.#move(best);
+    }
+  }
+
+  async #measure(address: number, token: string): Promise<number> {
+    const probe = { visit: address, agent: this.#newAgent() };
+    let least = Infinity;
+    try {
+      for (let i = 0; i < probes && !this.#closed; i++) {
+        const began = performance.now();
+        if ((await this.exchange("/readyz?traffic", token, undefined, AbortSignal.timeout(probeTime), 0, probe)).head.statusCode !== 200) {
+          return Infinity;
+        }
+        least = Math.min(least, performance.now() - began);
+      }
+      return least;
+    } catch {
+      return Infinity;
+    } finally {
+      probe.agent.destroy();
+    }
   }
 
   #newAgent(): http.Agent {

@@ -177,9 +177,9 @@ export class Transport {
       renewed = false;
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
       if (this.#noteCrowding(last) || tryElsewhere.includes(cause)) {
-        this.#link.leave(visit);
+        const left = this.#link.leave(visit);
         if (!moved && !(await givesUp?.(last))) {
-          moved = true;
+          moved = left;
           continue;
         }
       }
@@ -278,7 +278,7 @@ export class Transport {
         checksum: body.includes("INVALID") ? checksumOf(path, data) : undefined,
       };
       if (isFromNode(path, response)) {
-        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""));
+        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""), token);
         return response;
       }
       return unknown("UNREACHABLE", `an answer with the status ${response.status} did not come from a node`);

@@ -38,6 +38,7 @@ type command struct {
 	ID           client.ID
 	From, Number uint64
 	Limit        int
+	MaxStaleMS   int64 `json:"max_stale_ms"`
 }
 
 func (c *command) followUps() (list []client.FollowUp) {
@@ -104,11 +105,11 @@ func (d *driver) run(c *command) (any, error) {
 	case "outcome":
 		return show(d.client.Outcome(ctx, c.ID)), nil
 	case "get":
-		return showRead(d.client.Get(ctx, key))
+		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Get(ctx, key))
 	case "history":
-		return showRead(d.client.History(ctx, key, field, c.From, c.Limit))
+		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).History(ctx, key, field, c.From, c.Limit))
 	case "newest":
-		return showRead(d.client.Last(ctx, key, field, c.Limit))
+		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Last(ctx, key, field, c.Limit))
 	case "follow":
 		return showRead(d.client.Consume(key, field, string(c.Cursor)).Next(ctx))
 	case "put":

@@ -13,6 +13,8 @@ import org.json.JSONObject;
 /**
  * One program's way to a cluster. It needs no network until it is used, and threads may share it.
  * Its calls but one block, so keep them off Android's main thread. An interrupt ends the retrying.
+ *
+ * <p>A near replica may answer a read with {@code maxStaleMillis}. It then reflects every write that was acknowledged over that long before.
  */
 public final class Client implements Closeable {
     private static final int MAX_PAGE_EVENTS = 1000, MAX_RECORDS = 1000;
@@ -96,7 +98,12 @@ public final class Client implements Closeable {
 
     /** Reads a record, with every write that has been acknowledged. Null means never written. */
     public StoredRecord get(String key) throws WaybillException {
-        JSONObject body = transport.read("/v1/record?key=" + escape(key), new Patience(deadline(), true));
+        return get(key, 0);
+    }
+
+    /** Reads a record, perhaps from a near replica. */
+    public StoredRecord get(String key, long maxStaleMillis) throws WaybillException {
+        JSONObject body = transport.read("/v1/record?key=" + escape(key) + (maxStaleMillis == 0 ? "" : "&" + stale(maxStaleMillis)), new Patience(deadline(), true));
         return body == null ? null : new StoredRecord(body);
     }
 
@@ -105,6 +112,11 @@ public final class Client implements Closeable {
      * They come in the order of the keys, with null for one that was never written. Each is a strong read of its own.
      */
     public List<StoredRecord> getAll(List<String> keys, int last) throws WaybillException {
+        return getAll(keys, last, 0);
+    }
+
+    /** Reads up to 1,000 records, perhaps from near replicas. */
+    public List<StoredRecord> getAll(List<String> keys, int last, long maxStaleMillis) throws WaybillException {
         if (keys.size() > MAX_RECORDS) {
             throw new IllegalArgumentException("a call reads at most " + MAX_RECORDS + " records");
         }
@@ -112,7 +124,8 @@ public final class Client implements Closeable {
         for (String key : keys) {
             list.append(list.length() == 0 ? "" : ",").append(JSONObject.quote(Checks.key(key)));
         }
-        String request = "{\"last\":" + notNegative(last) + ",\"keys\":[" + list + "]}";
+        String stale = maxStaleMillis == 0 ? "" : ",\"maxStaleMillis\":" + bounded(maxStaleMillis);
+        String request = "{\"last\":" + notNegative(last) + stale + ",\"keys\":[" + list + "]}";
         List<StoredRecord> records = new ArrayList<>();
         if (keys.isEmpty()) {
             return records;
@@ -128,12 +141,29 @@ public final class Client implements Closeable {
 
     /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100. */
     public Page history(String key, String field, long from, int limit) throws WaybillException {
-        return new Page(page(key, field, "cursor=new&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
+        return history(key, field, from, limit, 0);
+    }
+
+    /** Reads one page of a history, perhaps from a near replica. */
+    public Page history(String key, String field, long from, int limit, long maxStaleMillis) throws WaybillException {
+        String how = maxStaleMillis == 0 ? "cursor=new" : stale(maxStaleMillis);
+        return new Page(page(key, field, how + "&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
     }
 
     /** Reads the newest events of a history, 1,000 at most, oldest first. */
     public Page newest(String key, String field, int count) throws WaybillException {
+        return newest(key, field, count, 0);
+    }
+
+    /** Reads the newest events of a history, perhaps from a near replica. */
+    public Page newest(String key, String field, int count, long maxStaleMillis) throws WaybillException {
         long wanted = Math.min(notNegative(count), MAX_PAGE_EVENTS), deadline = deadline();
+        if (bounded(maxStaleMillis) > 0 && wanted > 0) {
+            Page only = new Page(page(key, field, stale(maxStaleMillis) + "&last=" + wanted, deadline), "");
+            if (only.next == 0) { // Several pages need a cursor, which only the owner can give.
+                return only;
+            }
+        }
         Page newest = new Page(new JSONObject(), "");
         for (String query = "cursor=new&last=" + wanted; newest.events.size() < wanted; ) { // A page that is full ends before the newest.
             JSONObject body = page(key, field, query, deadline);
@@ -170,7 +200,16 @@ public final class Client implements Closeable {
     }
 
     private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {
-        return transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true));
+        JSONObject page = transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true));
+        return page == null ? new JSONObject() : page;
+    }
+
+    private static String stale(long maxStaleMillis) {
+        return "max_stale=" + bounded(maxStaleMillis) + "ms";
+    }
+
+    private static long bounded(long maxStaleMillis) {
+        return Math.min(notNegative(maxStaleMillis), (1L << 32) - 1);
     }
 
     static String pathOf(String key, String field) {

@@ -22,9 +22,15 @@ final class Link {
     private static final int SLOWEST = 2;
     /** Enough for four batches and a claim. */
     private static final int MAX_IDLE_CONNECTIONS = 5;
+    /** A distance is the least of so many round trips, which may take so long in all. */
+    private static final int PROBES = 4, PROBE_TIME = 5000;
 
-    /** Counts the nodes that were left. */
+    /** It rises whenever the connections are dropped. Modulo their number, it is the address in use. */
     volatile long visit;
+    private final Compass compass;
+    private boolean surveying;
+    /** The last visit that a broken connection ended, and when. */
+    private long broke = -1, brokeAt = Long.MIN_VALUE;
     private final List<URI> nodes = new ArrayList<>();
     private final SSLSocketFactory tls;
     private final Monitor monitor;
@@ -57,6 +63,7 @@ final class Link {
         this.tls = tls == null && secured > 0 ? HttpsURLConnection.getDefaultSSLSocketFactory() : tls;
         this.monitor = monitor;
         named = new String[nodes.size()];
+        compass = new Compass(nodes.size());
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
@@ -64,7 +71,7 @@ final class Link {
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
         AtomicLong limit = new AtomicLong(began + SILENCE);
-        Connection connection = take(visit);
+        Connection old = take(visit), connection = old != null ? old : new Connection(nodes.get(addressOf(visit)), tls);
         try {
             Task<Reply> task = new Task<>(monitor, () -> {
                 connection.send(path, token, cluster, data, () -> limit.set(Moment.uptime() + patience));
@@ -77,6 +84,9 @@ final class Link {
                 }
             }
             if (task.failure != null) {
+                if (old != null) {
+                    noteBreak(visit);
+                }
                 throw task.failure instanceof IOException ? (IOException) task.failure : new IOException(task.failure);
             }
             if (large) {
@@ -90,21 +100,26 @@ final class Link {
     }
 
     /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
-    synchronized void hear(long visit, String told) {
+    synchronized void hear(long visit, String told, String token) {
+        if (!surveying && compass.isDue()) {
+            long from = this.visit;
+            Task.THREADS.execute(() -> survey(from, token));
+            surveying = true;
+        }
         if (told != null && told.matches("[!-~]+")) {
-            named[(int) (visit % named.length)] = told;
+            named[addressOf(visit)] = told;
             if (cluster.isEmpty() || 2 * Collections.frequency(Arrays.asList(named), told) > named.length) {
                 cluster = told;
             }
         }
     }
 
-    /** Goes on to the next address. The connections go too, as behind a balancer only a new one leads elsewhere. */
-    synchronized void leave(long visit) {
+    /** Goes on to another address, or returns false if only an old connection has broken. */
+    synchronized boolean leave(long visit) {
         if (visit == this.visit) { // Else another thread has left it already.
-            this.visit++;
-            dropIdle();
+            move(visit == broke ? addressOf(visit) : compass.after(addressOf(visit)));
         }
+        return visit != broke;
     }
 
     synchronized void dropIdle() {
@@ -113,8 +128,58 @@ final class Link {
         }
     }
 
+    private int addressOf(long visit) {
+        return (int) (visit % nodes.size());
+    }
+
+    /** The connections go in any case, as behind a balancer only a new one leads elsewhere. */
+    private synchronized void move(int address) {
+        visit += nodes.size() - addressOf(visit) + address;
+        dropIdle();
+    }
+
+    private synchronized void noteBreak(long visit) {
+        if (Moment.uptime() > brokeAt + SILENCE) {
+            broke = visit;
+            brokeAt = Moment.uptime();
+        }
+    }
+
+    private void survey(long from, String token) {
+        int best = compass.survey(addressOf(from), address -> measure(address, token));
+        synchronized (this) {
+            surveying = false;
+            if (from == visit && best != addressOf(from)) {
+                move(best);
+            }
+        }
+    }
+
+    private double measure(int address, String token) {
+        if (monitor.stopped()) {
+            return Compass.UNKNOWN;
+        }
+        Connection connection = new Connection(nodes.get(address), tls);
+        Task<Double> task = new Task<>(monitor, () -> {
+            double least = Compass.UNKNOWN;
+            for (int i = 0; i < PROBES; i++) {
+                long began = System.nanoTime();
+                connection.send("/readyz?traffic", token, cluster, new byte[0], () -> { });
+                Reply reply = connection.receive(() -> { });
+                least = reply.status == 200 ? Math.min(least, (System.nanoTime() - began) / 1e6) : Compass.UNKNOWN;
+                if (reply.status != 200 || reply.last) {
+                    break;
+                }
+            }
+            return least;
+        });
+        boolean done = monitor.await(() -> task.done, Moment.uptime() + PROBE_TIME);
+        connection.close();
+        return done && task.result != null ? task.result : Compass.UNKNOWN;
+    }
+
     private synchronized Connection take(long visit) {
-        return visit == this.visit && !idle.isEmpty() ? idle.pop() : new Connection(nodes.get((int) (visit % nodes.size())), tls);
+        return visit == this.visit && !idle.isEmpty() ? idle.pop() : null;
     }
 
     private synchronized void giveBack(long visit, Connection connection, boolean reusable) {

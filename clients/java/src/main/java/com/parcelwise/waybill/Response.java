@@ -93,7 +93,10 @@ final class Response {
             boolean hasFields = body.optJSONObject("counters") != null || body.optJSONObject("states") != null || body.optJSONObject("histories") != null;
             return status == 200 && hasFields || status == 404 && now > 0;
         }
-        if (path.startsWith("/v1/history")) { // Every page is asked for with a cursor, as it might otherwise be {}.
+        if (path.startsWith("/v1/history") && path.contains("&max_stale=")) {
+            return (status == 200 || status == 404) && now > 0;
+        }
+        if (path.startsWith("/v1/history")) { // Every other page is asked for with a cursor, as it might otherwise be {}.
             return status == 200 && body.opt("cursor") instanceof String && !body.optString("cursor").isEmpty();
         }
         return path.startsWith("/v1/time") && status == 200 && now > 0;

@@ -113,9 +113,9 @@ final class Transport {
             refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
             noteCrowding(last);
             if (TRY_ELSEWHERE.contains(last.cause) || last.isCrowded()) {
-                link.leave(visit);
+                boolean left = link.leave(visit);
                 if (!moved && !patience.givesUp(last)) {
-                    moved = true;
+                    moved = left;
                     continue;
                 }
             }
@@ -240,7 +240,7 @@ final class Transport {
         try {
             Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
             Response response = Response.from(path, data, reply);
-            link.hear(visit, reply.headers.get("waybill-cluster"));
+            link.hear(visit, reply.headers.get("waybill-cluster"), shown);
             return response;
         } catch (IOException e) {
             return new Response("UNREACHABLE", e.toString());
