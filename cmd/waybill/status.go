@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -59,6 +61,9 @@ func printStatus(w io.Writer, s admin.Status) {
 	if l := s.LongLog; l.Bytes > 0 {
 		fmt.Fprintf(w, "long log\treaches back %v of %s, and takes up to %s a node\n", time.Duration(l.Reach)*time.Second, s.KeepLog, humanize.Bytes(l.Bytes))
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.Copies)) {
+		fmt.Fprintf(w, "copies\tto %s: %s\n", name, describeCopies(s.Copies[name]))
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Slow)) {
 		fmt.Fprintf(w, "slow\t%s has given its shards away: %s\n", name, s.Slow[name])
 	}
@@ -81,4 +86,13 @@ func printStatus(w io.Writer, s admin.Status) {
 	} else {
 		fmt.Fprintf(w, "health\t%s: %s\n", strings.ToUpper(string(s.Health)), strings.Join(s.Problems, "; "))
 	}
+}
+
+func describeCopies(c cluster.Copies) string {
+	text := fmt.Sprintf("%d shards to go, %s sent, about %s left", c.Shards, humanize.Bytes(c.Sent), humanize.Bytes(c.Left))
+	if c.Rate == 0 {
+		return text + "; none is moving"
+	}
+	const longest = 1e8
+	return fmt.Sprintf("%s: %v at %s/s", text, time.Duration(min(math.Ceil(c.SecondsLeft), longest))*time.Second, humanize.Bytes(uint64(c.Rate)))
 }

@@ -28,12 +28,14 @@ type host struct {
 	workers *workers
 
 	snapshots snapshotLimits
+	copies    copies
 }
 
 func (h *host) init(n *Node) {
 	h.node, h.lanes = n, lanesFor(runtime.GOMAXPROCS(0))
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits(n.config.Memory)
+	h.initCopies()
 	h.loads, h.workers = make(chan func()), newWorkers(min(runtime.GOMAXPROCS(0), h.lanes)-1)
 	for range loaders {
 		go runAll(h.loads)

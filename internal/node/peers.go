@@ -58,9 +58,7 @@ func (h peerHandler) Silent(node cluster.NodeID) {
 }
 
 func (h peerHandler) Stream(from cluster.NodeID, conn net.Conn) {
-	if err := h.node.host.receiveSnapshot(conn); err != nil {
-		h.node.config.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
-	}
+	h.node.host.copies.receiver.Serve(h.node.failed, from, conn)
 }
 
 // askTime bounds how long an operator's question waits for a round.
@@ -86,6 +84,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.Space = n.space.read(n.directory.Store())
 	report.WantsMemory = memoryWanted(n.store.Memory())
 	n.reportLongLog(&report)
+	n.host.copies.describe(&report)
 	duplicates := report.Traffic.Duplicates
 	report.Traffic = n.front.Traffic()
 	report.Traffic.Uptime, report.Traffic.Duplicates = n.mono().Seconds(), duplicates

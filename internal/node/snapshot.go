@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"net"
@@ -24,10 +23,7 @@ import (
 	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
-// A snapshot has a connection of its own. The receiver sends a byte to say
-// that it has room, the sender sends the summary and the data, and the receiver
-// sends another byte once the replica durably holds them.
-const proceed = 1
+// A snapshot goes as a copy of package ferry: its summary, and then its data. The receiver takes it once the replica durably holds them.
 
 const (
 	// A snapshot gives up its place among the streams while it waits to be installed, which
@@ -44,6 +40,8 @@ type snapshotLimits struct {
 	streaming, receiving *semaphore.Weighted
 	// urgent has the places of the streams that clients wait for.
 	urgent *semaphore.Weighted
+	// stalled has those of the streams whose receivers are out of reach.
+	stalled *semaphore.Weighted
 	// Backups, restores and exports have places of their own, for snapshots and for reading the log, so no repair waits for them.
 	copying, extracting *semaphore.Weighted
 }
@@ -54,6 +52,7 @@ func newSnapshotLimits(memory int64) snapshotLimits {
 		streaming: semaphore.NewWeighted(min(places, maxStreaming)),
 		receiving: semaphore.NewWeighted(min(max(memory/memoryPerReceiver, 1), maxReceiving)),
 		urgent:    semaphore.NewWeighted(min(places, maxStreaming)),
+		stalled:   semaphore.NewWeighted(min(places, maxStreaming)),
 
 		copying:    semaphore.NewWeighted(min(places, maxStreaming)),
 		extracting: semaphore.NewWeighted(2),
@@ -106,24 +105,34 @@ func (h *host) SendSnapshot(to cluster.NodeID, summary state.Summary, snapshot s
 	return stream
 }
 
-func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) error {
-	ctx := stream.wanted
-	doneStreaming, err := stream.takePlace(&h.snapshots)
+func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary state.Summary, snapshot state.Snapshot) (err error) {
+	ctx, limits := stream.wanted, &h.snapshots
+	leave, err := stream.takePlace(limits)
 	if err != nil {
 		return err
 	}
-	defer doneStreaming()
-	conn, err := h.node.links.OpenStream(ctx, to)
-	if err != nil {
-		return err
+	defer func() { leave() }()
+	carried := h.copies.sender.Send(ctx, to)
+	defer carried.Close()
+	// A copy whose receiver is away lets one to another node have its place, if there is memory for what it keeps meanwhile.
+	aside := false
+	carried.Stalled = func(stalled bool) error {
+		if stalled && !aside && limits.stalled.TryAcquire(1) {
+			leave()
+			aside, leave = true, sync.OnceFunc(func() { limits.stalled.Release(1) })
+		}
+		for !stalled && aside && ctx.Err() == nil {
+			if next, err := stream.takePlace(limits); err == nil {
+				leave()
+				aside, leave = false, next
+			}
+		}
+		return ctx.Err()
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	out := h.node.beginCopy(ctx, to, carried)
+	defer func() { out.end(err == nil) }()
 
-	if err := awaitProceed(conn); err != nil {
-		return err
-	}
-	w := &paced{ctx: ctx, leisure: stream.leisure, held: &stream.held, w: conn, budget: &h.node.background, since: time.Now()}
+	w := &paced{ctx: ctx, leisure: stream.leisure, held: &stream.held, w: out, budget: &h.node.background, since: time.Now()}
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
@@ -132,8 +141,11 @@ func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary s
 	if _, err := snapshot.WriteTo(w); err != nil {
 		return err
 	}
-	doneStreaming()
-	return awaitProceed(conn)
+	if err := carried.End(); err != nil {
+		return err
+	}
+	leave()
+	return carried.Verdict()
 }
 
 // takePlace waits for a place, and returns what gives it up. That may be called more than once.
@@ -146,34 +158,35 @@ func takePlace(ctx context.Context, places *semaphore.Weighted) (leave func(), e
 	return sync.OnceFunc(func() { places.Release(1) }), nil
 }
 
-func awaitProceed(conn net.Conn) error {
-	var word [1]byte
-	if _, err := io.ReadFull(conn, word[:]); err != nil || word[0] != proceed {
-		return fmt.Errorf("the receiver did not take the snapshot: %w", err)
+func (h *host) initCopies() {
+	n := h.node
+	h.copies.progress = map[cluster.NodeID]*copyProgress{}
+	h.copies.sender.Dial = func(ctx context.Context, to cluster.NodeID) (net.Conn, error) { return n.links.OpenStream(ctx, to) }
+	h.copies.receiver.Take = func(from cluster.NodeID, r io.Reader) bool {
+		installed, err := h.receiveSnapshot(bufio.NewReaderSize(incomingCopy{n, r}, ratePiece))
+		if err != nil {
+			n.config.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
+		}
+		return installed
 	}
-	return nil
 }
 
-func (h *host) receiveSnapshot(conn net.Conn) error {
+func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 	n := h.node
 	doneReceiving, err := takePlace(n.failed, h.snapshots.receiving)
 	if err != nil {
-		return nil // The sender tries again.
+		return false, nil // The sender tries again.
 	}
 	defer doneReceiving()
-	if _, err := conn.Write([]byte{proceed}); err != nil {
-		return err
-	}
-	r := bufio.NewReader(conn)
 	summary, err := readSummary(r)
 	if err != nil {
-		return err
+		return false, err
 	}
 	staged, err := n.stage(summary, r)
 	if errors.Is(err, errStillNoRoom) {
-		return nil // The log has told of the last try.
+		return false, nil // The log has told of the last try.
 	} else if err != nil {
-		return err
+		return false, err
 	}
 
 	verdict := make(chan bool, 1)
@@ -181,13 +194,10 @@ func (h *host) receiveSnapshot(conn net.Conn) error {
 		n.core.ReceiveSnapshot(summary, staged, func(installed bool) { verdict <- installed })
 	})
 	select {
-	case installed := <-verdict:
-		if installed {
-			_, err = conn.Write([]byte{proceed})
-		}
+	case installed = <-verdict:
 	case <-n.failed.Done():
 	}
-	return err
+	return installed, nil
 }
 
 func readSummary(r io.Reader) (shard.Summary, error) {

@@ -42,6 +42,7 @@ var revisions = [...]string{
 	"a node keeps a long log, which follows each snapshot, and a refused append gives its sender's commit index",
 	"the store keeps its own tables, and a snapshot has events beside their records",
 	"a change has its length beside the seq, and numbers its fields; nodes ask each other for changes",
+	"copies share connections, and resume",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

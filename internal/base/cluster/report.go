@@ -34,6 +34,8 @@ type Report struct {
 	// WantsMemory is 0 unless its store's filters and indexes do not fit. It is then a budget that would do.
 	WantsMemory uint64  `json:"wants_memory,omitempty"`
 	LongLog     LongLog `json:"long_log,omitzero"`
+	// Copies are those that it sends, by their receivers.
+	Copies map[NodeID]Copies `json:"copies,omitempty"`
 	// Slow is true while it leaves its shards to its peers, and SlowBecause says why.
 	SlowBecause string `json:"slow_because,omitempty"`
 	Slow        bool   `json:"slow,omitempty"`
@@ -61,6 +63,26 @@ type Space struct {
 type LongLog struct {
 	Bytes uint64 `json:"bytes"`
 	Reach uint64 `json:"reach_seconds"`
+}
+
+// Copies describes the shards that are being copied to a node, or wait to be.
+type Copies struct {
+	Shards int `json:"shards"`
+	// Sent includes those that were done since the copying began. Left is an estimate.
+	Sent uint64  `json:"bytes_sent"`
+	Left uint64  `json:"bytes_left"`
+	Rate float64 `json:"bytes_per_second"`
+	// SecondsLeft is set by Plus, unless nothing moves.
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+}
+
+// Plus adds those of another sender.
+func (c Copies) Plus(more Copies) Copies {
+	sum := Copies{Shards: c.Shards + more.Shards, Sent: c.Sent + more.Sent, Left: c.Left + more.Left, Rate: c.Rate + more.Rate}
+	if sum.Rate > 0 {
+		sum.SecondsLeft = float64(sum.Left) / sum.Rate
+	}
+	return sum
 }
 
 // OwnedShard is a shard as its owner sees it.

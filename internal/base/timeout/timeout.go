@@ -65,13 +65,19 @@ const (
 	Multiple = 4
 	// Longest is the most that a node waits for others that are slow or missing. Two such waits in a row fit into 10 s.
 	Longest = 4 * time.Second
-	// Abandon is how long a node may be out of contact before its snapshots are first given up. A large one
-	// must outlive a hiccup. After a cut that is any shorter, TCP tries again within about as long.
+	// Abandon is how long a node may be out of contact before a snapshot that has hardly begun is first given up. See Absence.
 	Abandon = 2 * Contact
 	// Memory is how long news of a node counts if nothing renews it: that its
 	// process has ended, that its disk is slow, or that an answer from it is overdue.
 	Memory = 10 * time.Second
 )
+
+// Absence returns how long each end of a snapshot waits for the other, once it has carried so many bytes.
+// Meanwhile it holds a place and disk space, so it waits the longer, the more it has to lose.
+func Absence(bytes uint64) time.Duration {
+	const bytesPerSecond, longest = 128 << 10, 5 * time.Minute
+	return min(Abandon+time.Duration(bytes/bytesPerSecond)*time.Second, longest)
+}
 
 // Scaled returns the time-out for something that has lately taken so long: Multiple
 // times that, but no less than on a sound cluster, and no more than Longest.

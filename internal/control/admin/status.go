@@ -66,6 +66,9 @@ type Status struct {
 	ShardsDegraded int     `json:"shards_degraded"`
 	Load           float64 `json:"load"`
 
+	// Copies has the nodes that shards are being copied to.
+	Copies map[string]cluster.Copies `json:"copies,omitempty"`
+
 	// FollowUps are those of the shards that are owned.
 	FollowUps cluster.FollowUps `json:"follow_ups"`
 
@@ -118,6 +121,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
+	status.Copies = copies(state, seen)
 	status.Slow, status.WantMemory = slowNodes(state, seen), wantedMemory(state, seen)
 	status.LongLog, status.KeepLog = sumUpLongLogs(seen), state.KeepLog.String()
 	for _, report := range seen.Reports {
@@ -163,6 +167,18 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Health = Healthy
 	}
 	return status
+}
+
+func copies(state *catalog.State, seen *survey.Survey) map[string]cluster.Copies {
+	all := map[string]cluster.Copies{}
+	for _, report := range seen.Reports {
+		for to, its := range report.Copies {
+			if n, listed := state.Node(to); listed {
+				all[n.Name] = all[n.Name].Plus(its)
+			}
+		}
+	}
+	return all
 }
 
 func slowNodes(state *catalog.State, seen *survey.Survey) map[string]string {

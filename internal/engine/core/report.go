@@ -38,6 +38,7 @@ func (c *Core) Report() cluster.Report {
 	if c.now.Sure() {
 		report.Now, report.Ahead = c.now.Cluster, c.clock.Ahead()
 	}
+	report.Copies = c.snapshots.copies()
 	report.Slow, report.Waits = c.Slow(), c.waits()
 	if report.Slow {
 		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk answered no reads, or fell too far behind to take writes")

@@ -48,7 +48,8 @@ type rankedWish struct {
 
 type stream struct {
 	Stream
-	wish shard.SnapshotWish
+	wish  shard.SnapshotWish
+	bytes *atomic.Uint64
 	// contactAt is when its receiver was last in contact, and patience how long it may be out of it.
 	contactAt, patience time.Duration
 }
@@ -101,7 +102,7 @@ func (c *Core) tendStreams() {
 		if c.peers.InContact(s.wish.To.Node()) {
 			s.contactAt = c.now.Mono
 		}
-		if c.now.Mono-s.contactAt >= s.patience {
+		if c.now.Mono-s.contactAt >= max(s.patience, timeout.Absence(s.bytes.Load())) {
 			c.snapshots.abandon(s)
 		} else if s.wish.Spare() < 0 {
 			s.Hurry()
@@ -117,6 +118,19 @@ func (s *snapshots) abandon(out *stream) {
 	to := out.wish.To.Node()
 	s.patience[to] = max(s.patience[to], 2*out.patience)
 	out.Abandon()
+}
+
+// copies counts, by receiver, those that are on their way or wait to be.
+func (s *snapshots) copies() map[cluster.NodeID]cluster.Copies {
+	all := map[cluster.NodeID]cluster.Copies{}
+	count := func(w shard.SnapshotWish) { all[w.To.Node()] = all[w.To.Node()].Plus(cluster.Copies{Shards: 1}) }
+	for _, w := range s.wishes {
+		count(w.SnapshotWish)
+	}
+	for _, out := range s.streams {
+		count(out.wish)
+	}
+	return all
 }
 
 // urgent reports whether the shard has no majority without the member.
@@ -145,7 +159,7 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	r.exportLog = func(to io.Writer) error { return c.long.Export(to, inLongLog(&summary)) }
 	s.repairs = append(s.repairs, r)
 	to := w.To.Node()
-	out := &stream{wish: w.SnapshotWish, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}
+	out := &stream{wish: w.SnapshotWish, bytes: &r.bytes, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}
 	s.streams = append(s.streams, out)
 	out.Stream = c.host.SendSnapshot(to, summary.Encode(), r, w.urgent(), func(installed bool) {
 		*sending--

@@ -147,7 +147,7 @@ func (l *Links) Close() error {
 	return nil
 }
 
-// HangUp ends all links, so that every node must shake hands again.
+// HangUp ends all links and streams, so that every node must shake hands again.
 func (l *Links) HangUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

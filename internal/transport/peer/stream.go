@@ -59,14 +59,14 @@ func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// stream is a connection that Links.Close breaks.
+// stream is a connection that Links.Close and Links.HangUp break.
 type stream struct {
 	*idleConn
 	forget func() bool
 }
 
 func (l *Links) newStream(conn *idleConn) *stream {
-	return &stream{conn, context.AfterFunc(l.ctx, func() { abort(conn.Conn) })}
+	return &stream{conn, context.AfterFunc(l.trust(), func() { abort(conn.Conn) })}
 }
 
 func (s *stream) Close() error {

@@ -1,0 +1,23 @@
+# Going home
+
+## The problem
+
+A client chose its node by chance, and after any trouble a node in another zone. That is right within a data centre, where zones fail together and are equally near.
+Across regions, one broken connection took a scanner's median from 46 ms to 108, for good.
+
+## The choices
+
+| How to know what is near | |
+|---|---|
+| A setting | Wrong as soon as a device is moved, and there are 300,000. |
+| Nodes tell their distances to each other | Costs clients nothing, but says nothing of a client's own routes. |
+| The time that TCP takes to connect | Costs no handshake, but a proxy on the device accepts at once. The Go library uses it only for a node that says that it is busy, whose pongs are late. |
+| **The least of four pings** | Chosen. It costs a handshake for each other zone, about once an hour. A client whose node is under 3 ms away measures no other, so one data centre pays nothing. |
+
+The Go library visits zones, which the map tells it (`session/homing.go`). The other three know only their addresses, and survey those on a thread that an answer starts, so an idle client does nothing.
+
+## What went wrong
+
+- **A second chance for the home zone after silence.** With a zone paused, the longest wait passed the 2 s that `TestALostZoneCostsOneTimeOut` allows, as a paused node accepts connections.
+  Now only a connection that was closed or reset gets one. After silence the client leaves, and a visit brings it back a second later if the zone is well.
+- **Distance ahead of a node's own trouble.** Two near addresses that both refused then kept a client from ever trying the third. Distance now only breaks ties.
