@@ -72,14 +72,15 @@ func (in incomingCopy) Read(p []byte) (int, error) {
 }
 
 type outgoingCopy struct {
-	ctx      context.Context
+	// It keeps to the rate while leisure lasts.
+	leisure  context.Context
 	node     *Node
 	w        io.Writer
 	progress *copyProgress
 	bytes    uint64
 }
 
-func (n *Node) beginCopy(ctx context.Context, to cluster.NodeID, w io.Writer) *outgoingCopy {
+func (n *Node) beginCopy(leisure context.Context, to cluster.NodeID, w io.Writer) *outgoingCopy {
 	cs, now := &n.host.copies, copySample{at: time.Now()}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -87,7 +88,7 @@ func (n *Node) beginCopy(ctx context.Context, to cluster.NodeID, w io.Writer) *o
 		cs.progress[to] = &copyProgress{older: now, newer: now, latest: now}
 	}
 	cs.progress[to].open++
-	return &outgoingCopy{ctx: ctx, node: n, w: w, progress: cs.progress[to]}
+	return &outgoingCopy{leisure: leisure, node: n, w: w, progress: cs.progress[to]}
 }
 
 func (p *copyProgress) isOver() bool { return p.open == 0 && time.Since(p.latest.at) > progressPeriod }
@@ -95,9 +96,7 @@ func (p *copyProgress) isOver() bool { return p.open == 0 && time.Since(p.latest
 func (out *outgoingCopy) Write(data []byte) (written int, _ error) {
 	cs, p := &out.node.host.copies, out.progress
 	for piece := range slices.Chunk(data, ratePiece) {
-		if err := out.node.keepToRate(out.ctx, &cs.sent, len(piece)); err != nil {
-			return written, err
-		}
+		_ = out.node.keepToRate(out.leisure, &cs.sent, len(piece)) // It fails only if that ends.
 		if _, err := out.w.Write(piece); err != nil {
 			return written, err
 		}

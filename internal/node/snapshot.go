@@ -23,7 +23,7 @@ import (
 	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
-// A snapshot goes as a copy of package ferry: its summary, and then its data. The receiver takes it once the replica durably holds them.
+// A snapshot goes as a copy of package ferry: a byte that says if it is urgent, its summary, and then its data. The receiver takes it once the replica durably holds them.
 
 const (
 	// A snapshot gives up its place among the streams while it waits to be installed, which
@@ -129,11 +129,11 @@ func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary s
 		}
 		return ctx.Err()
 	}
-	out := h.node.beginCopy(ctx, to, carried)
+	out := h.node.beginCopy(stream.leisure, to, carried)
 	defer func() { out.end(err == nil) }()
 
 	w := &paced{ctx: ctx, leisure: stream.leisure, held: &stream.held, w: out, budget: &h.node.background, since: time.Now()}
-	header := binary.LittleEndian.AppendUint32(nil, uint32(len(summary.Data)))
+	header := binary.LittleEndian.AppendUint32([]byte{byte(oneIf(stream.leisure.Err() != nil))}, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
 	if _, err := w.Write(append(header, summary.Data...)); err != nil {
 		return err
@@ -163,7 +163,7 @@ func (h *host) initCopies() {
 	h.copies.progress = map[cluster.NodeID]*copyProgress{}
 	h.copies.sender.Dial = func(ctx context.Context, to cluster.NodeID) (net.Conn, error) { return n.links.OpenStream(ctx, to) }
 	h.copies.receiver.Take = func(from cluster.NodeID, r io.Reader) bool {
-		installed, err := h.receiveSnapshot(bufio.NewReaderSize(incomingCopy{n, r}, ratePiece))
+		installed, err := h.receiveSnapshot(r)
 		if err != nil {
 			n.config.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
 		}
@@ -178,6 +178,13 @@ func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 		return false, nil // The sender tries again.
 	}
 	defer doneReceiving()
+	var urgent [1]byte
+	if _, err := io.ReadFull(r, urgent[:]); err != nil {
+		return false, err
+	} else if urgent[0] == 0 {
+		r = incomingCopy{n, r}
+	}
+	r = bufio.NewReaderSize(r, ratePiece)
 	summary, err := readSummary(r)
 	if err != nil {
 		return false, err

@@ -17,7 +17,12 @@ import (
 // overLossyRoute returns two nodes with a route of 25 ms between them, which loses a packet in 100.
 func overLossyRoute(t *testing.T) (a, b *node, regions *rig.Regions) {
 	routes := rig.StockRoutes()
-	routes.RoundTrips, routes.Loss = []time.Duration{25 * time.Millisecond, 0, 0}, 0.01
+	routes.Loss = 0.01
+	return overRoute(t, routes, func(*node) {})
+}
+
+func overRoute(t testing.TB, routes rig.Routes, optionOfB func(*node)) (a, b *node, regions *rig.Regions) {
+	routes.RoundTrips = []time.Duration{25 * time.Millisecond, 0, 0}
 	regions, err := rig.NewRegions(routes)
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
@@ -35,7 +40,7 @@ func overLossyRoute(t *testing.T) (a, b *node, regions *rig.Regions) {
 		}
 	}
 	var w network
-	a, b = w.start(t, 1, in(0)), w.start(t, 2, in(1))
+	a, b = w.start(t, 1, in(0)), w.start(t, 2, in(1), optionOfB)
 	connect(t, a, b)
 	return a, b, regions
 }

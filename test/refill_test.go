@@ -1,0 +1,51 @@
+package test
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+func TestCopyKeepsToItsRateAndOutlastsAPause(t *testing.T) {
+	const events, eventSize, rate = 100, 45_000, 2_000_000
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
+	n1, receiver := c.Node("n1"), c.Node("n4")
+	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", c.addr()).succeeds()
+	for i := range events {
+		noise := make([]byte, eventSize)
+		rand.Read(noise)
+		w := write{Client: fmt.Sprint("c", i), Seq: c.now(n1), Key: parcel, Ops: []op{event(base64.StdEncoding.EncodeToString(noise))}}
+		require.Equal(t, "APPLIED", c.write(n1, w).Outcome)
+	}
+	begin(t, nil, "config", "set", "copy-rate", fmt.Sprint(rate), c.addr()).succeeds()
+	sent := func() uint64 {
+		var status admin.Status
+		_, body := fetch(t, http.DefaultClient, n1.URL()+"/v1/admin/status", "")
+		require.NoError(t, json.Unmarshal([]byte(body), &status))
+		return status.Copies["n4"].Sent
+	}
+	require.Eventually(t, func() bool { return sent() == 0 }, patience, 20*time.Millisecond)
+
+	began, move := time.Now(), begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", c.addr())
+	require.Eventually(t, func() bool { return sent() > rate }, patience, 20*time.Millisecond)
+	before := sent()
+	require.Less(t, float64(before), rate*(time.Since(began).Seconds()+0.1))
+	c.freeze(receiver)
+	c.awaitStatus("to n4: 1 shards to go")
+	time.Sleep(4 * time.Second)
+	require.GreaterOrEqual(t, sent(), before, "the copy was given up")
+	require.NoError(t, receiver.Resume())
+	move.succeeds()
+
+	begin(t, nil, "shard", "move", "0", "--to", "n4,n1,n2", c.addr()).succeeds()
+	require.Equal(t, fmt.Sprint(events), c.record(receiver, parcel).Histories["history"])
+}
