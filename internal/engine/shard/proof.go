@@ -40,8 +40,10 @@ func (r *Replica) mayProve() bool {
 	return !r.Superseded() && !r.roster.env.Owners.Closed && !r.InDoubt() && !r.silenced()
 }
 
+// tickProofs asks only if the link has nothing better to carry. On a thin one, these questions would cost a sixth of the writes.
 func (r *Replica) tickProofs() {
-	if env := r.roster.env; r.raft.Leader() != 0 && r.mayProve() {
+	env, leader := r.roster.env, r.raft.Leader().Node()
+	if leader != 0 && r.mayProve() && (r.raft.Leads() || env.HasSpareRoom(leader) && !env.Peers.LinksLate()) {
 		if ask, urgent := r.proofs.AskAtTick(env.Demand, env.ProofTime, r.state.Applied.Index); ask {
 			r.askForProof(urgent)
 		}
