@@ -41,6 +41,9 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 | [Links that lose packets](lossy-links.md) | Several connections in one order, where one carried too little |
+| [Stale reads](stale-reads.md) | A replica asks how fresh it is, and dates the answer by the question |
+| [Going home](going-home.md) | Clients measure their own distances |
+| [Copies that resume](copies.md) | Keep both ends alive, and mend only the connection |
 | [Dialing by name](names.md) | The latest answer counts |
 
 | Load and failure | |

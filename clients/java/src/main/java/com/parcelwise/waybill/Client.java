@@ -103,7 +103,8 @@ public final class Client implements Closeable {
 
     /** Reads a record, perhaps from a near replica. */
     public StoredRecord get(String key, long maxStaleMillis) throws WaybillException {
-        JSONObject body = transport.read("/v1/record?key=" + escape(key) + (maxStaleMillis == 0 ? "" : "&" + stale(maxStaleMillis)), new Patience(deadline(), true));
+        String how = maxStaleMillis == 0 ? "" : "&" + stale(maxStaleMillis);
+        JSONObject body = transport.read("/v1/record?key=" + escape(key) + how, new Patience(deadline(), true));
         return body == null ? null : new StoredRecord(body);
     }
 
