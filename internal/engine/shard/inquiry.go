@@ -169,8 +169,10 @@ func (q inquiry) needsWordOf(node cluster.NodeID) bool {
 // forgot reports whether a voter is gone for good: its node was removed, or runs without it. A tombstone shows only that the members have changed.
 func (q inquiry) forgot(m membership.Member) bool {
 	node := m.ID.Node()
-	return !q.listed(node) && !q.newerThanMap(node) || q.knowsNoLater(node) && q.words[node].Replica != m.ID
+	return q.removed(node) || q.knowsNoLater(node) && q.words[node].Replica != m.ID
 }
+
+func (q inquiry) removed(node cluster.NodeID) bool { return !q.listed(node) && !q.newerThanMap(node) }
 
 // newerThanMap reports whether a member's node may have joined since our map was made. Nodes' ids only rise.
 func (q inquiry) newerThanMap(node cluster.NodeID) bool {

@@ -16,7 +16,10 @@ import (
 // Those may come from a member of another history, which has no mark against this disk.
 func (r *Replica) MayHaveForked(next membership.ReplicaID) bool {
 	d := &r.doubt
-	estranged := func(m membership.Member) bool { return m.Votes() && d.env.Peers.Estranged(m.ID.Node()) }
+	estranged := func(m membership.Member) bool {
+		// One that was removed will never send the packet that could clear it.
+		return m.Votes() && d.env.Peers.Estranged(m.ID.Node()) && !d.inquiry().removed(m.ID.Node())
+	}
 	return !r.Superseded() && (!d.isVouched() || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, estranged))
 }
 

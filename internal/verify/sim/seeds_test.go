@@ -140,6 +140,8 @@ func marksFrom(first uint64) []Mark {
 		return RehearsalMarks
 	case first/ExpiringSeeds == ForkSeeds/ExpiringSeeds:
 		return ForkMarks
+	case first/ExpiringSeeds == ClockSeeds/ExpiringSeeds && first >= SettingSeeds:
+		return SettingMarks
 	case first < CrowdedSeeds:
 		return slices.Concat(Marks, ClockMarks)
 	}

@@ -12,7 +12,10 @@ import (
 // SettingSeeds is the first of the ClockSeeds in which an operator changes settings amid the faults. Half of them have right clocks.
 const SettingSeeds = ClockSeeds + ExpiringSeeds/2
 
-// These are reached by SettingSeeds.
+// SettingMarks are reached by SettingSeeds.
+var SettingMarks = []Mark{KeptLonger, KeptShorter, MoreReplicas, FewerReplicas}
+
+// These are those marks.
 const (
 	KeptLonger    Mark = "outcomes were to be kept for longer"
 	KeptShorter   Mark = "outcomes were to be kept for less long"

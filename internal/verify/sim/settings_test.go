@@ -8,7 +8,7 @@ import (
 )
 
 func TestSettingSeeds(t *testing.T) {
-	checkSeeds(t, SettingSeeds, defaultSeeds/5).checkReached(t, seedsToReachAll/5, KeptLonger, KeptShorter, MoreReplicas, FewerReplicas)
+	checkSeeds(t, SettingSeeds, defaultSeeds/5).checkReached(t, seedsToReachAll/5, SettingMarks...)
 }
 
 func TestOutcomesAreKeptForLongerWithoutARestart(t *testing.T) {
@@ -44,5 +44,18 @@ func TestFailoverPrefersTheOwnerZones(t *testing.T) {
 				s.violate(Liveness, "shard %d is owned by %v, outside the owner zones", shard, owner)
 			}
 		}
+	})
+}
+
+// A voter's last run never heard this node, so the two had not agreed when it was destroyed.
+func TestARemovedNodeKeepsNoReplicaFromBeingDeleted(t *testing.T) {
+	tell(t, 5, func(s script) {
+		owner, leaver, doomed := s.cast()
+		s.cut(leaver, doomed, forGood)
+		doomed.restart(killed, time.Second)
+		s.runFor(5 * time.Second)
+		s.place(0, owner.id, doomed.id, s.others()[0].id)
+		s.runFor(5 * time.Second)
+		s.destroy(doomed)
 	})
 }
