@@ -21,18 +21,24 @@ const (
 	// settled only when the shard has its first turn, since the oldest entries keep ageing out until then.
 	oldest
 	// copying is exact for the keys up to after. The later ones' records are still to come.
+	// Until it has a key, it goes on at the end of any log that has come as far as the index.
 	copying
+	// newest does the same.
+	newest
 )
 
 // A place is a consumer's in one shard.
 type place struct {
-	// next is the index of the next entry, or 0 until a replica has told where the log ends.
+	// next is the index of the next entry. A new consumer's is 0, until a replica has told where the log ends.
 	next  uint64
 	after string
 	// follows, unless 0, is the checksum of the entry before next.
 	follows uint32
 	mode    mode
 }
+
+// uncopied reports whether all of the shard's records are still to come, so that its log is of no interest.
+func (p *place) uncopied() bool { return p.mode == copying && p.after == "" }
 
 // append takes 1 to 3 bytes for most places, as the logs of a cluster's shards grow at much the same pace.
 func (p *place) append(buf []byte, neighbour uint64) []byte {
@@ -42,7 +48,7 @@ func (p *place) append(buf []byte, neighbour uint64) []byte {
 	} else {
 		buf = binary.AppendVarint(buf, code)
 	}
-	if p.mode == copying && p.next != 0 {
+	if p.mode == copying {
 		buf = codec.AppendBytes(buf, p.after)
 	}
 	return buf
@@ -55,10 +61,10 @@ func readPlace(r *codec.Reader, neighbour uint64) (p place) {
 	if code&1 != 0 {
 		p.follows = uint32(r.Uint())
 	}
-	if p.mode == copying && p.next != 0 {
+	if p.mode == copying {
 		p.after = string(r.Bytes())
 	}
-	if p.mode > copying || len(p.after) > api.MaxKeySize {
+	if len(p.after) > api.MaxKeySize {
 		r.Fail()
 	}
 	return p
@@ -78,7 +84,7 @@ type cursor struct {
 	// turn is the place with which the next pass starts. Those before it have been read up to the time swept, in this round.
 	turn           int
 	through, swept uint64
-	// began is when the consumer started, and no entry before any place has a time after latest.
+	// began is when the consumer started in this lineage, and no entry before any place has a time after latest.
 	began, latest uint64
 	// atEnd is set if the last pass found no more.
 	atEnd bool

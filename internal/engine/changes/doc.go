@@ -5,8 +5,9 @@
 // together with what it did has each change once. Pages end between entries.
 //
 // The node that is asked makes passes (reader.go, pass.go). In each it sends one query to every node that owns some of the
-// shards (query.go, owners.go), and that reads and decodes their entries (serve.go, encode.go). Any replica stands in for an
-// owner that is missing, as all that it has applied is committed. A shard that nobody serves holds up no other.
+// shards (query.go, owners.go), and that reads and decodes their entries (serve.go, encode.go). A follower stands in for an
+// owner that can't be asked, or lacks the entries. A replica without a leader does not: it may be from a rehearsal.
+// A shard that nobody serves holds up no other.
 //
 // The rules:
 //

@@ -89,8 +89,7 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 
 // awaitsCopy reports whether a shard has nothing to give until others have been copied.
 func (p *pass) awaitsCopy(i int) bool {
-	at := &p.cursor.places[i]
-	return at.mode == copying && at.next == 0 && !p.searches[i].copies
+	return p.cursor.places[i].uncopied() && !p.searches[i].copies
 }
 
 // plan leaves out the places that have no node left to ask.
@@ -114,7 +113,7 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 	return exchanges
 }
 
-// hear takes what an exchange says of its nth shard, and reports whether that ends the search.
+// hear takes what an exchange says of its nth shard, and reports whether it is the owner's word. Others' are kept in case that never comes.
 func (p *pass) hear(i int, e *Exchange, n int) bool {
 	s, shard := &p.searches[i], p.cursor.shard(i)
 	switch {
@@ -126,14 +125,16 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 		}
 		s.gone++
 	case e.Reply.runs[n].status != elsewhere:
-		s.found = &e.Reply.runs[n]
-		if s.found.owned {
-			p.owners.note(shard, e.Node)
+		r := &e.Reply.runs[n]
+		if s.found == nil || r.owned || r.next > s.found.next {
+			s.found = r
+		}
+		if p.owners.note(shard, r.leader); r.owned {
 			return true
 		}
 	}
 	s.tried = append(s.tried, e.Node)
-	return s.found != nil
+	return false
 }
 
 // putBack is for a log that contradicts the cursor within its lineage. No place can be trusted then, and the oldest changes would come twice.
@@ -146,6 +147,7 @@ func (r *Reader) putBack() *api.Answer {
 		c.places[i], r.lost = startOf(max(r.request.From, api.ChangesRequest_NOW)), append(r.lost, c.shard(i))
 	}
 	c.latest, c.through, c.swept, c.atEnd = 0, 0, 0, false
+	r.runs, r.size, r.count = nil, 0, 0
 	return nil
 }
 
@@ -182,25 +184,16 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 
 // take adds a shard's run to the page, and returns the time that it has been read up to, or 0.
 func (p *pass) take(i int, now uint64) (through uint64) {
-	c, s := &p.cursor, &p.searches[i]
-	found, shard := s.found, c.shard(i)
-	p.moved[i] = p.moved[i] || found.next != c.places[i].next
-	p.advanced = p.advanced || found.place != c.places[i]
+	c, found := &p.cursor, p.searches[i].found
+	if found.place != c.places[i] {
+		p.moved[i], p.advanced = true, true
+	}
 	c.places[i], c.atEnd = found.place, c.atEnd && found.status == whole
 	if len(found.changes) > 0 {
 		p.runs, p.size, p.count = append(p.runs, found.changes), p.size+len(found.changes), p.count+found.count
 	}
-	switch {
-	case found.owned:
-	case found.leader != 0 && !slices.Contains(s.tried, found.leader):
-		p.owners.note(shard, found.leader)
-		c.atEnd = false
-	case found.leader != 0:
-		p.owners.note(shard, found.leader)
-		p.noteStuck(shard)
-	default:
-		p.owners.passOver(p.layout, shard)
-		p.noteStuck(shard)
+	if !found.owned {
+		p.noteStuck(c.shard(i))
 	}
 	switch {
 	case found.mode != exact:
@@ -217,24 +210,29 @@ func (p *pass) miss(i int) *api.Answer {
 	at, shard := &c.places[i], c.shard(i)
 	switch trimmed := s.gone > 0 && !s.silent || int(s.gone) > len(p.layout.Placements[shard].Nodes)/2; {
 	case !trimmed:
-		p.owners.passOver(p.layout, shard)
 		if p.noteStuck(shard); at.next == 0 && at.mode != copying {
 			return api.Refusal(api.Cause_NO_OWNER, fmt.Sprintf("no replica of shard %d answers, so a consumer can't start there", shard))
 		}
 		return nil
+	case p.moved[i]:
+		c.atEnd = false // A loss comes before all that its page has of the shard, so this is for the next.
+		return nil
 	case !p.request.AcceptLoss:
 		return api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the cursor is too old: the next changes of shard %d are no longer kept", shard))
 	case p.request.From == api.ChangesRequest_OLDEST:
-		at.next, at.follows, at.mode = s.first, 0, at.mode&^oldest
+		if at.next, at.follows = s.first, 0; at.mode == oldest {
+			at.mode = exact
+		}
 	default:
-		*at = startOf(p.request.From)
+		*at = place{next: at.next, mode: startOf(p.request.From).mode}
 	}
 	p.lost, c.atEnd = append(p.lost, shard), false
 	return nil
 }
 
-func (r *Reader) noteStuck(shard uint32) {
-	if len(r.stuck) < listedStuck {
-		r.stuck = append(r.stuck, shard)
+func (p *pass) noteStuck(shard uint32) {
+	p.owners.passOver(p.layout, shard)
+	if len(p.stuck) < listedStuck {
+		p.stuck = append(p.stuck, shard)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,6 +15,9 @@ import (
 
 // A cursor keeps the checksums of so many shards, which are those that it has read last. Disks that are put back lose those entries first.
 const checkedShards = 32
+
+// mapDelay is more than a node can go on serving without the map of a recovery.
+const mapDelay = 2 * time.Minute
 
 // A Reader makes the page for one request.
 type Reader struct {
@@ -49,6 +53,8 @@ func Open(request *api.ChangesRequest, layout *cluster.Map, now uint64) (*Reader
 	}
 	old, ok := parseCursor(request.Cursor)
 	sameCluster := old.lineage.Cluster == c.lineage.Cluster
+	descends := sameCluster && (old.lineage.Recovery == 0 ||
+		slices.ContainsFunc(layout.Recoveries, func(step cluster.Recovery) bool { return step.ID == old.lineage.Recovery }))
 	switch {
 	case !ok || sameCluster && len(old.places) != old.placesAmong(shards):
 		return nil, api.Refusal(api.Cause_MALFORMED, "cursor must be empty, or exactly as a page gave it")
@@ -56,17 +62,22 @@ func Open(request *api.ChangesRequest, layout *cluster.Map, now uint64) (*Reader
 		return nil, api.Refusal(api.Cause_MALFORMED, "the cursor was made with another prefix")
 	case c.step%old.step != 0 || c.first%old.step != old.first:
 		return nil, api.Refusal(api.Cause_MALFORMED, fmt.Sprintf("the cursor was made for part %d of %d", cmp.Or(old.first, old.step), old.step))
+	case sameCluster && !descends && now < old.began+uint64(mapDelay.Microseconds()):
+		return nil, api.Refusal(api.Cause_NOT_SERVING, "this node has not heard of the cursor's recovery: ask another")
 	case old.lineage != c.lineage && !request.AcceptLoss:
 		return nil, rewoundRefusal()
 	}
-	r.resume(&old, layout)
+	if sameCluster && !descends {
+		return r, r.putBack()
+	}
+	r.resume(&old, layout, descends)
 	return r, nil
 }
 
 func (c *cursor) placesAmong(shards uint64) int { return int((shards + c.step - 1 - c.first) / c.step) }
 
 func startOf(from api.ChangesRequest_From) place {
-	return place{mode: [...]mode{api.ChangesRequest_OLDEST: oldest, api.ChangesRequest_NOW: exact, api.ChangesRequest_RECORDS: copying}[from]}
+	return place{mode: [...]mode{api.ChangesRequest_OLDEST: oldest, api.ChangesRequest_NOW: newest, api.ChangesRequest_RECORDS: copying}[from]}
 }
 
 func rewoundRefusal() *api.Answer {
@@ -75,10 +86,8 @@ func rewoundRefusal() *api.Answer {
 }
 
 // resume takes the places of the shards that no recovery or restore has founded anew.
-func (r *Reader) resume(old *cursor, layout *cluster.Map) {
+func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 	c := &r.cursor
-	descends := old.lineage.Cluster == c.lineage.Cluster && (old.lineage.Recovery == 0 ||
-		slices.ContainsFunc(layout.Recoveries, func(step cluster.Recovery) bool { return step.ID == old.lineage.Recovery }))
 	for i := range c.places {
 		if shard := c.shard(i); descends && layout.Generation(shard) <= old.generation {
 			c.places[i] = old.places[uint64(shard)/old.step]
@@ -87,7 +96,10 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map) {
 		}
 	}
 	if descends {
-		c.began, c.latest = old.began, old.latest
+		c.latest = old.latest
+	}
+	if c.lineage == old.lineage {
+		c.began = old.began
 	}
 	if len(r.lost) == 0 {
 		c.through = old.through

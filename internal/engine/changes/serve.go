@@ -14,8 +14,7 @@ import (
 type Tip struct {
 	Generation, Index, Time uint64
 	Owned                   bool
-	// Leader is 0 if the replica knows of none.
-	Leader cluster.NodeID
+	Leader                  cluster.NodeID
 }
 
 // Records are a shard's, as they were after one entry.
@@ -100,9 +99,12 @@ func (s *serving) judgeTips() (toRead []int) {
 			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
 		case short:
 			r.status = elsewhere
-		case r.next == 0 && r.mode != copying:
+		case r.uncopied():
+		case r.mode == newest:
+			r.next, r.mode = tip.Index+1, exact
+		case r.next == 0:
 			r.next = tip.Index + 1
-		case r.next != 0 && (r.next <= tip.Index || r.follows != 0 || r.mode == oldest):
+		case r.next <= tip.Index || r.follows != 0 || r.mode == oldest:
 			toRead = append(toRead, i)
 		}
 	}
@@ -215,8 +217,8 @@ func (s *serving) copyPiece(i int, records *Records) error {
 	if records.Generation != s.layout.Generation(shard) {
 		return nil
 	}
-	if r.next == 0 {
-		r.next = records.Index + 1
+	if r.uncopied() {
+		r.next = max(r.next, records.Index+1)
 	}
 	if r.next <= records.Index {
 		if err := s.take(i, &s.source.Read([]longlog.Cursor{s.cursor(i)}, s.room())[0], records.Index); err != nil {

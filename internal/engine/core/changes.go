@@ -13,10 +13,14 @@ func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {
 		if replica == nil {
 			continue
 		}
+		// One that neither leads nor follows may be on a disk from a copy of the cluster, with entries that never happened here.
+		leader, _ := replica.Leader()
+		if leader == 0 || replica.InDoubt() {
+			continue
+		}
 		tip, summary := &tips[i], replica.Summary()
 		tip.Index, tip.Time, tip.Owned = summary.Applied.Index, summary.Times.Time, replica.Owns()
-		tip.Generation = summary.Replica.Generation()
-		tip.Leader, _ = replica.Leader()
+		tip.Generation, tip.Leader = summary.Replica.Generation(), leader
 		// However often consumers ask, they get a shard to log the time only so often.
 		rested := tip.Time+uint64(timeout.Tick.Microseconds()) < c.now.Cluster
 		if tip.Time < until && until <= c.now.Cluster && rested && len(replica.Log().Unapplied()) == 0 {

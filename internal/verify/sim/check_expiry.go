@@ -52,6 +52,7 @@ func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	w.logf("shard %d entry %d erases %s", l.shard, e.index, key)
 	old := l.record(key)
 	w.checkErasedOnTime(key, old.deadline(), e)
+	l.noteChange(e, &api.Change{Key: key, Kind: api.Change_EXPIRY})
 	l.written++
 	old.ended = l.written
 	l.records[key] = &model{began: l.written, earlier: old}

@@ -139,6 +139,7 @@ func (w *world) recordOnFeed(l *ledger, e *loggedEntry, logged *entry.Write) {
 	next := w.nextVersion(key)
 	if logged.Erases() {
 		w.checkErasedOnTime(key, next.deadline, e)
+		l.noteChange(e, &api.Change{Key: key, Kind: api.Change_EXPIRY})
 		for name, field := range next.fields {
 			if field.events != nil {
 				next.ends[name]++

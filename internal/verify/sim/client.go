@@ -40,6 +40,7 @@ func (w *world) startClients() {
 	if w.shape.followUps > 0 {
 		w.every(time.Second/2, w.tendRefused)
 	}
+	w.startSubscribers()
 	if w.shape.staleReads {
 		w.startStaleReaders()
 	}

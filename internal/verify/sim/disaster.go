@@ -24,7 +24,7 @@ const DisasterSeeds = 9 * ExpiringSeeds
 const RestoredFollowUpSeeds = DisasterSeeds + ExpiringSeeds/10
 
 // DisasterMarks are what those seeds must reach.
-var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, AnswerLost, Fenced, SaidLost, OldDiskReturned, OldDiskGivenUp}
+var DisasterMarks = []Mark{WriteUndone, RefusalUndone, TailKept, AnswerLost, Fenced, SaidLost, OldDiskReturned, OldDiskGivenUp, ConsumerRewound}
 
 const (
 	WriteUndone     Mark = "a disaster undid an acknowledged write"

@@ -55,6 +55,8 @@ type ledger struct {
 
 	books books
 	feeds map[string]*feed
+	// happened has each key's changes.
+	happened map[string][]happening
 }
 
 // leader is a replica in one run of its node. Even the same replica may not lead a term again after a restart.
@@ -234,13 +236,16 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 }
 
 // evaluate applies a write or a follow-up to the ledger, and returns what it should have been answered.
-func (w *world) evaluate(l *ledger, wr *write, e *loggedEntry) (_ *api.Answer, hasEffect bool) {
+func (w *world) evaluate(l *ledger, wr *write, e *loggedEntry) (answer *api.Answer, hasEffect bool) {
 	w.checkNotEnded(wr, w.deadline(wr.request.Key), e)
 	if isFeed(wr.request.Key) {
-		return w.evaluateOnFeed(wr, e)
+		answer, hasEffect = w.evaluateOnFeed(wr, e)
+	} else {
+		answer = l.record(wr.request.Key).evaluate(wr, e)
+		hasEffect = answer.Outcome == api.Outcome_APPLIED
 	}
-	answer := l.record(wr.request.Key).evaluate(wr, e)
-	return answer, answer.Outcome == api.Outcome_APPLIED
+	l.noteApplied(e, wr, answer)
+	return answer, hasEffect
 }
 
 func (w *world) checkOnce(wr *write, answer *api.Answer) {

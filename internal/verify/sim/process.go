@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/engine/changes"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/directory"
 )
@@ -21,6 +22,9 @@ type process struct {
 	ended  bool
 	// halted is set once it has met a rival lineage.
 	halted bool
+
+	// owners is made when a consumer of changes first asks here.
+	owners changes.Owners
 
 	input core.Input
 	// roundAt is when the next round runs. It is never before earliest.

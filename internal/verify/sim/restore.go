@@ -28,7 +28,7 @@ func runRestore(shape shape, dice dice, log io.Writer) Result {
 	for text, f := range old.followUps {
 		w.followUps[text] = &followUp{text: text, of: f.of, then: f.then, doomed: f.doomed}
 	}
-	w.lineages, w.consumers = old.lineages, old.consumers
+	w.lineages, w.consumers, w.subscribers = old.lineages, old.consumers, old.subscribers
 	for range old.clients {
 		w.newClient() // Their names are taken.
 	}

@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, FeedMarks, RecoveredMarks, ForkMarks, []Mark{FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, FeedMarks, ChangeMarks, RecoveredMarks, ForkMarks, []Mark{FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -165,6 +165,10 @@ func TestFollowUpSeeds(t *testing.T) { testFamily(t, FollowUpSeeds, FollowUpMark
 func TestRecoveredFollowUpSeeds(t *testing.T) { testFamily(t, RecoveredFollowUpSeeds, RecoveredMarks) }
 
 func TestMixedSeeds(t *testing.T) { testFamily(t, MixedSeeds, nil) }
+
+func TestChangeSeeds(t *testing.T) {
+	checkSeeds(t, ChangeSeeds, defaultSeeds/3).checkReached(t, seedsToReachAll/3, ChangeMarks...)
+}
 
 func TestForkSeeds(t *testing.T) { testFamily(t, ForkSeeds, ForkMarks) }
 

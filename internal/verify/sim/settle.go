@@ -41,6 +41,7 @@ func (w *world) settle() {
 		w.probeFeed(pick(w.dice, feedKeys...))
 	}
 	w.await(mendTime, w.unrest)
+	w.checkSubscribers()
 	for _, m := range w.machines {
 		if m.member {
 			w.checkStore(m)

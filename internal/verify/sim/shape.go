@@ -67,6 +67,8 @@ type shape struct {
 	feeds, deletes float64
 	// staleReads adds readers that give a max_stale.
 	staleReads bool
+	// activeConsumers is for ChangeSeeds.
+	activeConsumers bool
 	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
 	clusterID string
 	lineages  bool

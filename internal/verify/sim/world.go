@@ -100,6 +100,9 @@ func Run(seed uint64, log io.Writer) Result {
 		if seed >= MixedSeeds {
 			shape.followUps = 0.5
 		}
+		if seed >= ChangeSeeds {
+			shape.useChanges(dice)
+		}
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
 	} else if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds {
@@ -170,8 +173,9 @@ type world struct {
 	// followUps has every one that was drafted, by the text of its event.
 	followUps map[string]*followUp
 	// lineages has the ledger that each was first shown from.
-	lineages  map[lineage]*ledger
-	consumers []*consumer
+	lineages    map[lineage]*ledger
+	consumers   []*consumer
+	subscribers []*subscriber
 
 	ledgers []*ledger
 	time    timeline
@@ -214,6 +218,7 @@ func (w *world) play(story func(*world)) (result Result) {
 	w.every(time.Second/2, w.checkOverdue)
 	if w.load == nil {
 		w.every(watchPeriod, w.watchContacts)
+		w.every(watchPeriod, w.tendSubscribers)
 	}
 	story(w)
 	return result
