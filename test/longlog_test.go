@@ -2,8 +2,11 @@ package test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,8 +36,10 @@ func TestLongLogServesAFollowerAndFollowsAShard(t *testing.T) {
 	require.Zero(t, metric("snapshots_sent_total", owner, others[1]))
 	require.Positive(t, metric("long_log_replayed_bytes_total", owner, others[1]))
 
+	// The copy has a gap, which only the third node can fill.
+	require.NoError(t, os.Remove(filepath.Join(owner.Dir, "data/long-log/0-2.vol")))
 	away.Kill()
 	require.NoError(t, away.Wipe())
 	c.restart(away)
-	require.InEpsilon(t, written, metric("long_log_bytes", away), 0.05)
+	require.Eventually(t, func() bool { return metric("long_log_bytes", away) >= written }, patience, 100*time.Millisecond)
 }

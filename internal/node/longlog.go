@@ -30,7 +30,7 @@ func (n *Node) longLogConfig() (longlog.Config, error) {
 		Usage: func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(n.config.Dir) },
 		OnDamage: func(path string, err error) {
 			warnings.Do(func() {
-				n.config.Logger.Warn("part of the long log can't be read, so its readers must turn to other replicas", "file", path, "error", err)
+				n.config.Logger.Warn("part of the long log can't be read, and must come from other replicas", "file", path, "error", err)
 			})
 		},
 	}

@@ -43,6 +43,7 @@ var revisions = [...]string{
 	"the store keeps its own tables, and a snapshot has events beside their records",
 	"a change has its length beside the seq, and numbers its fields; nodes ask each other for changes",
 	"copies share connections, and resume",
+	"gaps in a long log are filled from other replicas",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -193,6 +193,11 @@ func isTimeout(err error) bool {
 	return ok && timeout.Timeout()
 }
 
+// Get returns what another node's peer port has at a path.
+func (c *Catalog) Get(ctx context.Context, node cluster.Node, path string) ([]byte, error) {
+	return c.call(ctx, http.MethodGet, node.ClientAddr, path)
+}
+
 var errStranger = errors.New("another node is at that address")
 
 // Report asks a node what it holds and owns.

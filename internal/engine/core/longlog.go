@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -21,6 +22,18 @@ type aging struct {
 
 // LongLog returns the long log, which any goroutine may read.
 func (c *Core) LongLog() *longlog.Log { return c.long }
+
+// LivePeers returns the other nodes that have a voter of a shard, and that this node heeds.
+func (c *Core) LivePeers(shard uint32) (peers []cluster.Node) {
+	if replica := c.Source(shard); replica != nil {
+		for _, m := range replica.Summary().Group.Members {
+			if node, listed := c.layout.Node(m.ID.Node()); listed && m.Votes() && node.ID != c.config.Self && c.peers.Live(node.ID) {
+				peers = append(peers, node)
+			}
+		}
+	}
+	return peers
+}
 
 func (c *Core) openLongLog() (err error) {
 	var replicas []longlog.Replica
@@ -73,7 +86,7 @@ func (w withLog) Discard() {
 // StageLog reads the rest of a peer's snapshot, after the store has staged its part. It returns the
 // whole for ReceiveSnapshot, or discards that part. It waits for the disk, and may run on any goroutine.
 func (c *Core) StageLog(summary shard.Summary, data state.Staged, r io.Reader) (state.Staged, error) {
-	log, err := c.long.Stage(r, inLongLog(&summary))
+	log, err := c.long.Stage(r, inLongLog(&summary).Whole())
 	if err != nil {
 		data.Discard()
 		return nil, err

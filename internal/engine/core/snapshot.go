@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"io"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -156,7 +157,7 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	sending := s.sending(w)
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
-	r.exportLog = func(to io.Writer) error { return c.long.Export(to, inLongLog(&summary)) }
+	r.exportLog = func(to io.Writer) error { return c.long.Export(to, inLongLog(&summary).Whole(), math.MaxInt) }
 	s.repairs = append(s.repairs, r)
 	to := w.To.Node()
 	out := &stream{wish: w.SnapshotWish, bytes: &r.bytes, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}

@@ -21,8 +21,8 @@ const (
 	copyVolumeSize, copyShare = 256 << 20, 16
 )
 
-// Export writes all that the log has of a replica, up to its Applied. It may wait for the disk.
-func (l *Log) Export(to io.Writer, of Replica) error {
+// Export writes what the log has of a stretch, or about the first maxSize bytes of that. It may wait for the disk.
+func (l *Log) Export(to io.Writer, of Stretch, maxSize int) error {
 	r, out := &reader{log: l}, bufio.NewWriterSize(to, blockSize)
 	defer r.close()
 	var frame []byte
@@ -32,25 +32,32 @@ func (l *Log) Export(to io.Writer, of Replica) error {
 		_, err := out.Write(frame)
 		return err
 	}
-	for index := uint64(1); index <= of.Applied.Index; {
+	for index := of.First; index <= of.Last && maxSize > 0; {
 		b, _, ok := r.next(of.Shard, of.Generation, index, blockSize)
 		if !ok {
 			return errors.New("the replica was removed while its log was being copied")
 		}
-		if b.count == 0 || b.before.Index >= of.Applied.Index {
+		if b.before.Index >= index {
+			l.suspect(b.gapBefore(index))
+		}
+		if b.count == 0 || b.before.Index >= of.Last {
 			break
 		}
-		b.endAt(of.Applied.Index)
+		b.cutTo(index, of.Last)
 		if err := send(b.appendTo(order.AppendUint64(frame[:0], uint64(l.now()-b.made)))); err != nil {
 			return err
 		}
-		index = b.last() + 1
+		index, maxSize = b.last()+1, maxSize-len(b.body)
 	}
 	return errors.Join(send(make([]byte, ageSize)), out.Flush())
 }
 
-// endAt cuts off any entries after an index.
-func (b *block) endAt(last uint64) {
+// cutTo leaves the entries from one index to another.
+func (b *block) cutTo(first, last uint64) {
+	for b.before.Index+1 < first {
+		e, size := firstEntry(b.body, b.before.Index+1)
+		b.before, b.count, b.body = e.mark(), b.count-1, b.body[size:]
+	}
 	if b.last() > last {
 		size := 0
 		for b.count = 0; b.last() < last; b.count++ {
@@ -65,8 +72,10 @@ func (b *block) endAt(last uint64) {
 type Staged struct {
 	log    *Log
 	series series
-	// last is its last entry.
-	last Mark
+	// first is the index of its first entry, and gaps are what it lacks after that.
+	first uint64
+	last  Mark
+	gaps  []Stretch
 
 	// writer has the volume that is being written, if any. It may grow to room, and its blocks were made from began to ended.
 	writer       *writer
@@ -75,7 +84,7 @@ type Staged struct {
 }
 
 // Stage reads what Export wrote, and no further, and keeps it aside on disk. If that is short of room, it keeps the newest part.
-func (l *Log) Stage(from io.Reader, of Replica) (*Staged, error) {
+func (l *Log) Stage(from io.Reader, of Stretch) (*Staged, error) {
 	s := &Staged{log: l, series: newSeries(l.lastSeries.Add(1))}
 	err := errors.Join(s.receive(from, of), s.endVolume())
 	if err == nil && !s.series.empty() {
@@ -88,23 +97,36 @@ func (l *Log) Stage(from io.Reader, of Replica) (*Staged, error) {
 	return s, nil
 }
 
-func (s *Staged) receive(from io.Reader, of Replica) error {
+func (s *Staged) receive(from io.Reader, of Stretch) error {
 	var buf []byte
 	for {
 		frame, err := readFrame(from, buf)
 		if err != nil || len(frame) <= ageSize {
+			s.skipTo(of, of.Last)
 			return err
 		}
 		b, err := decodeBlock(frame[ageSize:])
-		if err != nil || b.shard != of.Shard || b.generation != of.Generation || b.before.Index < s.last.Index || b.last() > of.Applied.Index {
+		if err != nil || b.shard != of.Shard || b.generation != of.Generation || b.before.Index < max(s.last.Index, of.First-1) || b.last() > of.Last {
 			return errGarbled
 		}
+		s.skipTo(of, b.before.Index)
 		b.made, s.last, buf = s.log.now()-time.Duration(order.Uint64(frame)), b.markOf(b.last()), frame
 		if err := s.add(&b); err != nil {
 			return err
 		}
 	}
 }
+
+// skipTo notes that the next entry comes after an index.
+func (s *Staged) skipTo(of Stretch, index uint64) {
+	if s.first == 0 {
+		s.first = index + 1
+	} else if index > s.last.Index && len(s.gaps) < maxParts {
+		s.gaps = append(s.gaps, Stretch{of.Shard, of.Generation, s.last.Index + 1, index})
+	}
+}
+
+func (s *Staged) part() part { return part{&s.series, s.first, s.last.Index} }
 
 // readFrame may use buf.
 func readFrame(from io.Reader, buf []byte) ([]byte, error) {

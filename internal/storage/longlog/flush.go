@@ -28,6 +28,8 @@ func (k *track) freeze() {
 }
 
 func (l *Log) flush(made time.Duration) error {
+	l.job.Lock()
+	defer l.job.Unlock()
 	size := 0
 	for i := range l.tracks {
 		size += l.tracks[i].frozen.size()
@@ -44,7 +46,7 @@ func (l *Log) flush(made time.Duration) error {
 	return l.save(nil)
 }
 
-// writeTape takes no track's lock to read. Only the caller's jobs change what it reads.
+// writeTape takes no track's lock to read. Only other jobs change what it reads.
 func (l *Log) writeTape(made time.Duration) error {
 	w, err := l.newWriter(l.own)
 	if err != nil {

@@ -1,6 +1,7 @@
 package longlog
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,18 +32,21 @@ type Replica struct {
 	Applied    Mark
 }
 
-// Log is an open long log. The caller runs one checkpoint, Replace or Trim at a time, to its end.
+// Log is an open long log. The caller runs one checkpoint or Replace at a time, to its end.
 // Any goroutine may call the other methods at any time.
 type Log struct {
 	config Config
 	shards int
 	tracks [tracks]track
+	// job is held by whatever changes files or series.
+	job sync.Mutex
 	// pinned is shared by those who read a tape, so that its chunks are not used again meanwhile.
 	pinned sync.RWMutex
 
-	// mu guards the fields of every series.
-	mu  sync.Mutex
-	own series
+	// mu guards the fields of every series, and the suspects.
+	mu       sync.Mutex
+	suspects []Stretch
+	own      series
 
 	// clock and keep are durations. savedAt is the clock in the manifest.
 	clock, keep atomic.Int64
@@ -63,18 +67,30 @@ type track struct {
 	_ [64]byte // Neighbours share no cache line.
 }
 
-// shardLog is where a replica's entries are: in the series that came with it, the node's own, the frozen tape and the active one.
+// shardLog is where a replica's entries are: in its parts, the node's own series, the frozen tape and the active one.
 type shardLog struct {
 	generation uint64
-	// copied may be nil. It ends at the index base.
-	copied *series
-	base   uint64
+	// parts is replaced, and never changed in place.
+	parts []part
+	// base is the index that the replica began at.
+	base uint64
 	// since is the first of the node's own volumes that is of this replica. No volume after lastVolume has its entries.
 	since, lastVolume uint64
 	// filed is the entry before the frozen tape, and cut that before the active one. They are zero if there is no replica.
 	filed, cut Mark
 	// prior is the index of filed before the last checkpoint.
 	prior uint64
+}
+
+// A part is a series that came from another replica, with a copy or to fill a gap. It has no entry outside these indexes.
+type part struct {
+	series      *series
+	first, last uint64
+}
+
+// liveParts returns a copy of those that have volumes.
+func (s *shardLog) liveParts() []part {
+	return slices.DeleteFunc(slices.Clone(s.parts), func(p part) bool { return p.series.empty() })
 }
 
 func (s *shardLog) held() bool { return s.cut.Index != 0 }

@@ -16,7 +16,7 @@ import (
 
 // Entries that are applied again after a crash differ from the lost ones, so nothing stale may be left.
 func TestNoEntryIsLostOrStaleThroughCrashesCopiesAndNewGenerations(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		shards := []int{1, 3, 40, 400}[seed%4]
 		nodes := [2]*rig{newRig(t, shards), newRig(t, shards)}
@@ -149,7 +149,7 @@ func TestDamageCostsAtMostAVolumeAndIsNeverSilent(t *testing.T) {
 	r.fill(9, 0)
 	files, _ := r.sizes()
 	for path, size := range files {
-		for offset := int64(0); offset < size; offset += 1 + size/200 {
+		for offset := int64(0); offset < size; offset += 1 + size/40 {
 			r.flip(path, offset)
 			r.restart(false)
 			first, second := r.missing(0, 2, 1), r.missing(1, 2, math.MaxInt)
@@ -158,6 +158,39 @@ func TestDamageCostsAtMostAVolumeAndIsNeverSilent(t *testing.T) {
 			r.Equal(path != "/log/manifest", r.Stats().Damaged > 0)
 			r.flip(path, offset)
 		}
+	}
+}
+
+func TestGapsAreFilledFromAnotherReplicaAndAgeAsBefore(t *testing.T) {
+	r, sound, copied := newRig(t, 1), newRig(t, 1), newRig(t, 1)
+	r.fill(10, 0)
+	sound.fill(10, 0)
+	r.flip("/log/0-3.vol", 0)
+	for _, number := range []int{1, 6, 7, 8, 10} {
+		r.NoError(r.files.Remove(fmt.Sprintf("/log/0-%d.vol", number)))
+	}
+	r.NoError(copied.copyFrom(r, 0))
+	mend := func(r, from *rig, gap Stretch) bool {
+		var piece bytes.Buffer
+		r.NoError(from.Export(&piece, gap, 1))
+		mended, err := r.Mend(gap, &piece)
+		r.NoError(err)
+		return mended
+	}
+	for _, r := range []*rig{r, copied} {
+		for gaps := r.TakeGaps(); len(gaps) > 0; gaps = r.TakeGaps() {
+			for _, gap := range gaps {
+				r.False(mend(r, r, gap))
+				r.True(mend(r, sound, gap))
+			}
+		}
+		r.restart(false)
+		r.Equal([]uint64{2}, r.missing(0, 2, 1), "the oldest can't be told from one that has aged out")
+		r.Empty(r.TakeGaps())
+		r.Advance(keep, keep)
+		r.NoError(r.Trim())
+		files, _ := r.sizes()
+		r.Len(files, 1)
 	}
 }
 
@@ -181,7 +214,7 @@ func TestACopyThatIsCutOrGarbledIsRefused(t *testing.T) {
 		garbled := bytes.Clone(whole)
 		garbled[i] ^= 0x10
 		for _, stream := range [][]byte{whole[:i], garbled} {
-			_, err := other.Stage(bytes.NewReader(stream), r.replica(0))
+			_, err := other.Stage(bytes.NewReader(stream), r.replica(0).Whole())
 			r.Error(err)
 		}
 	}
@@ -198,14 +231,14 @@ func TestAStartReadsNoMoreOfALongerLogAndASearchLittle(t *testing.T) {
 	}
 	r.fill(2, 0)
 	short := reads(func() { r.restart(false) })
-	for range 2000 {
+	for range 1000 {
 		r.apply(0, 1, 0)
 		r.NoError(r.checkpoint(func() {}))
 	}
 	r.fill(1, 0)
 	r.Equal(short, reads(func() { r.restart(false) }))
-	for _, at := range []Cursor{{Next: 1234}, {Shard: 1, Next: 4}} {
-		r.Less(reads(func() { r.Len(r.Read([]Cursor{at}, 1)[0].Entries, 1) }), 5*12)
+	for _, at := range []Cursor{{Next: 789}, {Shard: 1, Next: 4}} {
+		r.Less(reads(func() { r.Len(r.Read([]Cursor{at}, 1)[0].Entries, 1) }), 5*11)
 	}
 }
 

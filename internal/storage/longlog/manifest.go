@@ -62,9 +62,10 @@ func (m *manifest) encode() []byte {
 	buf := appendSeries(codec.AppendUints(nil, uint64(m.clock), uint64(len(m.shards))), &m.own)
 	for _, s := range m.shards {
 		buf = appendMark(codec.AppendUints(buf, uint64(s.shard), s.generation, s.base, s.since, s.lastVolume, s.prior), s.filed)
-		hasCopy := s.copied != nil && !s.copied.empty()
-		if buf = codec.AppendBool(buf, hasCopy); hasCopy {
-			buf = appendSeries(buf, s.copied)
+		parts := s.liveParts()
+		buf = codec.AppendUint(buf, len(parts))
+		for _, p := range parts {
+			buf = codec.AppendUints(appendSeries(buf, p.series), p.first, p.last)
 		}
 	}
 	padding := -(len(buf) + crc32.Size) & (manifestPage - 1)
@@ -102,8 +103,9 @@ func decodeManifest(sealed []byte) (m manifest, err error) {
 	for i := range m.shards {
 		s := &m.shards[i]
 		s.shard, s.generation, s.base, s.since, s.lastVolume, s.prior = uint32(r.Uint()), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
-		if s.filed = readMark(&r); r.Bool() {
-			s.copied = new(readSeries(&r))
+		s.filed = readMark(&r)
+		for range r.Count() {
+			s.parts = append(s.parts, part{new(readSeries(&r)), r.Uint(), r.Uint()})
 		}
 	}
 	return m, r.Err()

@@ -1,6 +1,10 @@
 package longlog
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // maxOpen bounds the files that one reader holds.
 const maxOpen = 64
@@ -71,6 +75,7 @@ func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 			run.Status = Rewound
 		case ok && b.before.Index >= index:
 			run.Status, run.First = Gone, b.before.Index+1
+			r.log.suspect(b.gapBefore(index))
 		case ok:
 			run.Before = b.markOf(index - 1)
 			if sum := run.Before.Checksum; sum != 0 && at.Follows != 0 && sum != at.Follows {
@@ -113,14 +118,7 @@ func (r *reader) next(shard uint32, generation, index uint64, room int) (b block
 		if inMemory := index > s.filed.Index; inMemory || room <= 0 {
 			return b, last, inMemory
 		}
-		if s.copied != nil && index <= s.base {
-			if b, ok = r.seek(r.log.current(s.copied), shard, generation, index); ok {
-				return b, last, true
-			}
-		}
-		own := r.log.current(&r.log.own)
-		own.first = max(own.first, s.since)
-		if b, ok = r.seek(own, shard, generation, index); ok {
+		if b, ok = r.seekAll(&s, shard, index); ok {
 			return b, last, true
 		}
 		index = s.filed.Index + 1
@@ -147,6 +145,25 @@ func (l *Log) recent(shard uint32, index uint64, maxSize int) (s shardLog, b blo
 		view.fill(&b, c, index, min(maxSize, 4*blockSize))
 	}
 	return s, b, last
+}
+
+// seekAll is seek in all of a replica's series.
+func (r *reader) seekAll(s *shardLog, shard uint32, index uint64) (best block, found bool) {
+	parts := append(slices.Clone(s.parts), part{&r.log.own, s.base + 1, math.MaxUint64})
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(max(a.first, index), max(b.first, index)) })
+	for _, p := range parts {
+		if p.last < index || found && best.before.Index < max(p.first, index) {
+			continue
+		}
+		in := r.log.current(p.series)
+		if in.id == 0 {
+			in.first = max(in.first, s.since)
+		}
+		if b, ok := r.seek(in, shard, s.generation, index); ok && (!found || b.before.Index < best.before.Index) {
+			best, found = b, true
+		}
+	}
+	return best, found
 }
 
 // seek returns the shard's first sound block in a series that reaches an index.

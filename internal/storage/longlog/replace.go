@@ -14,11 +14,15 @@ type Replacement struct {
 // Replace swaps the logs of some shards, as inStore swaps their states. After a crash
 // each has the log that goes with its state. No Append to these shards runs meanwhile.
 func (l *Log) Replace(replacements []Replacement, inStore func() error) error {
+	l.job.Lock()
+	defer l.job.Unlock()
 	var coming []listed
+	var gaps []Stretch
 	for _, r := range replacements {
 		s := l.startingAt(r.Replica)
 		if r.Copy != nil {
-			if s.copied = &r.Copy.series; r.Copy.last.Index == s.base {
+			s.parts, gaps = []part{r.Copy.part()}, append(gaps, r.Copy.gaps...)
+			if r.Copy.last.Index == s.base {
 				s.filed, s.cut = r.Copy.last, r.Copy.last
 			}
 		}
@@ -34,11 +38,14 @@ func (l *Log) Replace(replacements []Replacement, inStore func() error) error {
 	for _, s := range coming {
 		k, slot := l.trackOf(s.shard)
 		k.mu.Lock()
-		old := k.shards[slot].copied
+		old := k.shards[slot].parts
 		k.shards[slot], k.active.chains[slot] = s.shardLog, chain{}
 		k.mu.Unlock()
-		err = errors.Join(err, l.dropAll(old))
+		for _, p := range old {
+			err = errors.Join(err, l.dropAll(p.series))
+		}
 	}
+	l.suspect(gaps...)
 	l.measure()
-	return errors.Join(err, l.Trim())
+	return errors.Join(err, l.trim())
 }

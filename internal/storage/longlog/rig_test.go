@@ -115,13 +115,13 @@ func (r *rig) fill(volumes, size int) {
 
 func (r *rig) export(shard uint32) *bytes.Buffer {
 	var stream bytes.Buffer
-	r.NoError(r.Export(&stream, r.replica(shard)))
+	r.NoError(r.Export(&stream, r.replica(shard).Whole(), math.MaxInt))
 	return &stream
 }
 
 func (r *rig) copyFrom(other *rig, shard uint32) error {
 	of := other.replica(shard)
-	staged, err := r.Stage(other.export(shard), of)
+	staged, err := r.Stage(other.export(shard), of.Whole())
 	if err != nil {
 		return err
 	}

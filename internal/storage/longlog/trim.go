@@ -19,6 +19,12 @@ const (
 
 // Trim deletes what is too old or too much. A checkpoint does that too.
 func (l *Log) Trim() error {
+	l.job.Lock()
+	defer l.job.Unlock()
+	return l.trim()
+}
+
+func (l *Log) trim() error {
 	before := l.size.Load()
 	if _, err := l.makeRoom(0); err != nil {
 		return err
@@ -65,8 +71,8 @@ func byAge(a, b *series) int { return cmp.Compare(a.made, b.made) }
 func (l *Log) allSeries() []*series {
 	all := []*series{&l.own}
 	l.each(func(_ uint32, s *shardLog) {
-		if s.copied != nil {
-			all = append(all, s.copied)
+		for _, p := range s.parts {
+			all = append(all, p.series)
 		}
 	})
 	return slices.DeleteFunc(all, (*series).empty)
@@ -97,12 +103,10 @@ func (l *Log) dropFirst(s *series) error {
 	return l.remove(l.path(id))
 }
 
-// dropAll deletes a series that is no longer in use. It may be nil.
+// dropAll deletes a series that is no longer in use.
 func (l *Log) dropAll(s *series) (err error) {
-	if s != nil {
-		for number := s.first; number < s.next; number++ {
-			err = errors.Join(err, l.remove(l.path(volumeID{s.id, number})))
-		}
+	for number := s.first; number < s.next; number++ {
+		err = errors.Join(err, l.remove(l.path(volumeID{s.id, number})))
 	}
 	return err
 }

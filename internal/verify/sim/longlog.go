@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // LongLogSpoilt is no harm to a disk: any number of nodes must bear it.
@@ -60,4 +63,26 @@ func (d *disk) content(path string) []byte {
 	content, err := io.ReadAll(file)
 	must(err)
 	return content
+}
+
+// LongLogMended is too rare for every family of seeds to reach.
+const LongLogMended Mark = "a gap in a long log was filled from another replica"
+
+// mendLongLog plays package node. It follows a reading of the whole log, which has met every gap.
+func (w *world) mendLongLog(m *machine) {
+	log := m.process.core.LongLog()
+	for gaps := log.TakeGaps(); len(gaps) > 0; gaps = log.TakeGaps() {
+		for _, gap := range gaps {
+			mends := func(peer cluster.Node) bool {
+				var piece bytes.Buffer
+				must(w.machine(peer.ID).process.core.LongLog().Export(&piece, gap, 1))
+				mended, err := log.Mend(gap, &piece)
+				must(err)
+				return mended
+			}
+			if slices.ContainsFunc(m.process.core.LivePeers(gap.Shard), mends) {
+				w.reach(LongLogMended)
+			}
+		}
+	}
 }

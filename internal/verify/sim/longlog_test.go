@@ -108,7 +108,7 @@ func TestLongLogOutlastsAllItsDisks(t *testing.T) {
 	})
 }
 
-func TestDamagedLongLogCostsOnlyASnapshot(t *testing.T) {
+func TestDamagedLongLogCostsASnapshotAndIsMended(t *testing.T) {
 	shape := withLongLog(3)
 	shape.retainedLog = roomyLog - 1
 	tellOn(t, shape, func(s script) {
@@ -122,6 +122,10 @@ func TestDamagedLongLogCostsOnlyASnapshot(t *testing.T) {
 		s.runFor(time.Second)
 		s.Same(process, owner.process)
 		s.EqualValues(1, s.repairs().SnapshotsSent)
+		s.mendLongLog(first)
+		s.mendLongLog(owner)
+		s.Positive(s.reached[LongLogMended])
+		s.shape.retainedLog = roomyLog // No gap is excused any more.
 	})
 }
 

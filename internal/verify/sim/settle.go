@@ -46,6 +46,8 @@ func (w *world) settle() {
 		if m.member {
 			w.checkStore(m)
 			w.checkLongLog(m)
+			w.mendLongLog(m)
+			w.checkLongLog(m)
 			w.reachByStats(m.process.core.Stats())
 		}
 	}
