@@ -12,3 +12,9 @@ func DropCache(file vfs.File) error {
 	}
 	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
+
+// BypassCache switches a file to direct I/O, for which see Aligned. A file system
+// without it refuses, as does a file in memory, and the same writes then go through the cache.
+func BypassCache(file vfs.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}

@@ -35,8 +35,10 @@ func prefetchMessages(messages []received) {
 		switch m := &messages[i]; {
 		case m.is(pb.MsgApp):
 			m.slot.replica.PrefetchAppend()
+			m.slot.lane.shards.LongLog.Prefetch(m.slot.shard)
 		case m.is(pb.MsgAppResp):
 			m.slot.replica.PrefetchAnswer()
+			m.slot.lane.shards.LongLog.Prefetch(m.slot.shard)
 		default:
 			m.slot.prefetchWhole()
 			m.slot.replica.PrefetchGroup()

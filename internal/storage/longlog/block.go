@@ -31,9 +31,9 @@ type block struct {
 
 func (b *block) last() uint64 { return b.before.Index + b.count }
 
-func (b *block) appendTo(buf []byte) []byte {
+func (b *block) appendHeader(buf []byte) []byte {
 	buf = codec.AppendUints(buf, uint64(b.shard), b.generation, b.count)
-	return append(appendMark(buf, b.before), b.body...)
+	return appendMark(buf, b.before)
 }
 
 func decodeBlock(data []byte) (block, error) {

@@ -44,7 +44,8 @@ func (l *Log) Export(to io.Writer, of Stretch, maxSize int) error {
 			break
 		}
 		b.cutTo(index, of.Last)
-		if err := send(b.appendTo(order.AppendUint64(frame[:0], uint64(l.now()-b.made)))); err != nil {
+		header := b.appendHeader(order.AppendUint64(frame[:0], uint64(l.now()-b.made)))
+		if err := send(append(header, b.body...)); err != nil {
 			return err
 		}
 		index, maxSize = b.last()+1, maxSize-len(b.body)

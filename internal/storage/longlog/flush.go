@@ -8,10 +8,12 @@ import (
 // BeginCheckpoint marks the present end, while no Append runs. The returned
 // function makes the log durable up to there, and must end before the store's checkpoint does.
 func (l *Log) BeginCheckpoint() (finish func() error) {
+	l.thaw()
 	for i := range l.tracks {
 		l.tracks[i].freeze()
 	}
 	made := l.now()
+	l.frozenAt.Store(int64(made))
 	return func() error { return l.flush(made) }
 }
 
@@ -42,7 +44,7 @@ func (l *Log) flush(made time.Duration) error {
 	if err != nil {
 		return err
 	}
-	l.thaw()
+	l.each(func(_ uint32, s *shardLog) { s.prior, s.filed = s.filed.Index, s.cut })
 	return l.save(nil)
 }
 
@@ -100,7 +102,7 @@ func (w *writer) addAll(b block, body []byte, last uint64) {
 func (l *Log) thaw() {
 	l.pinned.Lock()
 	defer l.pinned.Unlock()
-	l.each(func(_ uint32, s *shardLog) { s.prior, s.filed = s.filed.Index, s.cut })
+	l.each(func(_ uint32, s *shardLog) { s.thawed = s.cut })
 	for i := range l.tracks {
 		l.tracks[i].frozen.empty()
 	}

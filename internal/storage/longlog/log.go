@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -32,7 +33,7 @@ type Replica struct {
 	Applied    Mark
 }
 
-// Log is an open long log. The caller runs one checkpoint or Replace at a time, to its end.
+// Log is an open long log. The caller runs one checkpoint, Replace or Trim at a time, to its end.
 // Any goroutine may call the other methods at any time.
 type Log struct {
 	config Config
@@ -48,10 +49,10 @@ type Log struct {
 	suspects []Stretch
 	own      series
 
-	// clock and keep are durations. savedAt is the clock in the manifest.
-	clock, keep atomic.Int64
-	savedAt     time.Duration
-	lastSeries  atomic.Uint64
+	// These are durations. The clock showed frozenAt at the last checkpoint, and the manifest has savedAt.
+	clock, keep, frozenAt atomic.Int64
+	savedAt               time.Duration
+	lastSeries            atomic.Uint64
 
 	size, oldest       atomic.Int64
 	bytesRead, damaged atomic.Uint64
@@ -60,7 +61,7 @@ type Log struct {
 // A track has the shards whose numbers leave the same remainder. The quotient is a shard's slot.
 type track struct {
 	mu sync.Mutex
-	// frozen is the tape that a checkpoint is writing, or empty.
+	// frozen is the tape of the last checkpoint, or empty. It stays a while after it is written, so that readers who keep up need no disk.
 	active, frozen tape
 	shards         []shardLog
 
@@ -76,8 +77,9 @@ type shardLog struct {
 	base uint64
 	// since is the first of the node's own volumes that is of this replica. No volume after lastVolume has its entries.
 	since, lastVolume uint64
-	// filed is the entry before the frozen tape, and cut that before the active one. They are zero if there is no replica.
-	filed, cut Mark
+	// thawed is the entry before the frozen tape, cut that before the active one, and filed
+	// the last of the last checkpoint that has ended. They are zero if there is no replica.
+	thawed, filed, cut Mark
 	// prior is the index of filed before the last checkpoint.
 	prior uint64
 }
@@ -115,6 +117,13 @@ func (l *Log) Append(shard uint32, term uint64, kind pb.EntryType, data []byte) 
 	k.mu.Lock()
 	k.active.add(slot, term, byte(kind), data)
 	k.mu.Unlock()
+}
+
+// Prefetch fetches what the next Append to a shard needs. Only that Append's goroutine may call it.
+func (l *Log) Prefetch(shard uint32) {
+	k, slot := l.trackOf(shard)
+	prefetch.ObjectToChange(&k.active.chains[slot])
+	prefetch.After(k.active.open, prefetchSize)
 }
 
 // Last returns a replica's generation and last index, or zeros.

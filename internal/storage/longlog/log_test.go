@@ -169,6 +169,7 @@ func TestGapsAreFilledFromAnotherReplicaAndAgeAsBefore(t *testing.T) {
 	for _, number := range []int{1, 6, 7, 8, 10} {
 		r.NoError(r.files.Remove(fmt.Sprintf("/log/0-%d.vol", number)))
 	}
+	r.restart(false)
 	r.NoError(copied.copyFrom(r, 0))
 	mend := func(r, from *rig, gap Stretch) bool {
 		var piece bytes.Buffer

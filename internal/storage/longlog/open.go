@@ -60,7 +60,7 @@ func (l *Log) follow(known []listed, replicas []Replica) (ahead bool) {
 		if s.filed.Index != r.Applied.Index {
 			ahead, s.filed = ahead || s.filed.Index > r.Applied.Index, r.Applied
 		}
-		s.cut = s.filed
+		s.thawed, s.cut = s.filed, s.filed
 		k, slot := l.trackOf(r.Shard)
 		k.shards[slot] = s
 	}
@@ -70,7 +70,7 @@ func (l *Log) follow(known []listed, replicas []Replica) (ahead bool) {
 // startingAt returns a log without entries.
 func (l *Log) startingAt(r Replica) shardLog {
 	at := r.Applied
-	return shardLog{generation: r.Generation, base: at.Index, since: l.own.next, filed: at, cut: at, prior: at.Index}
+	return shardLog{generation: r.Generation, base: at.Index, since: l.own.next, thawed: at, filed: at, cut: at, prior: at.Index}
 }
 
 // dropLast forgets the newest volume. Its entries will be applied again.

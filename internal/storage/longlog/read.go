@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // maxOpen bounds the files that one reader holds.
@@ -115,13 +116,13 @@ func (r *reader) next(shard uint32, generation, index uint64, room int) (b block
 		if s, b, last = r.log.recent(shard, index, room); !s.held() || s.generation != generation || index > last+1 {
 			return block{generation: s.generation}, last, false
 		}
-		if inMemory := index > s.filed.Index; inMemory || room <= 0 {
+		if inMemory := index > s.thawed.Index; inMemory || room <= 0 {
 			return b, last, inMemory
 		}
 		if b, ok = r.seekAll(&s, shard, index); ok {
 			return b, last, true
 		}
-		index = s.filed.Index + 1
+		index = s.thawed.Index + 1
 	}
 }
 
@@ -136,11 +137,11 @@ func (l *Log) recent(shard uint32, index uint64, maxSize int) (s shardLog, b blo
 	b = block{shard: shard, generation: s.generation, before: s.cut, made: l.now()}
 	from := &k.active
 	if index <= s.cut.Index {
-		from, b.before = &k.frozen, s.filed
+		from, b.before, b.made = &k.frozen, s.thawed, time.Duration(l.frozenAt.Load())
 	}
 	view, c := tape{chunks: from.chunks}, from.chains[slot]
 	k.mu.Unlock()
-	if index > s.filed.Index && index <= last+1 {
+	if index > s.thawed.Index && index <= last+1 {
 		// Each turn walks the chain from its end, so it takes more than a volume's would.
 		view.fill(&b, c, index, min(maxSize, 4*blockSize))
 	}

@@ -23,7 +23,7 @@ func (l *Log) Replace(replacements []Replacement, inStore func() error) error {
 		if r.Copy != nil {
 			s.parts, gaps = []part{r.Copy.part()}, append(gaps, r.Copy.gaps...)
 			if r.Copy.last.Index == s.base {
-				s.filed, s.cut = r.Copy.last, r.Copy.last
+				s.thawed, s.filed, s.cut = r.Copy.last, r.Copy.last, r.Copy.last
 			}
 		}
 		coming = append(coming, listed{r.Shard, s})
@@ -39,7 +39,7 @@ func (l *Log) Replace(replacements []Replacement, inStore func() error) error {
 		k, slot := l.trackOf(s.shard)
 		k.mu.Lock()
 		old := k.shards[slot].parts
-		k.shards[slot], k.active.chains[slot] = s.shardLog, chain{}
+		k.shards[slot], k.active.chains[slot], k.frozen.chains[slot] = s.shardLog, chain{}, chain{}
 		k.mu.Unlock()
 		for _, p := range old {
 			err = errors.Join(err, l.dropAll(p.series))

@@ -24,11 +24,13 @@ var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 // A tape has the entries of a track's shards between two checkpoints, end to end.
 // A buffer for each shard would miss the processor's cache at every entry.
 type tape struct {
-	// Readers use chunks without a lock, so how much of each is used stands apart.
-	chunks [][]byte
-	used   []int
+	// open is the used part of the last chunk.
+	open []byte
 	// chains are by slot.
 	chains []chain
+	// Readers use chunks without a lock. So how much is used of each but the last stands apart.
+	chunks [][]byte
+	used   []int
 }
 
 // A spot is a chunk's number, and then an offset in it. A record that fits no chunk has a larger one to itself.
@@ -41,23 +43,32 @@ type chain struct {
 }
 
 func (t *tape) add(slot uint32, term uint64, kind byte, data []byte) {
-	n, most := len(t.chunks)-1, recordHeader+2*binary.MaxVarintLen64+1+len(data)
-	if most > chunkSize {
-		t.chunks, t.used, n = append(t.chunks, make([]byte, most)), append(t.used, 0), n+1
-	} else if n < 0 || t.used[n]+most > chunkSize {
-		t.chunks, t.used, n = append(t.chunks, spareChunks.Get().(*[chunkSize]byte)[:]), append(t.used, 0), n+1
+	if most := recordHeader + 2*binary.MaxVarintLen64 + 1 + len(data); len(t.open)+most > min(cap(t.open), chunkSize) {
+		t.addChunk(most)
 	}
-	c, offset := &t.chains[slot], t.used[n]
-	buf := order.AppendUint32(order.AppendUint32(t.chunks[n][:offset], uint32(c.last)), slot)
+	c, n, offset := &t.chains[slot], len(t.chunks)-1, len(t.open)
+	buf := order.AppendUint32(order.AppendUint32(t.open, uint32(c.last)), slot)
 	buf = codec.AppendUint(codec.AppendUint(buf, term), 1+len(data))
 	buf = append(append(buf, kind), data...)
-	t.used[n] = len(buf)
+	t.open = buf
 	prefetch.After(buf, prefetchSize)
 
 	if c.last = spot(n<<chunkBits | offset); c.count == 0 {
 		c.first = c.last
 	}
 	c.count, c.size = c.count+1, c.size+uint32(len(buf)-offset-recordHeader)
+}
+
+func (t *tape) addChunk(size int) {
+	if t.open != nil {
+		t.used = append(t.used, len(t.open))
+	}
+	if size > chunkSize {
+		t.open = make([]byte, 0, size)
+	} else {
+		t.open = spareChunks.Get().(*[chunkSize]byte)[:0]
+	}
+	t.chunks = append(t.chunks, t.open[:cap(t.open)])
 }
 
 func (t *tape) at(s spot) []byte { return t.chunks[s>>chunkBits][s%chunkSize:] }
@@ -98,8 +109,9 @@ func (t *tape) deal(space []byte) [][]byte {
 	for slot, c := range t.chains {
 		bodies[slot], space = space[:0:c.size], space[c.size:]
 	}
-	for n, chunk := range t.chunks {
-		for offset := 0; offset < t.used[n]; {
+	for n, used := range append(t.used, len(t.open)) {
+		for offset := 0; offset < used; {
+			chunk := t.chunks[n]
 			slot, body := order.Uint32(chunk[offset+4:]), chunk[offset+recordHeader:]
 			_, size := firstEntry(body, 0)
 			// Records before the chain's first are of a replica that has been replaced.
@@ -119,6 +131,6 @@ func (t *tape) empty() {
 			spareChunks.Put((*[chunkSize]byte)(chunk))
 		}
 	}
-	t.chunks, t.used = nil, nil
+	t.open, t.chunks, t.used = nil, nil, nil
 	clear(t.chains)
 }

@@ -21,6 +21,7 @@ const (
 func (l *Log) Trim() error {
 	l.job.Lock()
 	defer l.job.Unlock()
+	l.thaw()
 	return l.trim()
 }
 

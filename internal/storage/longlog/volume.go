@@ -12,10 +12,11 @@ import (
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-// A volume's file has four parts. All but the last are sealed piece by piece.
+// A volume's file has these parts. Each block and page is sealed, and so are the contents.
 //
 //	blocks
 //	pages      a table with a row for each block, in order of shard and index
+//	zeros      on a real disk, as many as make the file whole blocks of that
 //	contents   the volume's id, start and time, and a row for each page
 //	4 bytes    the size of the contents
 

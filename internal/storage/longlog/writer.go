@@ -2,25 +2,30 @@ package longlog
 
 import (
 	"errors"
+	"hash/crc32"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
-// A writer gathers writeSize, and sends each syncSize on to the disk. One large sync would hold up those of the shared log.
-const writeSize, syncSize = 256 << 10, 1 << 20
+// Writes bypass the kernel's cache. Filling that cost a third of the log's processor time, and pushed out what is read more often.
+const writeSize = 512 << 10
+
+var spareBuffers = sync.Pool{New: func() any { return new(durable.Aligned(make([]byte, writeSize+durable.BlockSize))[:0:writeSize]) }}
 
 // A writer makes the next volume of a series. It keeps its first error for finish.
 type writer struct {
-	of      series
-	file    vfs.File
-	buf     []byte
-	written uint64
-	rows    []row
-	err     error
+	of          series
+	file        vfs.File
+	buf, header []byte
+	written     uint64
+	rows        []row
+	err         error
 }
 
 func (l *Log) newWriter(of series) (*writer, error) {
@@ -28,20 +33,32 @@ func (l *Log) newWriter(of series) (*writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &writer{of: of, file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncSize})}, nil
+	durable.BypassCache(file)
+	return &writer{of: of, file: file, buf: *spareBuffers.Get().(*[]byte)}, nil
 }
 
 func (w *writer) size() uint64 { return w.written + uint64(len(w.buf)) }
 
-// put seals what encode appends, and completes a row for that.
-func (w *writer) put(at row, encode func([]byte) []byte) row {
+// put writes some bytes and their seal, and completes a row for that.
+func (w *writer) put(at row, pieces ...[]byte) row {
 	at.offset = w.size()
-	w.buf = seal(encode(w.buf), len(w.buf))
-	at.size = uint32(w.size() - at.offset)
-	if len(w.buf) >= writeSize {
-		w.flush()
+	sum := uint32(0)
+	for _, piece := range pieces {
+		sum = crc32.Update(sum, castagnoli, piece)
+		w.write(piece)
 	}
+	w.write(order.AppendUint32(nil, sum))
+	at.size = uint32(w.size() - at.offset)
 	return at
+}
+
+func (w *writer) write(data []byte) {
+	for len(data) > 0 {
+		fits := min(len(data), cap(w.buf)-len(w.buf))
+		if w.buf, data = append(w.buf, data[:fits]...), data[fits:]; len(w.buf) == cap(w.buf) {
+			w.flush()
+		}
+	}
 }
 
 func (w *writer) flush() {
@@ -52,7 +69,8 @@ func (w *writer) flush() {
 }
 
 func (w *writer) add(b *block) {
-	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, b.appendTo))
+	w.header = b.appendHeader(w.header[:0])
+	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, w.header, b.body))
 }
 
 // finish syncs and closes the file, and returns the series with the volume in it. The file's name is not synced.
@@ -60,18 +78,20 @@ func (w *writer) finish(made time.Duration) (series, error) {
 	slices.SortFunc(w.rows, row.compare)
 	var contents rows
 	for page := range slices.Chunk(w.rows, pageRows) {
-		contents = contents.append(w.put(page[len(page)-1], func(buf []byte) []byte {
-			for _, r := range page {
-				buf = rows(buf).append(r)
-			}
-			return buf
-		}))
+		var encoded rows
+		for _, r := range page {
+			encoded = encoded.append(r)
+		}
+		contents = contents.append(w.put(page[len(page)-1], encoded))
 	}
-	at := w.put(row{}, func(buf []byte) []byte {
-		return codec.AppendBytes(codec.AppendUints(buf, w.of.id, w.of.next, w.of.end, uint64(made)), contents)
-	})
-	w.buf = order.AppendUint32(w.buf, at.size)
+	end := seal(codec.AppendBytes(codec.AppendUints(nil, w.of.id, w.of.next, w.of.end, uint64(made)), contents), 0)
+	end = order.AppendUint32(end, uint32(len(end)))
+	if w.file.Fd() != vfs.InvalidFd {
+		w.write(make([]byte, -(w.size()+uint64(len(end)))%durable.BlockSize))
+	}
+	w.write(end)
 	w.flush()
+	spareBuffers.Put(new(w.buf))
 	w.of.add(w.written, made)
 	return w.of, errors.Join(w.err, w.file.Sync(), w.file.Close())
 }

@@ -3,13 +3,14 @@ package wal
 import (
 	"errors"
 	"slices"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 const (
-	blockSize = 4096
+	blockSize = durable.BlockSize
 
 	// minBlockedSegment is the smallest segment worth writing in whole blocks.
 	minBlockedSegment = 16 * blockSize
@@ -65,7 +66,7 @@ func (w *writer) begin(s *segment, position uint64) error {
 	w.segment, w.file = s, file
 	w.partial = encodeSegmentHeader(s.number, s.salt)
 	if w.unit() == blockSize && onDisk(file) {
-		bypassCache(file)
+		durable.BypassCache(file)
 	}
 	return nil
 }
@@ -125,8 +126,7 @@ func (w *writer) alignedBuffer(length int) []byte {
 	if cap(buffer) <= maxKeptBuffer {
 		w.buffer = buffer
 	}
-	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockSize)
-	return buffer[skip : skip+length]
+	return durable.Aligned(buffer)[:length]
 }
 
 func (w *writer) close() error {
