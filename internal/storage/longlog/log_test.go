@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 // Entries that are applied again after a crash differ from the lost ones, so nothing stale may be left.
@@ -169,6 +171,7 @@ func TestGapsAreFilledFromAnotherReplicaAndAgeAsBefore(t *testing.T) {
 	for _, number := range []int{1, 6, 7, 8, 10} {
 		r.NoError(r.files.Remove(fmt.Sprintf("/log/0-%d.vol", number)))
 	}
+	r.NoError(durable.SyncOn(r.files, "/log"))
 	r.restart(false)
 	r.NoError(copied.copyFrom(r, 0))
 	mend := func(r, from *rig, gap Stretch) bool {
