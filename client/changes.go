@@ -97,7 +97,7 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 	if refusal := request.Check(); refusal != nil {
 		return refused(refusal)
 	}
-	for acceptedAt := uint64(0); ; {
+	for {
 		page, body, err := source.fetch(ctx, request)
 		if err != nil {
 			return err
@@ -110,8 +110,7 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 				return nil
 			}
 		}
-		acceptedAt = cmp.Or(acceptedAt, page.Now)
 		request.Cursor, request.WaitMillis = page.Cursor, uint32(changesWait.Milliseconds())
-		request.AcceptLoss = request.AcceptLoss && page.More && page.Through < acceptedAt
+		request.AcceptLoss = request.AcceptLoss && page.More
 	}
 }

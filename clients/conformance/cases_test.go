@@ -36,6 +36,7 @@ var cases = []testCase{
 	{"other-operations", time.Hour, otherOperations},
 	{"newest-of-large-events", time.Hour, newestOfLargeEvents},
 	{"feed", time.Hour, feed},
+	{"changes", time.Hour, changes},
 	{"outbox-offline", window, outboxOffline},
 	{"outbox-misused", time.Hour, outboxMisused},
 	{"outbox-killed", window, outboxKilled},

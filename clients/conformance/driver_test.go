@@ -52,6 +52,7 @@ type reply struct {
 	Events                      []event
 	Next, Cursor                string
 	Records                     []reply
+	Changes                     []change
 }
 
 // driver is one life of the program that uses the library.

@@ -173,6 +173,9 @@ func (n *network) mayCopy(write []byte, authorization string) {
 // meantFor is the key, in a context, of the cluster that a request names.
 type meantFor struct{}
 
+// contentType leads to that of a request which is passed on.
+type contentType struct{}
+
 func (n *network) send(ctx context.Context, url, authorization string, body []byte) (*http.Response, error) {
 	method := http.MethodGet
 	if len(body) > 0 {
@@ -183,6 +186,9 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 		return nil, err
 	}
 	request.Header.Set("Authorization", authorization)
+	if kind, _ := ctx.Value(contentType{}).(string); kind != "" {
+		request.Header.Set("Content-Type", kind)
+	}
 	if cluster, _ := ctx.Value(meantFor{}).(string); cluster != "" {
 		request.Header.Set(api.ClusterHeader, cluster)
 	}
@@ -236,7 +242,8 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 	case refused:
 		body = withoutRefused(r, body, refusals)
 	}
-	response, err := n.send(context.WithValue(online, meantFor{}, r.Header.Get(api.ClusterHeader)), node.URL()+r.URL.RequestURI(), authorization, body)
+	typed := context.WithValue(online, contentType{}, r.Header.Get("Content-Type"))
+	response, err := n.send(context.WithValue(typed, meantFor{}, r.Header.Get(api.ClusterHeader)), node.URL()+r.URL.RequestURI(), authorization, body)
 	hangUpIf(err != nil)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {

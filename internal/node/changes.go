@@ -65,7 +65,7 @@ func (n *Node) Changes(ctx context.Context, request *api.ChangesRequest, render 
 		return nil, withoutTime()
 	}
 	memory, layout := &loan{free: &n.consumers.free}, n.catalog.Map()
-	defer context.AfterFunc(ctx, func() { memory.resize(0) })
+	defer func() { context.AfterFunc(ctx, func() { memory.resize(0) }) }()
 	if !memory.resize(leastPage + memoryPerShard*layout.Shards/int(max(request.Parts, 1)) + 32*len(request.Cursor)) {
 		return nil, tooManyConsumers()
 	}

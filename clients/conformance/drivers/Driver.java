@@ -78,6 +78,7 @@ public final class Driver {
             case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit"), command.optLong("max_stale_ms")));
             case "newest" -> reply = show(client.newest(key, field, command.getInt("limit"), command.optLong("max_stale_ms")));
             case "follow" -> reply = show(client.awaitEvents(key, field, cursor));
+            case "changes" -> reply = changes(client.changes(cursor).prefix(key), command);
             case "put" -> reply.put("number", outbox.put(writeOf(key, command), command.getString("note")));
             case "last" -> reply.put("number", outbox.last());
             case "wait" -> {
@@ -146,6 +147,25 @@ public final class Driver {
             };
         }
         return ops;
+    }
+
+    private static JSONObject changes(ChangeReader reader, JSONObject command) throws Exception {
+        reader.from(ChangeReader.From.valueOf(command.getString("start").toUpperCase(Locale.ROOT))).part(command.getInt("part"), command.getInt("parts"));
+        boolean follow = command.getBoolean("follow");
+        if (follow) {
+            reader.follow();
+        }
+        var list = new JSONArray();
+        var reply = new JSONObject().put("changes", list);
+        for (ChangePage page = reader.next(); page != null; page = follow && list.length() > 0 ? null : reader.next()) {
+            reply.put("cursor", page.cursor);
+            for (Change c : page.changes) {
+                JSONObject shown = strings(Map.of("kind", c.kind, "key", c.key, "position", c.position, "client", c.client, "seq", c.seq));
+                shown.put("results", new JSONArray(c.ops.stream().map(op -> op.result.toString()).toList()));
+                list.put(c.record == null ? shown.put("event", c.ops.get(1).arguments.get("event")) : shown.put("counters", c.record.counters.size()));
+            }
+        }
+        return reply;
     }
 
     private static JSONObject show(Outcome outcome) throws JSONException {

@@ -48,6 +48,15 @@ const verbs = {
   history: ({ key, field, from, limit, max_stale_ms: maxStaleMillis }) => client.history(key, field, { from: BigInt(from), limit, maxStaleMillis }),
   newest: ({ key, field, limit, max_stale_ms: maxStaleMillis }) => client.newest(key, field, limit, { maxStaleMillis }),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
+  async changes({ cursor, start, key, part, parts, follow }) {
+    const changes = [];
+    for await (const page of client.changes({ cursor, from: start, prefix: key, part, parts, follow })) {
+      changes.push(...page.changes.map((c) => ({ ...c, event: c.ops[1]?.append.event, counters: Object.keys(c.record?.counters ?? {}).length })));
+      cursor = page.cursor;
+      if (follow && changes.length > 0) break;
+    }
+    return { changes, cursor };
+  },
   async put({ key, ops, then, note, ticket }) {
     return { number: await outbox[ticket ? "putAsync" : "put"](key, ops.map(opOf), { note, followUps: followUpsOf(then) }) };
   },

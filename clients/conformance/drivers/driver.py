@@ -54,6 +54,17 @@ def show_record(record, field=None):
     return events | {kind: strings(getattr(record, kind)) for kind in ("counters", "states", "histories") if record}
 
 
+def changes(command):
+    shown, options = [], {name: command[name] for name in ("start", "part", "parts", "follow")}
+    for page in client.changes(command["cursor"], prefix=command["key"], **options):
+        for c in page.changes:
+            more = {"client": c.client, "seq": str(c.seq), "event": c.ops[1]["append"]["event"]} if c.ops else {"counters": len(c.record.counters)}
+            shown.append({"kind": c.kind, "key": c.key, "position": str(c.position), "results": list(map(str, c.results))} | more)
+        if shown and command["follow"]:
+            break
+    return {"changes": shown, "cursor": page.cursor}
+
+
 def run(command):
     key, ops, number = command.get("key"), map(op_of, command.get("ops", [])), command.get("number")
     then = [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])]
@@ -84,6 +95,8 @@ def run(command):
             return show_page(client.newest(key, command["field"], command["limit"], **stale))
         case "follow":
             return show_page(next(client.follow(key, command["field"], command["cursor"])))
+        case "changes":
+            return changes(command)
         case "put":
             return {"number": outbox.put(key, ops, then=then, note=command["note"])}
         case "last":

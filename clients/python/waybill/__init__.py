@@ -3,6 +3,7 @@
 Client writes and reads. Outbox queues writes on disk, so that they outlast a kill or a day offline.
 """
 
+from .changes import Change, ChangePage
 from .client import Client
 from .errors import Damaged, InDoubt, Locked, OutboxFull, Refused, Unavailable
 from .ops import FollowUp, Op, add, append, delete, expire, follow_up, move, set_state, trim
@@ -11,7 +12,7 @@ from .outcomes import Applied, Expired, Invalid, NotApplied, Outcome, Unknown, W
 from .reads import Event, Page, Record
 
 __all__ = [
-    "Applied", "Client", "Damaged", "Event", "Expired", "FollowUp", "InDoubt", "Invalid", "Locked", "NotApplied", "Op",
+    "Applied", "Change", "ChangePage", "Client", "Damaged", "Event", "Expired", "FollowUp", "InDoubt", "Invalid", "Locked", "NotApplied", "Op",
     "Outbox", "OutboxFull", "Outcome", "Page", "Record", "Refused", "Settled", "Unavailable", "Unknown", "WriteID",
     "add", "append", "delete", "expire", "follow_up", "move", "set_state", "trim",
 ]

@@ -8,6 +8,7 @@ from typing import Callable, Coroutine, Iterable, Iterator
 
 from . import settle
 from .batches import Batcher
+from .changes import ChangePage, pages
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, fits, integer, text
 from .clock import deadline_in
 from .errors import Unavailable
@@ -19,6 +20,7 @@ from .transport import Feed, Patience, Transport
 from .writer import Writer, new_tag
 
 _MAX_PAGE_EVENTS = _MAX_KEYS = 1000
+_MAX_CURSOR = 1_000_000
 
 
 class _Parts:
@@ -155,6 +157,30 @@ class Client:
             query["cursor"] = page.cursor
             if page.events:
                 yield page
+
+    def changes(
+        self,
+        cursor: str | None = None,
+        *,
+        start: str = "oldest",
+        follow: bool = False,
+        prefix: str = "",
+        part: int = 1,
+        parts: int = 1,
+        name: str = "",
+        accept_loss: bool = False,
+        max_bytes: int = 1 << 20,
+    ) -> Iterator[ChangePage]:
+        """Yields every applied write, follow-up and expiry once, in order for each key, and waits out any outage.
+
+        Without a saved cursor, start is "oldest", "now" or "records". Without follow, the pages end once they have every change
+        that was acknowledged before the first. docs/clients/changes.md has the rest.
+        """
+        texts = {"cursor": text(cursor or ""), "from": text(start).upper(), "prefix": text(prefix), "name": text(name)}
+        if sum(map(len, texts.values())) > _MAX_CURSOR:
+            raise ValueError("the cursor, the prefix or the name is far too long")
+        numbers = {"part": integer(part, 0), "parts": integer(parts, 0), "maxBytes": integer(max_bytes, 0), "acceptLoss": accept_loss}
+        return pages(lambda request: self._parts().transport.read("/v1/changes", request, Patience(), post=True), texts | numbers, follow)
 
     def close(self) -> None:
         """Ends all retrying. A write that has left ends as Unknown, and one that waits for its turn as not sent."""

@@ -66,12 +66,12 @@ _FAILURES = {"NOT_APPLIED": NotApplied, "INVALID": Invalid, "EXPIRED": Expired}
 def outcome_of(id: WriteID, answer: dict) -> Outcome:
     answer = answer.get("original") or answer  # An id that has expired may still have its result.
     if answer.get("outcome") == "APPLIED":
-        return Applied(id, [_result_of(result) for result in answer.get("results", [])])
+        return Applied(id, [result_of(result) for result in answer.get("results", [])])
     failure = _FAILURES.get(answer.get("outcome"), Unknown)
     return failure(id, answer.get("cause", ""), answer.get("reason", ""))
 
 
-def _result_of(result: dict) -> int | str | bool | None:
+def result_of(result: dict[str, int | str | bool]) -> int | str | bool | None:
     for name, value in result.items():
         return value if name in ("state", "existed") else int(value)
     return None

@@ -62,10 +62,12 @@ class Response:
             return False
         if self.outcome:  # A node that is starting has no time, and then settles nothing.
             plain = self.status in _STATUSES.get(self.outcome, []) and (self.now > 0 or self.status in (401, 403, 503))
-            is_about_an_id = not path.startswith(("/v1/time", "/v1/history", "/v1/record", "/v1/writes", "/v1/outcomes"))
+            is_about_an_id = not path.startswith(("/v1/time", "/v1/history", "/v1/record", "/v1/writes", "/v1/outcomes", "/v1/changes"))
             return plain and (is_about_an_id or self.outcome in ("INVALID", "UNKNOWN"))
         if path in ("/v1/writes", "/v1/outcomes"):
             return self.status == 200 and self.now > 0 and self._has_objects("answers")
+        if path == "/v1/changes":
+            return self.status == 200 and self.now > 0 and self._has_objects("changes") and bool(self.body.get("cursor"))
         if path == "/v1/records":
             return self.status == 200 and self._has_objects("records")
         if path.startswith("/v1/record"):

@@ -1,6 +1,7 @@
 // The calls that a program makes.
 
 import { AsyncWriter } from "./async.js";
+import { changePages, type ChangeOptions, type ChangePage } from "./changes.js";
 import { fits, integer, maxClientBytes, maxKeyBytes, text } from "./checks.js";
 import { content, type FollowUp, type Op } from "./ops.js";
 import { copyOf, outcomeOf, type Body, type Outcome, type WriteID } from "./outcomes.js";
@@ -171,6 +172,11 @@ export class Client {
         yield page;
       }
     }
+  }
+
+  /** Yields every applied write, follow-up and expiry once, in order for each key. It waits out any outage, until the signal. */
+  changes(options: ChangeOptions = {}): AsyncGenerator<ChangePage, void> {
+    return changePages(this.#transport, options);
   }
 
   /** Ends all retrying. A write that has left ends as UNKNOWN, and one that waits for its turn as not sent. */

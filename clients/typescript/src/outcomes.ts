@@ -80,7 +80,7 @@ export function outcomeOf(id: WriteID, answer: Body): Outcome {
   return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "" };
 }
 
-function valueOf(result: Body): Result {
+export function valueOf(result: Body): Result {
   const number = result.total ?? result.position ?? result.first ?? result.expiresAt;
   return number === undefined ? (result.state ?? result.existed) : BigInt(number);
 }

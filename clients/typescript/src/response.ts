@@ -53,10 +53,13 @@ export function isFromNode(path: string, response: Response): boolean {
   const hasTime = nowOf(response) > 0n;
   if (body.outcome) { // A node that is starting has no time, and then settles nothing.
     const plain = Boolean(statuses.get(body.outcome)?.includes(status)) && (hasTime || [401, 403, 503].includes(status));
-    return plain && (!/^\/v1\/(time|history|record|writes|outcomes)/.test(path) || ["INVALID", "UNKNOWN"].includes(body.outcome));
+    return plain && (!/^\/v1\/(time|history|record|writes|outcomes|changes)/.test(path) || ["INVALID", "UNKNOWN"].includes(body.outcome));
   }
   if (path === "/v1/writes" || path === "/v1/outcomes") {
     return status === 200 && hasTime && areObjects(body.answers);
+  }
+  if (path === "/v1/changes") {
+    return status === 200 && hasTime && areObjects(body.changes) && Boolean(body.cursor);
   }
   if (path === "/v1/records") {
     return status === 200 && areObjects(body.records);

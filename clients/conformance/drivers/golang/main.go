@@ -38,6 +38,9 @@ type command struct {
 	ID           client.ID
 	From, Number uint64
 	Limit        int
+	Start        string
+	Part, Parts  uint32
+	Follow       bool
 	MaxStaleMS   int64 `json:"max_stale_ms"`
 }
 
@@ -112,6 +115,8 @@ func (d *driver) run(c *command) (any, error) {
 		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Last(ctx, key, field, c.Limit))
 	case "follow":
 		return showRead(d.client.Consume(key, field, string(c.Cursor)).Next(ctx))
+	case "changes":
+		return d.changes(c)
 	case "put":
 		number, err := d.outbox.Put(outbox.Write{Key: key, Ops: c.Ops.list(), Then: c.followUps(), Note: []byte(c.Note)})
 		return object{"number": number}, err

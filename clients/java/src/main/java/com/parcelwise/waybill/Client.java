@@ -190,6 +190,11 @@ public final class Client implements Closeable {
         }
     }
 
+    /** Returns a reader of all changes after a saved cursor, which may be null. */
+    public ChangeReader changes(String cursor) {
+        return new ChangeReader(transport, cursor);
+    }
+
     /** Ends all retrying. A write that has left ends as UNKNOWN, and one that waits for its turn as not sent. */
     @Override
     public synchronized void close() {

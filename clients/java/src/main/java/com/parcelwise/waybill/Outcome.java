@@ -77,7 +77,7 @@ public final class Outcome {
         return Kind.UNKNOWN;
     }
 
-    private static Object resultOf(JSONObject result) {
+    static Object resultOf(JSONObject result) {
         for (String only : Json.strings(result).keySet()) {
             return only.equals("state") || only.equals("existed") ? result.opt(only) : (Object) Json.number(result, only);
         }

@@ -81,10 +81,13 @@ final class Response {
     private boolean isFromNode(String path) {
         if (!outcome.isEmpty()) { // A node that is starting has no time, and then settles nothing.
             boolean plain = outcome.equals(outcomeOf(status)) && (now > 0 || status == 401 || status == 403 || status == 503);
-            return plain && (!path.matches("/v1/(time|history|record|writes|outcomes).*") || outcome.equals("INVALID") || outcome.equals("UNKNOWN"));
+            return plain && (!path.matches("/v1/(time|history|record|writes|outcomes|changes).*") || outcome.equals("INVALID") || outcome.equals("UNKNOWN"));
         }
         if (path.equals("/v1/writes") || path.equals("/v1/outcomes")) {
             return status == 200 && now > 0 && body.optJSONArray("answers") != null;
+        }
+        if (path.equals("/v1/changes")) {
+            return status == 200 && now > 0 && body.optJSONArray("changes") != null && !body.optString("cursor").isEmpty();
         }
         if (path.equals("/v1/records")) {
             return status == 200 && body.optJSONArray("records") != null;

@@ -1,0 +1,66 @@
+package conformance
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A change is as drivers show one. Event is that of its second operation, and Counters counts those of its record.
+type change struct {
+	Kind, Key, Position, Client, Seq, Event string
+	Results                                 []string
+	Counters                                int
+}
+
+func changesWith(options object) object {
+	all := object{"cursor": "", "start": "oldest", "key": "", "part": 1, "parts": 1, "follow": false}
+	maps.Copy(all, options)
+	return all
+}
+
+// changes has a consumer follow all changes over a bad network. It is killed after each page, and so are owners while it waits.
+func changes(t *testing.T, r *rig) {
+	const driver = "driver/17"
+	writer := r.start(nil)
+	cursor := writer.do("changes", changesWith(object{"start": "now", "key": parcel})).Cursor
+	require.NotEmpty(t, cursor)
+	r.network.change(func() { r.network.bad = true })
+	var all []change
+	for n := 1; n <= 3; n++ {
+		consumer := r.start(nil)
+		consumer.send("changes", changesWith(object{"cursor": cursor, "key": parcel, "follow": true}))
+		if n == 2 {
+			r.killOwner(parcel)
+		}
+		event := fmt.Sprint("délivery \"", n)
+		written := writer.do("write", object{"key": parcel, "ops": collect(event), "then": []object{{"key": driver, "ops": collect(event)}}})
+		requireApplied(t, written, collected(n)...)
+
+		page, _ := consumer.receive()
+		require.Len(t, page.Changes, 1, page.Error)
+		want := change{"WRITE", parcel, page.Changes[0].Position, written.ID.Client, fmt.Sprint(written.ID.Seq), event, collected(n), 0}
+		require.Equal(t, want, page.Changes[0])
+		cursor, all = page.Cursor, append(all, want)
+		consumer.kill()
+	}
+	r.network.change(func() { r.network.bad = false })
+
+	for followed := (reply{}); len(all) < 6; {
+		followed = writer.do("changes", changesWith(object{"cursor": followed.Cursor, "key": driver, "follow": true}))
+		for _, c := range followed.Changes {
+			require.Equal(t, []string{"FOLLOW_UP", driver, all[len(all)-3].Seq}, []string{c.Kind, c.Key, c.Seq})
+			all = append(all, c)
+		}
+	}
+	half := func(part int) []change {
+		return writer.do("changes", changesWith(object{"part": part, "parts": 2})).Changes
+	}
+	require.ElementsMatch(t, all, append(half(1), half(2)...))
+	records := writer.do("changes", changesWith(object{"start": "records", "key": parcel})).Changes
+	require.Len(t, records, 1)
+	require.Equal(t, []any{"RECORD", parcel, 1}, []any{records[0].Kind, records[0].Key, records[0].Counters})
+	require.Equal(t, "MALFORMED", writer.do("changes", changesWith(object{"cursor": cursor})).Cause, "the cursor has a prefix")
+}
