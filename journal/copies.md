@@ -27,6 +27,8 @@ One connection for all copies, with streams inside it, would have had one TCP wi
 | Packets of 1,500 bytes | 167 | 186 |
 | Of 9,000 | 244 | 400 |
 
+Refilling a node with 2,000 small shards (15 MB) took 6 s at 12, 20 and 25 ms. The 43 s were at 20, 40 and 70.
+
 A node is refilled by all the owners of its shards at once, so by two senders at least.
 
 ## Not done

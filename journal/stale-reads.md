@@ -32,6 +32,16 @@ So is anything that needs a decision or a cursor. That leaves the replica only t
 - **The node's monotonic clock would not do.** It is corrected for suspensions only every 100 ms. Each round now reads the boot clock too. An eighth of `max_stale` is kept back, as a time daemon may slow that by a tenth.
 - **An empty page is `{}`**, which the libraries take for a gateway's. They always ask for a cursor for that reason, and only an owner can make one. A stale page carries `now` instead.
 
+## Figures
+
+From a crowded machine, with three nodes on three cores.
+
+| | |
+|---|--:|
+| Median of a stale read at home, at 300 a second, with regions 25 ms apart (`waybill bench --reads 1 --max-stale 10s`) | 0.5 ms |
+| A node's first stale reads ever, of idle shards, by `curl` | 1 to 3 ms |
+| Processor time of an idle node with 2,000 replicas, without proofs and with them | 1.9%, 2.3% of a core |
+
 ## The checks
 
 A third of the simulator's seeds, in every family, have a reader that notes what clients know, and reaches a node exactly `max_stale` later by true time (`sim/stale.go`).

@@ -39,15 +39,6 @@ func (s *snapshot) records() []*segment {
 	return those(s.segments, func(in *segment) bool { return in.level == recordsLevel && in.highest >= s.keptFrom })
 }
 
-// Size estimates how much WriteTo will write.
-func (s *snapshot) Size() int64 {
-	size := len(s.buffered)
-	for _, in := range s.segments {
-		size += in.size / in.slots
-	}
-	return int64(size)
-}
-
 // WriteTo implements state.Snapshot.
 func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 	if s.err != nil {
