@@ -120,3 +120,16 @@ func TestAClientGoesHomeAfterTrouble(t *testing.T) {
 		})
 	}
 }
+
+// A hub server's only busy connections may all be far away.
+func TestTroubleElsewhereDrawsNoClientAway(t *testing.T) {
+	inRegions(t, 1, func(r regions) {
+		r.with(func() { r.owners[0], r.terms[0] = 2, 2 })
+		for i := range 1000 {
+			if issue(r.Context(), r.client, key, "a").applied(r.T); i == 300 {
+				r.fail(0, killed, 0)
+			}
+		}
+		require.Equal(r.T, 1, r.zoneInUse())
+	})
+}

@@ -157,7 +157,11 @@ func (s *Session) pick(w *Call) *Link {
 	if p := w.earlier; p != nil && p.link != nil && p.link.node != w.avoid {
 		return p.link
 	}
+	home := s.links.home
 	link, again := s.links.forwarder(s.cluster.nodes, w.avoid, s.now)
+	if s.links.home != home {
+		s.lookAround()
+	}
 	s.wakeAt(again)
 	return link
 }

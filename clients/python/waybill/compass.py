@@ -70,7 +70,9 @@ class Compass:
                 best = i
         if best != here:
             self._chosen, self._chosen_at, self._troubled_at[best] = best, uptime(), -math.inf
-        if missing and distances[best] >= _NEAR:
+        if distances[best] == math.inf:  # A gateway may pass on no probe.
+            self._survey_at = uptime() + _TROUBLE_LASTS
+        elif missing and distances[best] >= _NEAR:
             self._put_off()
         return best
 

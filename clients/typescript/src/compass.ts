@@ -84,7 +84,9 @@ export class Compass {
     if (best !== here) {
       [this.#chosen, this.#chosenAt, best.troubledAt] = [best, uptime(), -Infinity];
     }
-    if (missing && best.distance >= near) {
+    if (best.distance === Infinity) { // A gateway may pass on no probe.
+      this.#surveyAt = uptime() + troubleLasts;
+    } else if (missing && best.distance >= near) {
       this.#putOff();
     }
     return best.index;

@@ -190,7 +190,7 @@ func (b *batch) submit() {
 		if c == nil {
 			continue
 		}
-		refusal := cmp.Or(b.door.calls.refusal(b.pass, false, b.pass.openWork()), b.stuckRefusal(codec.ViewString(c.call.Brief().Key())))
+		refusal := cmp.Or(b.door.calls.refusal(b.pass, false, b.pass.openWork()), b.stuckRefusal(codec.ViewString(c.call.Brief().Key()), 0))
 		if refusal == nil && b.quota.exceeds(b.door.calls.capacity) {
 			refusal = overloaded("this node has too many requests open")
 		}

@@ -385,3 +385,16 @@ func TestManyIDsAreLookedUpEachByItself(t *testing.T) {
 		require.Equal(t, []string{"STILL_OPEN", "MALFORMED", "TIMED_OUT", "STILL_OPEN"}, summary(answers.Answers))
 	})
 }
+
+func TestAStaleReadMayOutlastItsShardsOwner(t *testing.T) {
+	r := startRig(t, transport{}, func(c *call.Call) {
+		if c.MaxStale() > 0 {
+			c.Reply(&api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}})
+		} else if c.Request().GetRoute() == nil {
+			callStuck(c)
+		}
+	})
+	require.True(t, r.fetch("/v1/record?key=k", "").answer(t).Stuck)
+	require.True(t, r.fetch("/v1/record?key=k&max_stale=1s", "").answer(t).Stuck)
+	require.False(t, r.fetch("/v1/record?key=k&max_stale=1h", "").answer(t).Stuck)
+}

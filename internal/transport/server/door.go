@@ -99,7 +99,7 @@ func (v *visit) serve(request *api.Request) *api.Response {
 	history := request.GetHistory()
 	refusal := v.calls.refusal(v.pass, history.Wait() > 0, v.pass.openWork())
 	if refusal == nil {
-		refusal = v.stuckRefusal(request.Key())
+		refusal = v.stuckRefusal(request.Key(), request.MaxStaleMillis())
 	}
 	switch {
 	case refusal != nil:

@@ -121,14 +121,15 @@ func (g *gathering) submit() {
 		if refusal != nil && g.open > 0 {
 			break
 		}
+		read := g.read(r.Key)
 		if refusal == nil {
-			refusal = g.stuckRefusal(r.Key)
+			refusal = g.stuckRefusal(r.Key, read.MaxStaleMillis())
 		}
 		if refusal != nil {
 			g.refuseOne(g.next, refusal)
 			continue
 		}
-		c := g.newCall(g.pass, g.read(r.Key), g.replies)
+		c := g.newCall(g.pass, read, g.replies)
 		c.index, calls = g.next, append(calls, &c.call)
 		g.open++
 	}

@@ -147,7 +147,7 @@ func New(config Config) *Server {
 	s.calls.room, s.accounts.buffered = config.Room, &s.buffered
 	s.vacancies.Store(memory / 2 / originalMemory)
 	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}
-	s.door.stuck.asked = map[uint32]time.Time{}
+	s.door.stuck.asked = map[uint32]*stuckShard{}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(config.Registry, prometheus.NewRegistry())
 	s.metrics = newMetrics(registry, s)

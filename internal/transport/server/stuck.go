@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -25,11 +26,13 @@ type stuckShards struct {
 	// count is the size of asked, for those that need not lock while it is 0.
 	count atomic.Int32
 	mu    sync.Mutex
-	// asked has, for each stuck shard, when a client last wanted it.
-	asked map[uint32]time.Time
+	asked map[uint32]*stuckShard
 	// surveyed is when the door last asked about all shards.
 	surveyed time.Time
 }
+
+// stuckShard has when it was found to be so, and when a client last wanted it.
+type stuckShard struct{ since, wanted time.Time }
 
 // list lets an outbox give no id to a write that could only wait.
 func (s *stuckShards) list() []uint32 {
@@ -38,8 +41,8 @@ func (s *stuckShards) list() []uint32 {
 	return slices.Sorted(maps.Keys(s.asked))
 }
 
-// stuckRefusal returns the answer to a request for a key, if its shard is stuck.
-func (d *door) stuckRefusal(key string) *api.Answer {
+// stuckRefusal returns the answer to a request for a key, if its shard is stuck. A stale read passes while a replica may still have a proof for it.
+func (d *door) stuckRefusal(key string, maxStaleMillis uint32) *api.Answer {
 	s := &d.stuck
 	if s.count.Load() == 0 {
 		return nil
@@ -47,10 +50,11 @@ func (d *door) stuckRefusal(key string) *api.Answer {
 	shard := api.ShardOf(key, int(d.shards.Load()))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, stuck := s.asked[shard]; !stuck {
+	its, maxStale := s.asked[shard], time.Duration(maxStaleMillis)*time.Millisecond
+	if its == nil || time.Since(its.since)+timeout.Call < maxStale*3/4 {
 		return nil
 	}
-	s.asked[shard] = time.Now()
+	its.wanted = time.Now()
 	refusal := api.Refusal(api.Cause_NO_OWNER, "the shard has had no owner for some time: retry the same id after a pause")
 	refusal.Stuck = true
 	return refusal
@@ -65,7 +69,7 @@ func (d *door) noteStuck(c *call.Call, response *api.Response) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, known := s.asked[shard]; !known {
-		s.asked[shard] = time.Now()
+		s.asked[shard] = &stuckShard{time.Now(), time.Now()}
 		s.count.Add(1)
 		go d.awaitOwner(shard, string(c.Brief().Key()))
 		if time.Since(s.surveyed) > stuckMemory/2 {
@@ -100,7 +104,7 @@ func (d *door) awaitOwner(shard uint32, key string) {
 	for stuck := true; stuck; {
 		response := d.ask(new(pass), routeOf(key))
 		s.mu.Lock()
-		if stuck = response.GetAnswer().GetStuck() && time.Since(s.asked[shard]) < stuckMemory && !d.hasStopped(); !stuck {
+		if stuck = response.GetAnswer().GetStuck() && time.Since(s.asked[shard].wanted) < stuckMemory && !d.hasStopped(); !stuck {
 			delete(s.asked, shard)
 			s.count.Add(-1)
 		}

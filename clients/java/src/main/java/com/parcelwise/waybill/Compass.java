@@ -86,7 +86,9 @@ final class Compass {
                 chosenAt = Moment.uptime();
                 best.troubledAt = Double.NEGATIVE_INFINITY;
             }
-            if (missing && best.distance >= NEAR) {
+            if (best.distance == UNKNOWN) { // A gateway may pass on no probe.
+                surveyAt = Moment.uptime() + TROUBLE_LASTS;
+            } else if (missing && best.distance >= NEAR) {
                 putOff();
             }
         }
