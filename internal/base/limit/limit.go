@@ -36,6 +36,8 @@ const (
 	OvertakenKeys
 	// CreatedKeys bounds the new keys that one lane's owners note between checkpoints. With more, new keys are looked for in the store.
 	CreatedKeys
+	// SmallPageBytes bounds the events that a read gets at its first admission. For more it is admitted again.
+	SmallPageBytes
 
 	// RoutedCalls bounds each of a shard's parked and forwarded calls. More are refused.
 	RoutedCalls
@@ -82,6 +84,9 @@ const (
 	Count
 )
 
+// SmallPage is what admission first allows for, so SmallPageBytes must not be raised above it.
+const SmallPage = 24 << 10
+
 var limits = [Count]struct {
 	name  string
 	usual int
@@ -97,6 +102,7 @@ var limits = [Count]struct {
 	PatrolRecords:    {"patrol_records", 1024},
 	OvertakenKeys:    {"overtaken_keys", 4 << 10},
 	CreatedKeys:      {"created_keys", 1 << 20},
+	SmallPageBytes:   {"small_page_bytes", SmallPage},
 	RoutedCalls:      {"routed_calls", 32 << 10},
 	MergedCopies:     {"merged_copies", 128},
 	SectionBytes:     {"section_bytes", 2 << 20},

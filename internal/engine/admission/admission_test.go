@@ -63,7 +63,10 @@ func (r *rig) offer(shard int, request *api.Request) *call.Call {
 }
 
 func (r *rig) offerAs(sender call.Sender, shard int, request *api.Request) *call.Call {
-	c := call.New(request, r)
+	return r.offerCall(sender, shard, call.New(request, r))
+}
+
+func (r *rig) offerCall(sender call.Sender, shard int, c *call.Call) *call.Call {
 	c.Sender, c.Deadline = sender, r.now.Mono+timeout.Call
 	if r.allowance.Offer(r.shards[shard], c) {
 		r.take(shard, c)
@@ -196,12 +199,26 @@ func TestPagesAreChargedForTheLargestAnswer(t *testing.T) {
 	const memory = 32 << 20
 	r := newRig(t, 100, memory)
 	for i := range 1000 {
-		r.offer(i%100, page)
+		c := call.New(page, r)
+		c.AllowPage()
+		r.offerCall(0, i%100, c)
 	}
 	r.round(time.Millisecond)
 	r.NotEmpty(r.order)
 	r.LessOrEqual(len(r.order)*api.MaxPageSize, memory/2)
 	r.False(r.Due())
+	r.True(r.LacksMemory())
+}
+
+func TestPagesThatWaitForTheDiskLeaveRoomForWrites(t *testing.T) {
+	const memory, pages = 32 << 20, 200
+	r := newRig(t, 100, memory)
+	for i := range pages {
+		r.offer(i%100, page)
+	}
+	r.round(time.Millisecond)
+	r.offerWrites(0, 1)
+	r.Len(r.order, pages+1)
 }
 
 func TestCallsThatWaitShareTheirMemoryWithAllOthers(t *testing.T) {

@@ -139,6 +139,9 @@ func (q *Queue) Due() bool {
 	return q.waiting > 0 && hasRoom(q.room()) && slices.ContainsFunc(q.listed, q.isReady)
 }
 
+// LacksMemory reports whether no call can be admitted until others have ended, as their answers could fill the memory.
+func (q *Queue) LacksMemory() bool { return q.inProgress.Bytes >= q.maxBytes }
+
 func (q *Queue) room() call.Charge {
 	if q.congested {
 		return call.Charge{}

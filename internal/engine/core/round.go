@@ -142,7 +142,8 @@ func (c *Core) NextRound() time.Duration {
 
 // Gathers reports whether input should wait for NextRound. While an overload queues in the
 // sockets, small rounds would take the processors that reading needs, and hurry nobody.
-func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread }
+// But reads that hold all the memory need several rounds to end, and waiting would make that overload last.
+func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread && !c.queue.LacksMemory() }
 
 // runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
 func (c *Core) runLanes() error {

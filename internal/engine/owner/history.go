@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -61,7 +60,7 @@ func (o *Owner) serveHistory(t *task, start api.Cursor, history sight) {
 	request := t.call.History()
 	first, last := history.Span(start.Position, request)
 	switch {
-	case first <= history.Length && t.call.LacksPage():
+	case first <= history.Length && o.needsWholePage(t.call, first, last):
 		o.readmit(o.tasks.finish(t))
 	case first <= history.Length:
 		o.readPage(t, history, first, last)
@@ -73,17 +72,6 @@ func (o *Owner) serveHistory(t *task, start api.Cursor, history sight) {
 	default:
 		o.reply(t, o.page(request, history, first, nil))
 	}
-}
-
-// hasEventsFor spares most reads that need not wait a confirmation, which would only show that they must be admitted again.
-func (o *Owner) hasEventsFor(c *call.Call) bool {
-	h, ok := o.headOf(c.Brief().Key(), c.Brief().KeyID)
-	if !ok {
-		return false
-	}
-	history := record.HistoryOf(o.appliedHead(h), c.History().Field, o.applied.Lineage)
-	start, _ := c.History().Start()
-	return cmp.Or(start.Position, history.First) <= history.Length
 }
 
 // checkStart refuses a read that would skip events, or take others for those that it has seen.
@@ -126,9 +114,10 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 	key, field := request.Key, request.Field
 	var events []*api.Event
 	var gap *state.Gap
+	check := o.checkPage(t.call)
 	read := func(store state.Reader) (err error) {
 		events, err = store.Events(o.shard, key, field, first, last)
-		if errors.As(err, &gap) {
+		if events = check.keep(events); errors.As(err, &gap) {
 			return nil
 		}
 		return err
@@ -139,6 +128,8 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 		case t.answered():
 		case loss == replaced || loss == trimmed && gap != nil:
 			o.read(t)
+		case check.overran:
+			o.readmit(o.tasks.finish(t))
 		case gap == nil:
 			o.reply(t, o.page(request, history, first, events))
 		case gap.First > first && request.Last == 0:

@@ -17,8 +17,12 @@ func (o *Owner) readWithEvents(t *task, head []byte) {
 		losses = append(losses, o.watchLosses(historyID{t.call.Brief().KeyID, field}))
 	}
 	var gapped bool
+	check := o.checkPage(t.call)
 	o.load(func(store state.Reader) (err error) {
 		gapped, err = state.FillPages(store, o.shard, whole)
+		for _, page := range whole.Events {
+			page.Events = check.keep(page.Events)
+		}
 		return err
 	}, func() {
 		worst := intact
@@ -29,6 +33,8 @@ func (o *Owner) readWithEvents(t *task, head []byte) {
 		case t.answered():
 		case worst == replaced || worst == trimmed && gapped:
 			o.read(t)
+		case check.overran:
+			o.readmit(o.tasks.finish(t))
 		default:
 			o.reply(t, &api.Response{Response: &api.Response_WithEvents{WithEvents: whole}})
 		}

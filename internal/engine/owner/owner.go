@@ -127,7 +127,7 @@ func (o *Owner) Submit(c *call.Call) {
 		o.readOnArrival(t)
 	case logs(c):
 		o.decide(t)
-	case c.LacksPage() && o.hasEventsFor(c):
+	case o.foreseesWholePage(c):
 		o.readmit(o.tasks.finish(t))
 	default:
 		o.awaitConfirmation(t)

@@ -179,7 +179,7 @@ func (o *Owner) wakeAudience(a *audience) {
 	a.length, a.ended = 0, false
 }
 
-// readmit is for a read that may wait, and has events. Admission must first allow for the largest page that it could get.
+// readmit is for a read whose events do not fit its charge. Admission must first allow for the largest page that it could get.
 func (o *Owner) readmit(c *call.Call) {
 	c.AllowPage()
 	o.readers.woken = append(o.readers.woken, c)

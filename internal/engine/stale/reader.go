@@ -59,7 +59,7 @@ func (r *Reader) Submit(shard uint32, c *call.Call) bool {
 		return false
 	}
 	q := query{shard: shard, key: string(c.Brief().Key()), history: c.History().CloneVT()}
-	r.open = append(r.open, &read{query: q, call: c, bytes: c.Charge().Bytes, until: r.Now.Mono + timeout.Contact})
+	r.open = append(r.open, &read{query: q, call: c, bytes: c.MostBytes(), until: r.Now.Mono + timeout.Contact})
 	r.startMore()
 	return true
 }

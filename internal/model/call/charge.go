@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
 const (
@@ -49,7 +50,13 @@ func (c *Call) Narrow(events uint64) {
 // Most such reads find none, and thousands are asked again each second.
 func (c *Call) LacksPage() bool { return c.Waits() && !c.allowsPage }
 
-// AllowPage raises the charge of such a read. Nothing may be counting that.
+// HasSmallPage reports whether the call is any other read of a history, whose charge allows for only limit.SmallPage.
+func (c *Call) HasSmallPage() bool { return !c.allowsPage && c.History() != nil && !c.Waits() }
+
+// MostBytes returns what the charge of a read would allow for after AllowPage.
+func (c *Call) MostBytes() int { return chargeOf(c.Request()).Bytes }
+
+// AllowPage raises the charge of either kind of read. Nothing may be counting that.
 func (c *Call) AllowPage() { c.allowsPage, c.charge = true, Charge{} }
 
 // Charge returns the call's charge, which only Narrow and AllowPage change.
@@ -57,6 +64,8 @@ func (c *Call) Charge() Charge {
 	if c.charge.Work == 0 {
 		if c.charge = chargeOf(c.request); c.LacksPage() {
 			c.charge.Bytes = memoryPerWork
+		} else if c.HasSmallPage() {
+			c.charge.Bytes = limit.SmallPage + max(c.charge.Bytes-maxPageSize, 0)
 		}
 	}
 	return c.charge

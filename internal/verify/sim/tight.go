@@ -22,6 +22,7 @@ var tightLimits = [limit.Count][]int{
 	limit.PatrolRecords:    {1, 2},
 	limit.OvertakenKeys:    {1},
 	limit.CreatedKeys:      {1},
+	limit.SmallPageBytes:   {1, 300},
 	limit.RoutedCalls:      {2, 6},
 	limit.MergedCopies:     {1, 2},
 	limit.SectionBytes:     {300, 1000},
