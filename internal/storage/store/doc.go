@@ -53,9 +53,11 @@
 //   - Head looks in the tapes (index.go), then in the segments whose filters admit the key (lookup.go).
 //     It stops at the first whole head. Those before it were patches, which large records log.
 //   - Events reads a pack in each of those segments, all at once (events.go).
-//   - Find looks through the last few entries, then in the tapes' indexes, and then in each
-//     segment of completion records that is recent enough (find.go).
+//   - Find looks through the last few entries, then in the tapes' indexes, then in the segments of the
+//     id's own time, and last in all later ones, side by side (find.go).
 //   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
+//
+// The first three share their waits for the disk with all others of one Together (together.go).
 //
 // # Formats
 //

@@ -75,5 +75,5 @@ func (s reader) headIn(in *segment, record point, take func(value []byte)) error
 func (s *Store) Lacks(shard uint32, key string) bool {
 	v := s.current()
 	tenancy := v.shards[shard]
-	return !tenancy.lost && s.failure.check() == nil && len(v.mayHave(point{tenancy.slot, codec.View(key)})) == 0
+	return !tenancy.lost && s.failure.check() == nil && !v.anyAdmits(point{tenancy.slot, codec.View(key)}, func(*segment) bool { return true })
 }

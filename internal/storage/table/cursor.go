@@ -7,15 +7,13 @@ import (
 	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
-// A cursor's reads grow from the one to the other, so that a short scan wastes little and a long one waits seldom.
-const (
-	firstWindow   = 16 << 10
-	largestWindow = 256 << 10
-	// windowsAhead are announced to the kernel once the reads are at their largest.
-	windowsAhead = 4
-)
+// cursorMemory serves one cursor after another.
+type cursorMemory struct {
+	present, ahead *window
+	opener
+}
 
-var cursorBuffers = sync.Pool{New: func() any { return new(buffers) }}
+var cursorMemories = sync.Pool{New: func() any { return &cursorMemory{present: new(window), ahead: new(window)} }}
 
 // A Cursor reads a table's packs in order. It starts before the first.
 type Cursor struct {
@@ -27,10 +25,10 @@ type Cursor struct {
 	// limit is the offset at which the packs of the range end.
 	limit int64
 
-	// buffers.stored has the file from bufferedAt on.
-	buffers               *buffers
-	bufferedAt, announced int64
-	window                int
+	// cursorMemory is nil until the first move.
+	*cursorMemory
+	windowSize   int
+	throughCache bool
 
 	last, pack []byte
 	err        error
@@ -54,8 +52,10 @@ func (c *Cursor) Resume() { c.err = nil }
 
 // Close ends the use of the cursor.
 func (c *Cursor) Close() {
-	if c.buffers != nil {
-		cursorBuffers.Put(c.buffers)
+	if c.cursorMemory != nil {
+		c.present.moveTo(Place{})
+		c.ahead.moveTo(Place{})
+		cursorMemories.Put(c.cursorMemory)
 	}
 	*c = Cursor{err: c.err}
 }
@@ -78,12 +78,11 @@ func (c *Cursor) Seek(key []byte) bool {
 
 // begin reports whether the cursor has an index, and tries once to get it.
 func (c *Cursor) begin() bool {
-	if c.buffers != nil {
+	if c.cursorMemory != nil {
 		return c.walk.index != nil
 	}
 	t := c.table
-	c.buffers = cursorBuffers.Get().(*buffers)
-	c.buffers.stored = c.buffers.stored[:0]
+	c.cursorMemory = cursorMemories.Get().(*cursorMemory)
 	if bytes.Compare(c.start, t.Last) > 0 || c.end != nil && bytes.Compare(c.end, t.First) <= 0 {
 		return false
 	}
@@ -99,16 +98,16 @@ func (c *Cursor) begin() bool {
 
 // Next moves to the next pack, and reports whether the range has one.
 func (c *Cursor) Next() bool {
-	if c.buffers == nil {
+	if c.cursorMemory == nil {
 		return c.Seek(c.start)
 	}
 	w := &c.walk
 	if c.err != nil || !w.next() || c.end != nil && bytes.Compare(w.low, c.end) >= 0 {
 		return false
 	}
-	err := c.buffer(w.offset, w.size)
+	err := c.reach(w.offset, w.size)
 	if err == nil {
-		c.last, c.pack, err = c.buffers.open(c.table, w.offset, c.buffers.stored[w.offset-c.bufferedAt:][:w.size])
+		c.last, c.pack, err = c.open(c.table, w.offset, c.present.stored()[w.offset-c.present.offset:][:w.size])
 	}
 	if err != nil {
 		c.err = c.table.blamePack(w.offset, err)
@@ -116,32 +115,38 @@ func (c *Cursor) Next() bool {
 	return err == nil
 }
 
-// buffer sees that a pack is in the buffer.
-func (c *Cursor) buffer(offset int64, size int) error {
-	bufferedTo := c.bufferedAt + int64(len(c.buffers.stored))
-	switch {
-	case offset < c.bufferedAt || offset > bufferedTo:
-		c.window, c.announced = firstWindow, 0
-	case offset+int64(size) > bufferedTo:
-		c.window = min(max(4*c.window, firstWindow), largestWindow)
-	default:
+// reach sees that a pack is in the present window.
+func (c *Cursor) reach(offset int64, size int) error {
+	if c.present.has(offset) {
 		return nil
 	}
-	c.bufferedAt = offset
-	if c.window == largestWindow {
-		until := min(offset+windowsAhead*largestWindow, c.limit)
-		for c.announced = max(c.announced, offset); c.announced < until; c.announced += largestWindow {
-			c.table.announce(c.announced, int(min(largestWindow, c.limit-c.announced)))
-		}
+	largest := c.table.set.largestWindow()
+	if c.windowSize = min(4*c.windowSize, largest); c.present.size == 0 || offset != c.present.end() {
+		c.windowSize = firstWindow
 	}
-	wanted := max(size, int(min(int64(c.window), c.limit-offset)))
-	err := c.buffers.fill(c.table, offset, wanted)
-	if wanted > size && isDamage(err) {
-		// The damage may be in a later pack.
-		c.window = 0
-		return c.buffers.fill(c.table, offset, size)
+	if c.present, c.ahead = c.ahead, c.present; !c.present.has(offset) {
+		c.startWindow(c.present, offset)
+	}
+	if c.windowSize == largest && c.present.end() < c.limit {
+		c.startWindow(c.ahead, c.present.end())
+	}
+	hasOthers := c.present.size > size
+	err := c.present.finish()
+	if hasOthers && isDamage(err) {
+		// The damage may be in another pack.
+		c.present.moveTo(Place{c.table, offset, size})
+		return c.present.finish()
 	}
 	return err
+}
+
+func (c *Cursor) startWindow(w *window, offset int64) {
+	end := c.table.indexAt
+	if after := c.walk.index.walkFrom(max(min(offset+int64(c.windowSize), c.limit), offset+1)); after.next() {
+		end = after.offset
+	}
+	w.moveTo(Place{c.table, offset, int(end - offset)})
+	w.start(c.throughCache)
 }
 
 // Check reads about so many bytes of the file from the disk itself, starting with the first part at or after an offset. It returns
@@ -165,7 +170,8 @@ func (t *Table) Check(offset int64, size int) (next int64, err error) {
 		return t.Size, c.err
 	}
 	c.walk, c.limit = c.walk.index.walkFrom(offset), offset+min(int64(size), t.indexAt-offset)
-	c.bufferedAt, c.window = offset, largestWindow
+	// After a reboot, this is what brings a store that fits back into the kernel's cache.
+	c.throughCache = true
 	for c.Next() || c.err != nil {
 		if next = c.walk.offset + int64(c.walk.size); next >= c.limit || c.err != nil {
 			return next, c.err

@@ -8,19 +8,36 @@ import (
 // page is what reads past the kernel's cache are aligned to.
 const page = 4 << 10
 
-// fetched is a pack on its way from the disk.
+func makePages(size int) []byte {
+	unaligned := make([]byte, size+page)
+	return unaligned[-uintptr(unsafe.Pointer(&unaligned[0]))%page:]
+}
+
+// cacheState is what the kernel says of some bytes of a file.
+type cacheState int
+
+const (
+	// unknown is the answer on other systems than Linux, and before Linux 6.5.
+	unknown cacheState = iota
+	cached
+	uncached
+)
+
+// fetched is a pack, or a run of them, on its way from the disk.
 type fetched struct {
 	Place
 	// pages has room for all the pages of the file that the pack touches.
-	pages []byte
-	// cached means that reading it will not wait, and arrived that it has been read.
-	cached, arrived bool
-	err             error
+	pages   []byte
+	arrived bool
+	err     error
 }
 
 func (p Place) firstPage() int64 { return p.offset &^ (page - 1) }
 
 func (p Place) pagesSize() int { return (int(p.offset%page) + p.size + page - 1) &^ (page - 1) }
+
+// isCoveredBy is for a read of the pages, which is short at the file's end.
+func (p Place) isCoveredBy(read int64) bool { return read >= p.offset%page+int64(p.size) }
 
 func (f *fetched) stored() []byte { return f.pages[f.offset%page:][:f.size] }
 
@@ -45,13 +62,17 @@ func (f *fetcher) fetch() []fetched {
 	batch := f.wanted
 	f.wanted, f.last = f.last[:0], batch
 	f.makeRoom(batch)
-	f.queue.readCold(f.set, batch)
-	// What is left goes through the file system's interface. So does what has failed, and all errors come from there.
 	for i := range batch {
-		if p := &batch[i]; !p.arrived && !p.cached && len(batch) > 1 {
+		p := &batch[i]
+		switch cache := p.table.inCache(p.offset, p.size); {
+		case cache == cached:
+		case cache == uncached && !f.set.asked.again(p.Place) && f.queue.add(i, p):
+		case len(batch) > 1:
 			p.table.announce(p.offset, p.size)
 		}
 	}
+	f.queue.read(f.set, batch)
+	// What is left goes through the file system's interface. So does what has failed, and all errors come from there.
 	// The last is likely the last to come, so this order waits least often.
 	for i := len(batch) - 1; i >= 0; i-- {
 		if p := &batch[i]; !p.arrived {
@@ -67,8 +88,7 @@ func (f *fetcher) makeRoom(batch []fetched) {
 		size += batch[i].pagesSize()
 	}
 	if size > len(f.pages) {
-		unaligned := make([]byte, size+size/4+page)
-		f.pages = unaligned[-uintptr(unsafe.Pointer(&unaligned[0]))%page:]
+		f.pages = makePages(size + size/4)
 	}
 	for i, left := 0, f.pages; i < len(batch); i++ {
 		size := batch[i].pagesSize()

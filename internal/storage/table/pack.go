@@ -15,28 +15,18 @@ type Place struct {
 	size   int
 }
 
-// buffers hold packs as they are stored, and one as it was given.
-type buffers struct{ stored, plain []byte }
-
-// fill reads part of a table into stored.
-func (b *buffers) fill(t *Table, offset int64, size int) error {
-	b.stored = slices.Grow(b.stored[:0], size)[:size]
-	err := t.readAt(b.stored, offset)
-	if err != nil {
-		b.stored = b.stored[:0]
-	}
-	return err
-}
+// An opener has room for one pack as it was given.
+type opener struct{ plain []byte }
 
 // open checks and decodes the pack that was stored at an offset.
-func (b *buffers) open(t *Table, offset int64, stored []byte) (last, pack []byte, _ error) {
+func (o *opener) open(t *Table, offset int64, stored []byte) (last, pack []byte, _ error) {
 	data, err := t.unseal(stored, offset)
 	r := codec.NewReader(data)
 	last, compressed := r.Bytes(), r.Bool()
 	pack = data[len(data)-r.Len():]
 	if compressed {
-		b.plain, err = s2.Decode(b.plain[:cap(b.plain)], pack)
-		pack = b.plain
+		o.plain, err = s2.Decode(o.plain[:cap(o.plain)], pack)
+		pack = o.plain
 	}
 	if err != nil || r.Err() != nil {
 		return nil, nil, errSpoilt

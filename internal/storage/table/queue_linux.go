@@ -4,7 +4,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,44 +33,15 @@ type ioEvent struct {
 	result, _ int64
 }
 
-// readCold reads the packs that the kernel has not cached, and that are not worth its caching.
-func (q *queue) readCold(s *Set, batch []fetched) {
-	q.requests = q.requests[:0]
-	for i := range batch {
-		p := &batch[i]
-		file, err := p.table.acquire()
-		if err != nil {
-			continue
-		}
-		if !p.isMissingFromCache(file) || s.asked.again(p.Place) || !q.add(i, p) {
-			p.table.release()
-		}
-	}
-	for requests := range slices.Chunk(q.requests, queueDepth) {
-		s.watch(func() { q.run(requests, batch) })
-	}
-	for _, r := range q.requests {
-		batch[r.data].table.release()
-	}
-}
-
-// isMissingFromCache is false if the kernel can't say, as before Linux 6.5.
-func (p *fetched) isMissingFromCache(file vfs.File) bool {
-	var stat unix.Cachestat_t
-	fd := file.Fd()
-	if fd == vfs.InvalidFd || unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(p.offset), Len: uint64(p.size)}, &stat, 0) != nil {
-		return false
-	}
-	p.cached = int(stat.Cache)*unix.Getpagesize() >= p.pagesSize()
-	return !p.cached
-}
-
+// add reports whether the queue has taken the pack that has place i in the batch.
 func (q *queue) add(i int, p *fetched) bool {
 	if q.context == 0 {
-		_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0)
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+			return false
+		}
 	}
-	direct := p.table.openDirect()
-	if q.context == 0 || direct == nil {
+	direct := p.table.acquireDirect()
+	if direct == nil {
 		return false
 	}
 	// The fetcher keeps the pages alive, and Go does not move what is in its heap.
@@ -80,6 +50,17 @@ func (q *queue) add(i int, p *fetched) bool {
 		buffer: uint64(uintptr(unsafe.Pointer(&p.pages[0]))), bytes: uint64(len(p.pages)), offset: uint64(p.firstPage()),
 	})
 	return true
+}
+
+// read empties the queue.
+func (q *queue) read(s *Set, batch []fetched) {
+	for requests := range slices.Chunk(q.requests, queueDepth) {
+		s.watch(func() { q.run(requests, batch) })
+	}
+	for _, r := range q.requests {
+		batch[r.data].table.release()
+	}
+	q.requests = q.requests[:0]
 }
 
 // run returns once the kernel has finished with every request that it took.
@@ -98,7 +79,7 @@ func (q *queue) run(requests []iocb, batch []fetched) {
 		}
 		for _, e := range q.events[:count] {
 			p := &batch[e.data]
-			p.arrived = e.result >= p.offset%page+int64(p.size)
+			p.arrived = p.isCoveredBy(e.result)
 		}
 		left -= count
 	}
@@ -110,25 +91,4 @@ func (q *queue) close() {
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0)
 		q.context = 0
 	}
-}
-
-// openDirect is for a user of the file. It returns nil if the file system has no direct reads.
-func (t *Table) openDirect() vfs.File {
-	h := &t.handle
-	h.Lock()
-	defer h.Unlock()
-	if h.triedDirect {
-		return h.direct
-	}
-	file, err := t.set.fs.Open(t.set.Path(t.Number))
-	if err != nil {
-		return nil
-	}
-	h.triedDirect = true
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		_ = file.Close()
-		return nil
-	}
-	h.direct = file
-	return file
 }

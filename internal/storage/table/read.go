@@ -21,7 +21,7 @@ const (
 )
 
 // readWith is Read, given a way to have packs fetched.
-func readWith(fetch func([]Place) []fetched, b *buffers, places []Place, visit func(i int, last, pack []byte) error) error {
+func readWith(fetch func([]Place) []fetched, o *opener, places []Place, visit func(i int, last, pack []byte) error) error {
 	for done := 0; done < len(places); {
 		count := 0
 		for size := 0; count < min(len(places)-done, packsAtOnce) && size < bytesAtOnce; count++ {
@@ -30,7 +30,7 @@ func readWith(fetch func([]Place) []fetched, b *buffers, places []Place, visit f
 		for _, f := range fetch(places[done:][:count]) {
 			var last, pack []byte
 			if f.err == nil {
-				last, pack, f.err = b.open(f.table, f.offset, f.stored())
+				last, pack, f.err = o.open(f.table, f.offset, f.stored())
 			}
 			if f.err != nil {
 				return f.table.blamePack(f.offset, f.err)
@@ -51,7 +51,7 @@ func (s *Set) Read(places []Place, visit func(i int, last, pack []byte) error) e
 	return readWith(func(places []Place) []fetched {
 		c.fetcher.want(places)
 		return c.fetcher.fetch()
-	}, &c.buffers, places, visit)
+	}, &c.opener, places, visit)
 }
 
 // Together runs jobs 0 to n-1 on the calling thread, each until it reads, and then fetches for all at once.
@@ -79,7 +79,7 @@ func (s *Set) Together(n int, job func(i int, r Reader) error) error {
 // A crew is what one call of Read or Together needs. It is kept for the next.
 type crew struct {
 	fetcher fetcher
-	buffers buffers
+	opener  opener
 
 	hands, waiting []*hand
 	fetched        []fetched
@@ -121,7 +121,7 @@ func (h *hand) Read(places []Place, visit func(i int, last, pack []byte) error) 
 		at := h.crew.fetcher.want(places)
 		h.yield(true)
 		return h.crew.fetched[at:][:len(places)]
-	}, &h.crew.buffers, places, visit)
+	}, &h.crew.opener, places, visit)
 }
 
 // crews has the idle ones. Their coroutines keep their grown stacks.
@@ -143,9 +143,9 @@ func (cs *crews) hire(s *Set) (c *crew) {
 
 func (cs *crews) release(c *crew) {
 	const keptBytes = 1 << 20
-	if cap(c.fetcher.pages)+cap(c.buffers.plain) > keptBytes {
+	if cap(c.fetcher.pages)+cap(c.opener.plain) > keptBytes {
 		c.fetcher.shed()
-		c.buffers, c.fetched = buffers{}, nil
+		c.opener, c.fetched = opener{}, nil
 	}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

@@ -45,7 +45,7 @@ func TestColdPacksComeInOneWaitAndRepeatedOnesFromTheCache(t *testing.T) {
 	require.NoError(t, errors.Join(err, table.withFile(durable.DropCache)))
 	defer table.Close()
 	// Where the file is in memory, or the kernel is too old to tell, every pack takes the other way.
-	direct := (&fetched{Place: Place{table, 0, 1}}).isMissingFromCache(table.handle.file)
+	direct := table.inCache(0, 1) == uncached
 
 	for round := range 3 {
 		waits = 0
@@ -63,6 +63,35 @@ func TestColdPacksComeInOneWaitAndRepeatedOnesFromTheCache(t *testing.T) {
 	require.NoError(t, errors.Join(os.Truncate(s.Path(1), table.indexAt/2), table.withFile(durable.DropCache)))
 	var damage *Damage
 	require.ErrorAs(t, lookUpTogether(table, keys, jobs), &damage, "what the buffer had before must not pass for a read")
+}
+
+func TestScanLeavesTheKernelsCacheAloneAndNoticesAShortFile(t *testing.T) {
+	s := NewSet(Config{Dir: t.TempDir()})
+	keys := parcels(100_000)
+	table := writeAndReopen(t, s, 1, Options{}, keys, 100)
+	defer table.Close()
+	scan := func() (scanned [][]byte, _ error) {
+		require.NoError(t, table.withFile(durable.DropCache))
+		c := table.Cursor(nil, nil)
+		defer c.Close()
+		for c.Next() {
+			scanned = append(scanned, keysOf(c.Pack())...)
+		}
+		return scanned, c.Err()
+	}
+	require.NoError(t, table.withFile(durable.DropCache))
+	before := table.inCache(0, 1)
+	scanned, err := scan()
+	require.NoError(t, err)
+	require.Equal(t, keys, scanned)
+	require.Equal(t, before, table.inCache(0, 1))
+
+	cut, _, _ := table.Locate(keys[70_000])
+	require.NoError(t, os.Truncate(s.Path(1), cut.offset+1))
+	var damage *Damage
+	scanned, err = scan()
+	require.ErrorAs(t, err, &damage)
+	require.Equal(t, keys[:70_000], scanned)
 }
 
 func TestManyCallersReadTogether(t *testing.T) {
