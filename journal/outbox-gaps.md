@@ -18,6 +18,7 @@ A recovered shard already learns from each target's mark what that has done for 
 which is just what a restore says of the ids that it drops.
 
 The price: such a look-up waits while any shard is dead, and a reader of the lost history may see the event again under a new id. Its cursor is told `REWOUND`.
+And if the cluster is later restored to a cut that has the lost write, while its new id is unanswered, it can apply again. Two restores of one backup to different times can do the same.
 Plain look-ups still get `LOST`, since a client that had its write acknowledged must not hear that it never arrived.
 
 ## A chain must break whole
@@ -35,7 +36,8 @@ The owner finds the predecessor's record in its ring of recent ones. Only after 
 ## To give up is a decision too
 
 One copy of a file [ended a write as `EXPIRED`, and another then sent it](bugs/copy-sends-an-expired-write.md). Now both steps go through the stream's record, and only one wins. Such a claim has `expired` for its lineage.
-A write that is given up because a search found a sign of it makes no claim: the sign may be of the original file at work, whose unsent writes that would end.
+At first a write that was given up on a search's word made no claim, as the sign may be of the original file at work. Two of 180,000 random runs then reordered writes, so the rule has no exception.
+As one copy now decides for all, it must not give up lightly: while the lineage is unchanged no claim can be lost, so a superseded id is simply void.
 
 ## What stays
 

@@ -17,7 +17,7 @@
 //  5. An id is void once the cluster says that no copy has left a trace, and that none now can. Its write then needs another.
 //     Any other final answer is the result. If that is EXPIRED, a claim first forbids all copies of the file another id (settle.go).
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
-//     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED (lookback.go).
+//     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
 //
 // Nothing is saved before a claim or a cancel, so a crash needs no step of its own.
 //

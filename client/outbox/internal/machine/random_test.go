@@ -37,6 +37,12 @@ func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
 	}
 }
 
+// In these, one copy once gave a write up on a search's word alone, and another then sent it.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	play(t, 6316, "copy late sleep forget restore old")
+	play(t, 8227, "copy sleep old")
+}
+
 type seeded struct {
 	testing.TB
 	seed uint64

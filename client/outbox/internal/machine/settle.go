@@ -38,8 +38,11 @@ func (m *Machine) settle(l *lane) {
 			return
 		case first.isListed():
 			m.takeListed(l)
-		case first.givenUp || m.wasFound(l):
+		case first.givenUp:
 			m.finish(first, sentElsewhere)
+		case m.wasFound(l):
+			l.givingUp = []*entry{first}
+			return
 		default:
 			return
 		}
@@ -78,7 +81,7 @@ func (m *Machine) resolve(l *lane) bool {
 			floor = max(floor, e.Seq)
 		}
 	}
-	fates := fatesOf(ids)
+	fates := m.fatesOf(ids)
 	for i, e := range ids {
 		if result := fates[i].result; result != nil && result.Outcome == "EXPIRED" && !e.givenUp {
 			l.givingUp = append(l.givingUp, e)
@@ -110,7 +113,7 @@ type fate struct {
 	search bool
 }
 
-func fatesOf(ids []*entry) []fate {
+func (m *Machine) fatesOf(ids []*entry) []fate {
 	// passed says that a later write was decided, and doubted that one may have been.
 	// explained says that the file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
 	passed, doubted, explained := false, false, false
@@ -130,6 +133,7 @@ func fatesOf(ids []*entry) []fate {
 			f.result, passed = a, true
 		case neverArrived(e):
 			explained = explained || a.Cause == "AFTER_FAILED"
+		case e.Lineage == m.lineage && !doubted: // No claim has been lost, so it has had no other id.
 		case explained && !doubted:
 			f.search = true
 		default:

@@ -274,11 +274,17 @@ var stories = []story{
 		}
 		d.open()
 	}, "APPLIED APPLIED APPLIED"},
-	{"superseded-unexplained", "Ids are superseded by a record that neither the file nor the claims have. Nobody knows what became of their writes.", func(w *world, d *device) {
+	{"superseded-unexplained", "After a recovery, ids are superseded by a record that neither the file nor the claims have. Nobody knows what became of their writes.", func(w *world, d *device) {
 		withIDs(d, here, here)
 		w.shardOf(here).add(record{client: d.rows[1].Stream, seq: w.now + second, answer: Answer{Outcome: "APPLIED"}})
+		w.recover(w.shardOf(there), 0)
 		d.open()
 	}, "EXPIRED EXPIRED"},
+	{"superseded-by-a-refusal", "A person cancels an id that this older file lacks. No claim was lost, so the write that it shut out gets a new id.", func(w *world, d *device) {
+		withIDs(d, here)
+		w.cancel(Item{Client: d.rows[1].Stream, Seq: w.now}, here)
+		d.open()
+	}, "APPLIED"},
 	{"forgotten-id-renewed", "The file's id is forgotten, but the record lists a later one, which has the result.", func(w *world, d *device) {
 		withIDs(d, here)
 		w.sleep(day - hour)

@@ -26,9 +26,10 @@ def settle(m: State, lane: Lane) -> None:
             return
         elif first.is_listed():
             _take_listed(m, lane)
-        elif first.given_up or was_found(m, lane):
+        elif first.given_up:
             _finish(m, first, _SENT_ELSEWHERE)
         else:
+            lane.giving_up = [first] if was_found(m, lane) else []
             return
 
 
@@ -58,7 +59,7 @@ def _resolve(m: State, lane: Lane) -> bool:
             return False
         floor = max(floor, e.floor, m.earliest() if m.far_ahead(e.seq) else e.seq)
         answers.append((e, a))
-    fates = list(_fates_of(answers))
+    fates = list(_fates_of(answers, m.lineage))
     lane.giving_up = [e for e, result, _ in fates if result and result.outcome == "EXPIRED" and not e.given_up]
     if lane.giving_up:  # Another copy of the file may have heard that these never arrived.
         return False
@@ -75,7 +76,7 @@ def _resolve(m: State, lane: Lane) -> bool:
     return True
 
 
-def _fates_of(answers: list[tuple[Entry, Answer]]) -> Iterator[tuple[Entry, Answer | None, bool]]:
+def _fates_of(answers: list[tuple[Entry, Answer]], lineage: str) -> Iterator[tuple[Entry, Answer | None, bool]]:
     """Gives each write's result, or None if its id is void, and whether it must then be looked for above the floor."""
     # Whether a later write was decided, and whether one may have been.
     passed = doubted = False
@@ -93,6 +94,8 @@ def _fates_of(answers: list[tuple[Entry, Answer]]) -> Iterator[tuple[Entry, Answ
             result, passed = answer, True
         elif e.never_arrived(answer):
             explained = explained or answer.cause == "AFTER_FAILED"
+        elif e.lineage == lineage and not doubted:  # No claim has been lost, so it has had no other id.
+            pass
         elif explained and not doubted:
             search = True
         else:

@@ -42,9 +42,10 @@ export function settle(m: Machine, l: Lane): void {
       return;
     } else if (first.isListed()) {
       takeListed(m, l);
-    } else if (first.givenUp || wasFound(m, l)) {
+    } else if (first.givenUp) {
       finish(m, first, sentElsewhere);
     } else {
+      l.givingUp = wasFound(m, l) ? [first] : [];
       return;
     }
   }
@@ -83,7 +84,7 @@ function resolve(m: Machine, l: Lane): boolean {
     }
     floor = Math.max(floor, e.state.floor, m.farAhead(e.state.seq) ? m.earliest() : e.state.seq);
   }
-  const fates = fatesOf(ids);
+  const fates = fatesOf(ids, m.lineage);
   l.givingUp = fates.filter(({ e, result }) => result?.outcome === "EXPIRED" && !e.givenUp).map(({ e }) => e);
   if (l.givingUp.length > 0) {
     return false; // Another copy of the file may have heard that these never arrived.
@@ -112,7 +113,7 @@ interface Fate {
   search: boolean;
 }
 
-function fatesOf(ids: Entry[]): Fate[] {
+function fatesOf(ids: Entry[], lineage: string): Fate[] {
   // A later write was decided, or may have been.
   let [passed, doubted] = [false, false];
   // The file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
@@ -130,6 +131,8 @@ function fatesOf(ids: Entry[]): Fate[] {
       [fate.result, passed] = [a, true];
     } else if (neverArrived(e, a)) {
       explained ||= a.cause === "AFTER_FAILED";
+    } else if (e.state.lineage === lineage && !doubted) {
+      return fate; // No claim has been lost, so it has had no other id.
     } else if (explained && !doubted) {
       fate.search = true;
     } else {

@@ -28,9 +28,12 @@ final class Settling {
                 }
             } else if (first.record.isKnown() && first.isListed()) {
                 takeListed(lane);
-            } else if (first.record.isKnown() && (first.givenUp || machine.lookback.wasFound(lane))) {
+            } else if (first.record.isKnown() && first.givenUp) {
                 finish(first, SENT_ELSEWHERE);
             } else {
+                if (first.record.isKnown() && machine.lookback.wasFound(lane)) {
+                    lane.givingUp.add(first);
+                }
                 return;
             }
         }
@@ -121,6 +124,8 @@ final class Settling {
                 passed = true;
             } else if (write.neverArrived()) {
                 explained |= answer.because("AFTER_FAILED");
+            } else if (write.lineage.equals(machine.contact.lineage) && !doubted) {
+                continue; // No claim has been lost, so it has had no other id.
             } else if (explained && !doubted) {
                 search[i] = true;
             } else {
