@@ -12,27 +12,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 var (
-	oldFormat  = flag.Int("old-format", 0, "make the sample of this format anew, with -old-program")
+	oldFormat  = flag.String("old-format", "", "make the sample of this format anew, with -old-program")
 	oldProgram = flag.String("old-program", "", "a build of the release that has -old-format")
 )
 
 // TestMakeSample is how the files in testdata were made. See the README there.
 func TestMakeSample(t *testing.T) {
-	if *oldFormat == 0 {
+	if *oldFormat == "" {
 		t.Skip("this is no test: give -old-format and -old-program")
 	}
 	dir := t.TempDir()
-	for _, ending := range endings {
+	for _, ending := range endingsOf(*oldFormat) {
 		makeSample(t, filepath.Join(dir, ending), ending)
 	}
 	// Most of the logs are zeros.
 	pack := `find . -type f -size +0 -exec fallocate --dig-holes {} \; && tar --create --sparse --xz --owner 0 --group 0 --sort name --file "$0" *`
-	archive, err := filepath.Abs(samplePath(basics.Format(*oldFormat)))
+	archive, err := filepath.Abs(samplePath(*oldFormat))
 	require.NoError(t, err)
 	command := exec.Command("sh", "-c", pack, archive)
 	command.Dir = dir
@@ -59,7 +58,7 @@ func makeSample(t *testing.T, dir, ending string) {
 	}
 	collect := func(rounds int) {
 		var then []followUp
-		if *oldFormat >= 3 {
+		if *oldFormat >= "3" {
 			then = []followUp{{Key: sampleDriver, Ops: []op{add(4000)}}}
 		}
 		// The histories get too long for a record's head.

@@ -44,9 +44,19 @@ type sampleWrite struct {
 	Answer reply
 }
 
-func samplePath(format basics.Format) string { return fmt.Sprintf("testdata/format-%d.tar.xz", format) }
+// firstOfFormat2 stands for a format. Its program made no backups.
+const firstOfFormat2 = "2-first"
 
-func unpackSample(t *testing.T, format basics.Format, ending string) (dir string, writes []sampleWrite) {
+func samplePath(format any) string { return fmt.Sprintf("testdata/format-%v.tar.xz", format) }
+
+func endingsOf(format any) []string {
+	if format == firstOfFormat2 {
+		return []string{stopped, killed}
+	}
+	return endings
+}
+
+func unpackSample(t *testing.T, format any, ending string) (dir string, writes []sampleWrite) {
 	dir = t.TempDir()
 	output, err := exec.Command("tar", "-xf", samplePath(format), "-C", dir, ending).CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -59,9 +69,13 @@ func unpackSample(t *testing.T, format basics.Format, ending string) (dir string
 
 func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
+	formats := []any{firstOfFormat2}
 	for format := basics.OldestFormat; format < basics.NewestFormat; format++ {
-		for _, ending := range endings {
-			t.Run(fmt.Sprintf("%d/%s", format, ending), func(t *testing.T) {
+		formats = append(formats, format)
+	}
+	for _, format := range formats {
+		for _, ending := range endingsOf(format) {
+			t.Run(fmt.Sprintf("%v/%s", format, ending), func(t *testing.T) {
 				dir, writes := unpackSample(t, format, ending)
 				config := sampleShape
 				if ending != backedUp {
@@ -157,7 +171,7 @@ func TestAStoreFromBeforeAnyReleaseIsRefusedUntouched(t *testing.T) {
 	dir = filepath.Join(dir, "n1")
 	marks, err := filepath.Glob(filepath.Join(dir, "data", "store", "waybill-format-4-*"))
 	require.NoError(t, err)
-	require.NoError(t, os.Rename(marks[0], strings.Replace(marks[0], "format-4", "format-3", 1)))
+	require.NoError(t, os.Rename(marks[0], strings.Replace(marks[0], "format-4", "format-2", 1)))
 	before := contentOf(t, dir)
 	begin(t, nil, "serve", "--name", "n1", "--dir", dir, "--listen", "127.0.95.1:13900", "--join", "127.0.95.2:13900").fails("Nothing was changed")
 	require.Equal(t, before, contentOf(t, dir))

@@ -31,7 +31,6 @@ func (n *Node) awaitUpgrade(ctx context.Context, listen Listen) error {
 	if n.directory.Required() >= cluster.BaseFormat || n.catalog.Map() == nil {
 		return nil
 	}
-	// Some builds from before 1.0.0 called their directories format 2, and wrote a store that no release reads.
 	if err := store.CheckFormat(n.disk, n.directory.Store()); errors.Is(err, store.ErrFormat) {
 		return fmt.Errorf("%w: %w. Nothing was changed: run the version that wrote it", directory.ErrFormat, err)
 	}

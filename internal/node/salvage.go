@@ -101,22 +101,33 @@ func (s *Salvaged) count(summaries []state.Summary) (disk cluster.DiskID, err er
 
 // copyLog starts a new log with what can be read of the old one.
 func copyLog(files vfs.FS, paths directory.Salvage, from uint64) (whole bool, err error) {
+	_, err = writeLog(files, paths.Log, 0, func(add func([]byte) error) (err error) {
+		whole, err = wal.Salvage(wal.Config{FS: files, Dir: paths.OldLog}, from, func(_ uint64, record []byte) error { return add(record) })
+		return err
+	})
+	return whole, err
+}
+
+// writeLog makes a log of the records that copy adds.
+func writeLog(files vfs.FS, dir string, start uint64, copy func(add func(record []byte) error) error) (end uint64, err error) {
 	const batchSize = 4 << 20
-	log, err := wal.Open(wal.Config{FS: files, Dir: paths.Log}, 0, nil)
+	log, err := wal.Open(wal.Config{FS: files, Dir: dir}, 0, nil)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	var synced uint64
-	whole, err = wal.Salvage(wal.Config{FS: files, Dir: paths.OldLog}, from, func(_ uint64, record []byte) (err error) {
+	if err := log.StartAt(start); err != nil {
+		return 0, err
+	}
+	synced := start
+	err = copy(func(record []byte) (err error) {
 		if log.Append(record)-synced >= batchSize {
 			synced, err = log.Sync()
 		}
 		return err
 	})
 	if err != nil {
-		return false, fmt.Errorf("copying the log: %w", err)
+		return 0, fmt.Errorf("copying the log: %w", err)
 	}
-	_, err = log.Sync()
-	return whole, err
+	return log.Sync()
 }

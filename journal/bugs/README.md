@@ -8,7 +8,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
-- [first-disks-of-format-2](first-disks-of-format-2.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
@@ -132,6 +131,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [first-cursor-skips](first-cursor-skips.md)
+- [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
 - [follow-misses-a-tie-between-cuts](follow-misses-a-tie-between-cuts.md)
 - [follow-never-cuts-again](follow-never-cuts-again.md)

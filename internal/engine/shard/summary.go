@@ -98,7 +98,9 @@ func decodeOldSummary(r *codec.Reader) (Summary, error) {
 		Highest: r.Uint(),
 		Group:   membership.ReadGroup(r),
 	}
-	s.Expiring, s.Times.Fence, s.Times.Lost = r.Bool(), r.Uint(), r.Uint()
+	if s.Expiring = r.More() && r.Bool(); r.More() {
+		s.Times.Fence, s.Times.Lost = r.Uint(), r.Uint()
+	}
 	s.Private = r.More() && r.Bool()
 	if r.More() {
 		s.Parent = r.Uint()

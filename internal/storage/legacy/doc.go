@@ -1,5 +1,5 @@
 // Package legacy reads the stores and snapshots of formats 2 to 4, so that package store can convert them.
-// It never changes them.
+// It never changes them. It also reads the shared log of format 2's first disks (log.go).
 //
 // Such a store is one Pebble database. The first byte of a key is its kind:
 //

@@ -25,6 +25,10 @@ type stretch struct {
 
 func (s *stretch) last() uint64 { return s.first + s.count - 1 }
 
+func (s *stretch) follows(other *stretch) bool {
+	return cmp.Or(cmp.Compare(s.epoch, other.epoch), cmp.Compare(s.pack, other.pack), cmp.Compare(s.offset, other.offset)) > 0
+}
+
 // A cut covers the stretches that end before a position, and whose packs are numbered below its own. An empty field means all.
 type cut struct {
 	field        []byte
@@ -131,7 +135,7 @@ func (w *window) add(s *stretch) (err error) {
 	}
 	w.field = s.field
 	for position := s.first; position-s.first < s.count; position++ {
-		if old := w.newest[position]; position >= w.from && (old == nil || cmp.Or(cmp.Compare(s.pack, old.pack), cmp.Compare(s.offset, old.offset)) > 0) {
+		if old := w.newest[position]; position >= w.from && (old == nil || s.follows(old)) {
 			w.newest[position] = s
 		}
 	}

@@ -80,7 +80,7 @@ func (n *Notes) take(key, value []byte) error {
 		id := binary.BigEndian.Uint32(key[1:])
 		shard := n.Shards[id]
 		if key[0] == kindSlot {
-			shard.Slot, shard.Lost = uint32(r.Uint()), r.Bool()
+			shard.Slot, shard.Lost = uint32(r.Uint()), r.More() && r.Bool()
 		} else {
 			shard.Summarized, shard.KeptFrom, shard.Summary = true, r.Uint(), bytes.Clone(r.Bytes())
 		}

@@ -13,8 +13,8 @@ import (
 
 const (
 	formatVersion = 5
-	// pebbleVersion is that of the stores which package legacy reads.
-	pebbleVersion = 4
+	// Package legacy reads the older versions, from this one on.
+	oldestVersion = 3
 
 	markPrefix = "waybill-"
 	markFormat = markPrefix + "format-%d-epoch-%d"
@@ -47,8 +47,8 @@ func (m *mark) read() (names []string, found bool, err error) {
 		if _, err := fmt.Sscanf(name, markFormat, &version, &epoch); err != nil {
 			continue
 		}
-		if version != formatVersion && version != pebbleVersion {
-			return nil, false, fmt.Errorf("%w: it is %d, and this program reads only %d and %d", ErrFormat, version, pebbleVersion, formatVersion)
+		if version < oldestVersion || version > formatVersion {
+			return nil, false, fmt.Errorf("%w: it is %d, and this program reads only %d to %d", ErrFormat, version, oldestVersion, formatVersion)
 		}
 		if !found || epoch > m.epoch {
 			m.version, m.epoch, found = version, epoch, true
