@@ -27,8 +27,10 @@ type replayPace struct {
 	at     time.Duration
 	logEnd uint64
 	to     []cluster.NodeID
-	// shards is the most that have waited at once, since there was nothing to replay.
-	shards int
+	// applied has each shard's index as of then.
+	applied []uint64
+	// share is the largest that replaying shards have had of the node's entries, since there was nothing to replay.
+	share float64
 }
 
 func (p *replayPace) note(to cluster.NodeID) {
@@ -39,7 +41,6 @@ func (p *replayPace) note(to cluster.NodeID) {
 
 func (c *Core) replayRate() uint64 {
 	p, waiting := &c.fetches.pace, len(c.fetches.replays.waiting)
-	p.shards = max(p.shards, waiting)
 	if elapsed := c.now.Mono - p.at; elapsed >= timeout.Heartbeat {
 		if waiting+len(p.to) == 0 {
 			*p = replayPace{}
@@ -64,12 +65,28 @@ func (c *Core) reviewReplays(elapsed time.Duration) {
 	}
 	p.spare = min(max(p.spare, leastSpare), fetchRate)
 
-	replicas := 0
-	for _, s := range c.slots {
-		if s.replica != nil {
-			replicas++
+	p.share = max(p.share, c.replayingShare())
+	load := float64(c.log.End()-p.logEnd) / elapsed.Seconds() * p.share
+	p.rate = uint64(load)*uint64(multiple) + p.spare
+}
+
+// replayingShare counts the entries that were applied since its last call.
+func (c *Core) replayingShare() float64 {
+	p := &c.fetches.pace
+	if p.applied == nil {
+		p.applied = make([]uint64, len(c.slots))
+	}
+	var all, replaying uint64
+	for i, s := range c.slots {
+		before := p.applied[i]
+		if p.applied[i] = 0; s.replica != nil {
+			p.applied[i] = s.replica.Summary().Applied.Index
+		}
+		if before != 0 && p.applied[i] > before {
+			if all += p.applied[i] - before; s.replica.Replays() {
+				replaying += p.applied[i] - before
+			}
 		}
 	}
-	load := float64(c.log.End()-p.logEnd) / elapsed.Seconds() * float64(p.shards) / float64(max(replicas, p.shards, 1))
-	p.rate = uint64(load)*uint64(multiple) + p.spare
+	return float64(replaying) / float64(max(all, 1))
 }

@@ -13,6 +13,7 @@ const usualEntry = 256
 // oldFetch is the part of a fetch that is for the long log.
 type oldFetch struct {
 	at                longlog.Cursor
+	to                uint64
 	maxCount, maxSize int
 	// first is where the long log goes on, if it lacks the entries.
 	first uint64
@@ -22,6 +23,7 @@ type oldFetch struct {
 func (l *Log) FetchOld(generation, from, to uint64, limits *limit.Table) *Fetch {
 	old := &oldFetch{
 		at:       longlog.Cursor{Shard: l.Shard, Generation: generation, Next: from},
+		to:       to,
 		maxCount: int(min(to+1-from, uint64(limits.Of(limit.FetchEntries)))),
 		maxSize:  limits.Of(limit.MessageBytes),
 	}
@@ -31,6 +33,11 @@ func (l *Log) FetchOld(generation, from, to uint64, limits *limit.Table) *Fetch 
 
 // IsOld reports whether the fetch needs ReadOld, and not Read.
 func (f *Fetch) IsOld() bool { return f.old != nil }
+
+// LeavesOld reports whether ReadOld has found some of the entries that were wanted, but not the last.
+func (f *Fetch) LeavesOld() bool {
+	return f.old != nil && len(f.entries) > 0 && f.entries[len(f.entries)-1].Index < f.old.to
+}
 
 // ReadOld waits for the disk, and may run on any goroutine.
 func (f *Fetch) ReadOld(long *longlog.Log) {

@@ -18,11 +18,13 @@ type repair struct {
 
 	// These are set while the replica is among Env.Fetchers, in the line for replays, and reading.
 	asked, awaitsTurn, fetching bool
+	// replayingTo is a member whose replay has yet to reach the end of the log, or 0.
+	replayingTo membership.ReplicaID
 	// sending has the members that a snapshot is wished for or on its way to.
 	sending []membership.ReplicaID
 }
 
-func (r *repair) endTerm() { r.sending = nil }
+func (r *repair) endTerm() { r.sending, r.replayingTo = nil, 0 }
 
 // wantFetch reports whether the replica must join Env.Fetchers.
 func (r *repair) wantFetch() bool {
@@ -57,12 +59,14 @@ func (r *repair) planFetch(turn bool) (c CatchUp, waits bool) {
 			c.to, from = m.ID, progress.Next
 		}
 	})
+	// A replay keeps its pace through the recent entries too, or all shards would end theirs in one burst.
+	needed := from != 0 && r.spare(c.to) < 0
 	switch {
 	case from == 0:
-	case log.Has(from, r.env.LogStart):
+	case log.Has(from, r.env.LogStart) && (needed || c.to != r.replayingTo):
 		c.Fetch = log.Fetch(from, r.raft.Readable(), r.env.Owners.Limits)
-	case turn || r.spare(c.to) < 0:
-		c.Fetch = log.FetchOld(r.state.Replica.Generation(), from, r.raft.Readable(), r.env.Owners.Limits)
+	case turn || needed:
+		c.Fetch, r.replayingTo = log.FetchOld(r.state.Replica.Generation(), from, r.raft.Readable(), r.env.Owners.Limits), c.to
 	default:
 		waits = !r.awaitsTurn
 	}
@@ -82,6 +86,9 @@ func (c CatchUp) To() cluster.NodeID { return c.to.Node() }
 func (c CatchUp) Send() error {
 	r := c.repair
 	r.fetching = false
+	if c.to == r.replayingTo && !c.LeavesOld() {
+		r.replayingTo = 0
+	}
 	return c.Finish(r.env.LogStart, func() {
 		if r.raft.Leads() {
 			r.raft.SendMore(c.to)
