@@ -41,6 +41,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
+| [Settings that change](settings.md) | The map rules; owner zones; a region gets its shards back gradually |
 | [Links that lose packets](lossy-links.md) | Several connections in one order, where one carried too little |
 | [Stale reads](stale-reads.md) | A replica asks how fresh it is, and dates the answer by the question |
 | [Going home](going-home.md) | Clients measure their own distances |

@@ -25,6 +25,8 @@ type node struct {
 	place *place
 
 	link       *Link
+	extra      []*Link // as in wide.go, which dials no more before widenAt
+	widenAt    time.Duration
 	dialling   bool
 	failures   uint8         // lost and failed connections since it last answered
 	dialAt     time.Duration // the earliest next dial of it as an owner
@@ -88,7 +90,7 @@ func (m *clusterMap) takeNodes(addresses []*api.NodeAddress) (orphans []*Link) {
 	}
 	m.nodes = slices.DeleteFunc(m.nodes, func(n *node) bool {
 		if n.gone() && n.link != nil {
-			orphans = append(orphans, n.link)
+			orphans = append(append(orphans, n.link), n.extra...)
 		}
 		return n.gone()
 	})

@@ -17,7 +17,7 @@
 //	unsent      which writes fail together            unsent.go
 //	stamper     the identity, and seqs                stamper.go
 //	clusterMap  nodes and owners                      clustermap.go, stranger.go
-//	links       connections, and the search for one   links.go, search.go
+//	links       connections, and the search for one   links.go, search.go, wide.go
 //	homing      the search for a nearer one           homing.go
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go

@@ -144,7 +144,8 @@ func (s *Session) useLink(link *Link) {
 	for ls.single && len(ls.open) > 0 {
 		s.closeLink(ls.open[0])
 	}
-	ls.open, ls.opened, ls.lost, link.node.link = append(ls.open, link), true, nil, link
+	ls.open, ls.opened, ls.lost = append(ls.open, link), true, nil
+	link.node.add(link)
 }
 
 // DialFailed ends d.
@@ -152,7 +153,9 @@ func (s *Session) DialFailed(now time.Duration, d *Dial, err error) {
 	s.begin(now)
 	if s.homing.dials(d) {
 		s.nextVisit()
-	} else if s.links.endDial(d) {
+	} else if wanted := s.links.endDial(d); wanted && d.node.link != nil {
+		d.node.widenAt = s.now + refusedExtra
+	} else if wanted {
 		s.trouble = err
 		s.links.failed(d.node, s.now)
 		if d.Patient {
@@ -182,7 +185,9 @@ func (s *Session) linkFailed(link *Link, err error) {
 		return
 	}
 	s.trouble = fmt.Errorf("the connection to %s: %w", link.node.addr, err)
-	s.closeLink(link)
+	if s.closeLink(link); link.lapsed == nil {
+		s.closeOthers(link.node)
+	}
 	s.links.failed(link.node, s.now)
 	if len(s.links.open) == 0 {
 		pardonCutOff(s.cluster.nodes, s.now)
@@ -223,7 +228,8 @@ func (ls *links) out() (count int) {
 
 func (ls *links) close(link *Link) {
 	link.conn.Close()
-	link.closed, link.node.link = true, nil
+	link.closed = true
+	link.node.remove(link)
 	ls.open = slices.DeleteFunc(ls.open, func(other *Link) bool { return other == link })
 	ls.home = nil
 }

@@ -150,7 +150,7 @@ func (s *Session) isNext(w *Call) bool {
 func (s *Session) pick(w *Call) *Link {
 	if owner := s.cluster.owner(w.shard); owner != nil && owner != w.avoid && w.Kind != Map && !w.mayBeStale() {
 		if owner.link != nil {
-			return owner.link
+			return s.emptiest(owner, w)
 		}
 		s.links.dialOwner(owner, s.now)
 	}

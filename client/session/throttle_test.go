@@ -20,10 +20,12 @@ type hubOfTwo struct {
 	keys  int
 }
 
-func newHubOfTwo(t *testing.T) *hubOfTwo {
+func newHubOfTwo(t *testing.T) *hubOfTwo { return newHubWith(t, 256) }
+
+func newHubWith(t *testing.T, inFlight int) *hubOfTwo {
 	shards := &api.ShardMap{Shards: 2, WindowMicros: 900e6, Owners: []uint32{1, 2}, Terms: []uint64{1, 1}, Nodes: []*api.NodeAddress{{Id: 1, Address: "n1"}, {Id: 2, Address: "n2"}}}
 	host := &void{}
-	config := Config{Name: "hub", Addrs: []string{"n1"}, Direct: true, MaxInFlight: 256, MaxQueued: 256, Rand: rand.New(rand.NewPCG(1, 2))}
+	config := Config{Name: "hub", Addrs: []string{"n1"}, Direct: true, MaxInFlight: inFlight, MaxQueued: 256, Rand: rand.New(rand.NewPCG(1, 2))}
 	h := &hubOfTwo{Session: New(config, host), t: t}
 	first := &Call{Kind: Map}
 	require.NoError(t, h.Submit(1, first))

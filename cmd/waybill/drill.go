@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,9 @@ func newDrillCommand() *cobra.Command {
 			if config.Regions, err = routes(); err != nil {
 				return usageError(cmd, err)
 			}
-			if config.Regions != nil && config.Scenario != "regions" {
+			if config.Scenario == "regions" {
+				keep(cmd, "max-stale", &config.MaxStale, 10*time.Second)
+			} else if config.Regions != nil {
 				config.Regions.Spread = false
 			}
 			if isolate && !rig.Isolated() {

@@ -85,6 +85,7 @@ func (o *outcome) regionFigures() (figures []figure) {
 		switch f, waits := s.fault, o.report.Timeline; f.Kind {
 		case "regions-calm":
 			figures = append(figures, o.routeFigures(s, 50, true)...)
+			figures = append(figures, o.staleFigure(s))
 		case "regions-lossy":
 			figures = append(figures, o.routeFigures(s, 150, false)...)
 		case "region-outage", "region-blackout":
@@ -101,11 +102,25 @@ func (o *outcome) regionFigures() (figures []figure) {
 	return figures
 }
 
-// routeFigures covers the whole seconds of a spell. Medians are judged route by route, as a region's own may lie between two.
+// seconds returns the whole ones of the load that a spell covers.
+func (s *strike) seconds() (first, end int) {
+	return int(s.fault.Start.Sub(s.zero).Seconds()) + 1, int(s.fault.End.Sub(s.zero).Seconds())
+}
+
+func (o *outcome) staleFigure(s *strike) figure {
+	var all meter.Series
+	for _, route := range o.result.Routes {
+		all = append(all, route.Series...)
+	}
+	sum, err := all.Sum(s.seconds())
+	met := err == nil && o.MaxStale > 0 && sum.Reads.Count > 0 && sum.Reads.P50 <= 5
+	return figure{s.fault.Kind + ": p50 of stale reads", fmt.Sprintf("%v (p99 %v)", sum.Reads.P50, sum.Reads.P99), "<= 5.0 ms", met, true}
+}
+
+// routeFigures judges medians route by route, as a region's own may lie between two.
 func (o *outcome) routeFigures(s *strike, p99 meter.Millis, medians bool) (figures []figure) {
-	first, end := int(s.fault.Start.Sub(o.zero).Seconds())+1, int(s.fault.End.Sub(o.zero).Seconds())
 	add := func(what string, series meter.Series, of func(meter.Waits) meter.Millis, limit meter.Millis) {
-		sum, err := series.Sum(first, end)
+		sum, err := series.Sum(s.seconds())
 		got := of(sum.Writes)
 		figures = append(figures, figure{s.fault.Kind + ": " + what, got.String(), "<= " + limit.String(), err == nil && sum.Writes.Count > 0 && got <= limit, true})
 	}

@@ -120,6 +120,7 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 			r.findings.Add(ledger.WrongRefusal, "a read of %s: %v", key, err)
 		}
 		r.meter.Record(s.group(a), a.due(), wait, false)
+		s.recordRoute(a, target, wait)
 		s.mu.Lock()
 		s.endAndUnlock(m)
 	}

@@ -96,9 +96,9 @@ func (r *run) findOwners(ctx context.Context) error {
 }
 
 func (s *seat) recordRoute(a arrival, target ledger.Target, wait time.Duration) {
-	if r := s.run; r.Regions != nil && s.crowd.direct && s.group(a) == meter.Writes {
+	if r := s.run; r.Regions != nil && s.crowd.direct {
 		owner := r.routes.owners[api.ShardOf(r.ledger.Key(target), r.cluster.shards)]
-		r.routes.meters[s.home()][owner].Record(meter.Writes, a.due(), wait, false)
+		r.routes.meters[s.home()][owner].Record(s.group(a), a.due(), wait, false)
 	}
 }
 
