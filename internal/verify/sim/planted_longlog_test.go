@@ -38,5 +38,10 @@ func init() {
 			file: "engine/consensus/library.go",
 			old:  "r.shortenSearch(m)", new: "",
 		},
+		{
+			name: "member-replays-from-before-it-joined", breaks: Liveness, script: "TestRebootAfterBothPeersWereReplaced",
+			file: "engine/raftlog/old.go",
+			old:  "old.at.Next < old.first", new: "false",
+		},
 	}...)
 }
