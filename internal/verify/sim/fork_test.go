@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
 // tellFork plays a story in which a cluster at rest is copied. Its shard is on n1, n2 and n3, and n1 owns it. The original is settled afterwards.
@@ -234,7 +235,13 @@ func meetNewerMember(t *testing.T, first func(script)) {
 		first(s)
 		s.bringBack(n3, copied, true)
 		n3.start()
-		s.runFor(2 * timeout.Longest)
+		s.runFor(timeout.Longest)
+		// An owner sends no snapshot to a member that stays silent, but one may have been on its way.
+		if owner := n4.process.core.Replica(0); owner.Owns() {
+			member, _ := owner.Summary().Group.On(n3.id, n3.disk.id)
+			owner.ToldLost(member.ID, raftlog.EntryID{})
+		}
+		s.runFor(timeout.Longest)
 		s.machine(2).start()
 		s.serve()
 		s.giveUp(n3)
