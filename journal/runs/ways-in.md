@@ -4,13 +4,29 @@
 
 | Gap | Cause | Change, and its gain by itself |
 |---|---|---|
-| 64 callers put only 1,400 a second in Python, and 1,600 in Java | A busy driver takes its puts between an answer and the step that settles it. A shard with such an answer gave no id, so 4 in 10 puts needed a claim, a second commit and a wait. The model stepped after each event, and never saw it. | A decided write no longer keeps its shard from ids. For 10,000 puts, Python's claims fell from 74 to 109 to about 15, and its rate rose from 1,400 to 1,700 to 2,100 to 2,450. |
+| 64 callers put only 1,400 a second in Python, and 1,600 in Java | A busy driver takes its puts between an answer and the step that settles it. A shard with such an answer gave no id, so 4 in 10 puts needed a claim, a second commit and a wait. The model stepped after each event, and never saw it. | A decided write no longer keeps its shard from ids. For 10,000 puts, Python's claims fell from about 90 to about 15, and its rate rose from about 1,550 to about 2,250. |
 | `asyncio` made 4,900 a second | `wrap_future` wakes the loop through a socket for each write. | One wake for each batch, and no copy of plain ASCII in the checks: 175 µs a write became 130. |
 | | A batch left in pieces of 8 KiB. After each, its thread waited for the interpreter's lock. | One `send` for all that fits: 5,150 a second became 6,600. |
 | Go read a van in two round trips | It asked for each record, and then for each history. | It asks as `/v1/records` does: 38 ms from 30 ms away. |
 | A backup of an outbox of 1.1.0 took 0.3 s a write | We blamed the libraries' new cursors. But three nodes took 16 ms. A lone voter confirms a read in the midst of proposing, so the cursor's entry waited for the next tick. | It proposes again at once. |
 
 We also guessed that puts lacked ids because a claim's ids are taken only at the next step. Taking them at once changed nothing, and was not kept.
+
+## On a crowded machine
+
+`taskset -c 24-26 go run ./bench/ways -only '/(30|150)ms/100$'`, after those changes. The nodes, the proxy and the client shared three cores, and the machine's load was 60 to 160, so the waits are rough.
+A second figure is from a second run, which was made of the trials that had missed their goals.
+
+| From 30 ms away | Go | HTTP | gRPC | Java | Python | TypeScript |
+|---|--:|--:|--:|--:|--:|--:|
+| `flood`, a second | 24,300 | 21,800 | 15,700 | 9,700; 10,300 | 6,800 | 10,000 |
+| The nodes' µs for each of those | 52 | 30 | 42 | 64; 43 | 49 | 45 |
+| `tasks`, a second | | | | | 7,100 | |
+| `paced`, p99 in ms | 87; 38 | | | 74 | 111; 86 | 73 |
+| `puts`, a second | 6,100 | | | 2,500 | 1,700; 2,100 | 2,900 |
+| `backlog`, a second | 5,600 | | | 2,700 | 3,200 | 3,200 |
+| 2,000 queued, from 150 ms away, in s | 5.2; 3.7 | | | 4.2 | 4.0 | 3.6 |
+| `van`, median in ms | 39 | | | 46 | 49 | 46 |
 
 ## What is left
 
