@@ -1,11 +1,9 @@
 package sink
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -20,20 +18,18 @@ const (
 	createChanges = `CREATE TABLE %s (
 		lineage text NOT NULL, shard integer NOT NULL, position bigint NOT NULL, time timestamptz NOT NULL, key text NOT NULL,
 		kind text NOT NULL, client text, seq bigint, ops jsonb, results jsonb, record jsonb, original text)`
+	copyChanges   = `COPY %s (lineage, shard, position, time, key, kind, client, seq, ops, results, record, original) FROM STDIN (FORMAT binary)`
 	createCursors = `CREATE TABLE %s (
 		prefix text, part bigint, parts bigint, cursor text NOT NULL, through timestamptz, PRIMARY KEY (prefix, part, parts))`
 )
 
-var changeColumns = []string{"lineage", "shard", "position", "time", "key", "kind", "client", "seq", "ops", "results", "record", "original"}
-
 // postgres copies a page and moves its cursor in one transaction, which fails unless the cursor is still the one that the page follows.
 type postgres struct {
-	conn    *pgx.Conn
-	changes pgx.Identifier
-	// cursors is quoted.
-	cursors string
-	share   Share
-	cursor  string
+	conn *pgx.Conn
+	// These tables' names are quoted.
+	changes, cursors string
+	share            Share
+	cursor           string
 }
 
 func openPostgres(ctx context.Context, address string, share Share) (Sink, error) {
@@ -43,7 +39,8 @@ func openPostgres(ctx context.Context, address string, share Share) (Sink, error
 	}
 	table := cmp.Or(config.RuntimeParams["table"], "waybill_changes")
 	delete(config.RuntimeParams, "table")
-	p := &postgres{changes: strings.Split(table, "."), cursors: pgx.Identifier(strings.Split(table+"_cursors", ".")).Sanitize(), share: share}
+	quote := func(name string) string { return pgx.Identifier(strings.Split(name, ".")).Sanitize() }
+	p := &postgres{changes: quote(table), cursors: quote(table + "_cursors"), share: share}
 	if p.conn, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
 	}
@@ -71,7 +68,7 @@ func (p *postgres) prepare(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	// IF NOT EXISTS would need the right to create tables even where they exist.
-	for create, table := range map[string]string{createChanges: p.changes.Sanitize(), createCursors: p.cursors} {
+	for create, table := range map[string]string{createChanges: p.changes, createCursors: p.cursors} {
 		var missing bool
 		err := tx.QueryRow(ctx, `SELECT to_regclass($1) IS NULL`, table).Scan(&missing)
 		if missing {
@@ -112,9 +109,7 @@ func (p *postgres) Put(ctx context.Context, page *api.ChangePage) error {
 	p.cursor = page.Cursor
 	return p.transact(ctx, func(tx pgx.Tx) error {
 		if len(page.Changes) > 0 {
-			var r row
-			rows := pgx.CopyFromSlice(len(page.Changes), func(i int) ([]any, error) { return r.of(page.Lineage, page.Changes[i]), nil })
-			if _, err := tx.CopyFrom(ctx, p.changes, changeColumns, rows); err != nil {
+			if _, err := p.conn.PgConn().CopyFrom(ctx, newRows(page), fmt.Sprintf(copyChanges, p.changes)); err != nil {
 				return err
 			}
 		}
@@ -132,45 +127,4 @@ func (p *postgres) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = p.conn.Close(ctx) // The server undoes what is not committed.
-}
-
-// A row is the space for one change's values.
-type row struct {
-	values [12]any
-	json   [3][]byte
-}
-
-// escapes matches those in JSON that could be taken for a NUL's.
-var escapes = regexp.MustCompile(`\\\\|\\u0000`)
-
-func (r *row) of(lineage string, c *api.Change) []any {
-	const client, seq, firstJSON, original = 6, 7, 8, 11
-	// PostgreSQL has no NUL in any text. It becomes U+FFFD, and the change is then also kept as it was.
-	hasNUL := strings.ContainsRune(c.Key, 0) || strings.ContainsRune(c.Client, 0)
-	r.values = [12]any{lineage, c.Shard, int64(c.Position), time.UnixMicro(int64(c.Time)), strings.ReplaceAll(c.Key, "\x00", "\uFFFD"), c.Kind.String()}
-	r.json = [3][]byte{r.json[0][:0], r.json[1][:0], r.json[2][:0]}
-	if c.Client != "" {
-		r.values[client], r.values[seq] = strings.ReplaceAll(c.Client, "\x00", "\uFFFD"), int64(c.Seq)
-		r.json[0], r.json[1] = c.AppendOpsJSON(r.json[0]), c.AppendResultsJSON(r.json[1])
-	} else if c.Record != nil {
-		r.json[2] = c.Record.AppendJSON(r.json[2])
-	}
-	for i, text := range r.json {
-		if bytes.Contains(text, []byte(`\u0000`)) {
-			text = escapes.ReplaceAllFunc(text, func(escape []byte) []byte {
-				if escape[1] == '\\' {
-					return escape
-				}
-				hasNUL = true
-				return []byte("\uFFFD")
-			})
-		}
-		if len(text) > 0 {
-			r.values[firstJSON+i] = text
-		}
-	}
-	if hasNUL {
-		r.values[original] = string(c.AppendJSON(nil))
-	}
-	return r.values[:]
 }

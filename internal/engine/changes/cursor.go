@@ -84,6 +84,8 @@ type cursor struct {
 	// turn is the place with which the next pass starts. Those before it have been read up to the time swept, in this round.
 	turn           int
 	through, swept uint64
+	// span, unless 0, is how many places that pass asks for. A consumer that is behind gets room in only a few.
+	span int
 	// began is when the consumer started in this lineage, and no entry before any place has a time after latest.
 	began, latest uint64
 	// atEnd is set if the last pass found no more.
@@ -99,7 +101,7 @@ func (c *cursor) shard(i int) uint32 { return uint32(c.first + uint64(i)*c.step)
 func (c *cursor) text() string {
 	buf := append(make([]byte, 0, 128+3*len(c.places)), cursorVersion)
 	buf = codec.AppendUints(buf, c.lineage.Cluster, c.lineage.Recovery, c.generation, c.prefix, c.first, c.step, c.through, c.swept, c.began, c.latest)
-	buf = codec.AppendUint(codec.AppendUint(codec.AppendBool(buf, c.atEnd), c.turn), len(c.places))
+	buf = codec.AppendUints(codec.AppendBool(buf, c.atEnd), uint64(c.turn), uint64(c.span), uint64(len(c.places)))
 	neighbour := uint64(0)
 	for i := range c.places {
 		buf, neighbour = c.places[i].append(buf, neighbour), c.places[i].next
@@ -116,7 +118,7 @@ func parseCursor(text string) (c cursor, ok bool) {
 	r := codec.NewReader(data[1:end])
 	c = cursor{
 		lineage: cluster.LineageName{Cluster: r.Uint(), Recovery: r.Uint()}, generation: r.Uint(), prefix: r.Uint(), first: r.Uint(), step: r.Uint(),
-		through: r.Uint(), swept: r.Uint(), began: r.Uint(), latest: r.Uint(), atEnd: r.Bool(), turn: r.Count(),
+		through: r.Uint(), swept: r.Uint(), began: r.Uint(), latest: r.Uint(), atEnd: r.Bool(), turn: r.Count(), span: r.Count(),
 	}
 	c.places = make([]place, r.Count())
 	neighbour := uint64(0)

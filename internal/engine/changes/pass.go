@@ -14,6 +14,8 @@ const (
 	copiedAtOnce = 32
 	// overshoot is by how much a page may pass its size. Each node's reply may pass its share by one entry.
 	overshoot = 256 << 10
+	// A pass asks for so many times the places that the last one had room for.
+	spanGrowth = 4
 	// listedStuck bounds the stuck shards that a page names.
 	listedStuck = 64
 )
@@ -35,7 +37,9 @@ type search struct {
 	gone  uint8
 	first uint64
 	// silent is set if a node did not answer.
-	silent, copies bool
+	silent bool
+	// copies gives the shard its next piece of records, and skipped leaves it out of the pass.
+	copies, skipped bool
 }
 
 type pass struct {
@@ -60,7 +64,9 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 	}
 	open := make([]int, 0, len(c.places))
 	for n := range c.places {
-		if i := (c.turn + n) % len(c.places); !p.awaitsCopy(i) {
+		if i := (c.turn + n) % len(c.places); c.span != 0 && n >= c.span && c.places[i].follows == 0 {
+			p.searches[i].skipped = true
+		} else if !p.awaitsCopy(i) {
 			open = append(open, i)
 		}
 	}
@@ -146,7 +152,7 @@ func (r *Reader) putBack() *api.Answer {
 	for i := range c.places {
 		c.places[i], r.lost = startOf(max(r.request.From, api.ChangesRequest_NOW)), append(r.lost, c.shard(i))
 	}
-	c.latest, c.through, c.swept, c.atEnd = 0, 0, 0, false
+	c.latest, c.through, c.swept, c.span, c.atEnd = 0, 0, 0, 0, false
 	r.runs, r.size, r.count = nil, 0, 0
 	return nil
 }
@@ -155,11 +161,13 @@ func (r *Reader) putBack() *api.Answer {
 func (p *pass) merge(now uint64, size int) *api.Answer {
 	c := &p.cursor
 	c.atEnd, p.stuck, p.advanced = true, nil, false
-	start, inTurn, all := c.turn, true, now
+	start, inTurn, passed, all := c.turn, true, 0, now
 	for n := range c.places {
 		i := (start + n) % len(c.places)
 		found, through := p.searches[i].found, uint64(0)
 		switch {
+		case p.searches[i].skipped:
+			c.atEnd, inTurn = false, false
 		case p.awaitsCopy(i):
 			c.atEnd = false
 		case found == nil:
@@ -172,13 +180,16 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 			through, inTurn = p.take(i, now), inTurn && found.status != crowdedOut
 		}
 		if all = min(all, through); inTurn {
-			c.swept, c.turn = min(c.swept, through), (i+1)%len(c.places)
+			c.swept, c.turn, passed = min(c.swept, through), (i+1)%len(c.places), passed+1
 			if c.turn == 0 {
 				c.through, c.swept = max(c.through, c.swept), math.MaxUint64
 			}
 		}
 	}
 	c.through = max(c.through, all)
+	if c.span = spanGrowth * (passed + 2*len(p.layout.Nodes)); c.span >= len(c.places) {
+		c.span = 0
+	}
 	return nil
 }
 

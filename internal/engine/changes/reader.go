@@ -105,7 +105,7 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 		c.through = old.through
 	}
 	if len(r.lost) == 0 && c.step == old.step {
-		c.turn, c.swept, c.atEnd = old.turn, old.swept, old.atEnd
+		c.turn, c.span, c.swept, c.atEnd = old.turn, old.span, old.swept, old.atEnd
 	}
 }
 

@@ -116,22 +116,15 @@ func (s *serving) cursor(i int) longlog.Cursor {
 	return longlog.Cursor{Shard: shard, Generation: s.layout.Generation(shard), Next: r.next, Follows: r.follows}
 }
 
-// soughtAtOnce is for the shards that start at their oldest entry. Finding that takes the disk, and is in vain if they get no room.
-const soughtAtOnce = 16
+// Shards are read so many at a time, as to find a place is in vain if it then gets no room.
+const readAtOnce = 32
 
 func (s *serving) readLogs(toRead []int) error {
 	for len(toRead) > 0 {
-		var cursors []longlog.Cursor
-		for sought := 0; len(cursors) < len(toRead) && sought < soughtAtOnce; {
-			i := toRead[len(cursors)]
-			at := s.cursor(i)
-			if s.runs[i].mode == oldest && s.hasRoom() {
-				at.Next, sought = min(s.firstKept(at), at.Next), sought+1
-			} else if s.runs[i].mode == oldest {
-				at.Next = 0
-			}
-			cursors = append(cursors, at)
+		if !s.hasRoom() {
+			toRead = slices.DeleteFunc(toRead, func(i int) bool { return s.runs[i].follows == 0 })
 		}
+		cursors := s.starts(toRead[:min(len(toRead), readAtOnce)])
 		logs := s.source.Read(cursors, s.room())
 		s.out.buf = slices.Grow(s.out.buf, sizeOf(logs))
 		for n, at := range cursors {
@@ -152,10 +145,23 @@ func (s *serving) readLogs(toRead []int) error {
 	return nil
 }
 
-// firstKept relies on no log having an entry 1.
-func (s *serving) firstKept(at longlog.Cursor) uint64 {
-	at.Next = 1
-	return s.source.Read([]longlog.Cursor{at}, 1)[0].First
+// starts returns where some runs are to be read from. No log has an entry 1, so to ask for that gives the oldest.
+func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
+	var sought []longlog.Cursor
+	for _, i := range runs {
+		at := s.cursor(i)
+		if cursors = append(cursors, at); s.runs[i].mode == oldest {
+			at.Next = 1
+			sought = append(sought, at)
+		}
+	}
+	found := s.source.Read(sought, 1)
+	for n, i := range runs {
+		if s.runs[i].mode == oldest {
+			cursors[n].Next, found = min(found[0].First, cursors[n].Next), found[1:]
+		}
+	}
+	return cursors
 }
 
 func sizeOf(logs []longlog.Run) (size int) {

@@ -36,7 +36,7 @@ var plantedChangeBugs = []plantedBug{
 	{
 		name: "oldest-ages-past-the-start", breaks: ChangesOnce, seeds: ChangeSeeds,
 		file: "engine/changes/serve.go",
-		old:  "min(s.firstKept(at), at.Next)", new: "s.firstKept(at)",
+		old:  "min(found[0].First, cursors[n].Next)", new: "found[0].First",
 	},
 	{
 		name: "through-passes-a-stuck-shard", breaks: ChangesOnce, seeds: ChangeSeeds,
