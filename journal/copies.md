@@ -27,11 +27,15 @@ One connection for all copies, with streams inside it, would have had one TCP wi
 | Packets of 1,500 bytes | 167 | 186 |
 | Of 9,000 | 244 | 400 |
 
-Refilling a node with 2,000 small shards (15 MB) took 6 s at 12, 20 and 25 ms. The 43 s were at 20, 40 and 70.
+A node is refilled by all the owners of its shards at once. These are single runs with three real nodes, on the same three cores. The time is from a start on an empty disk until the node was ready.
 
-A node is refilled by all the owners of its shards at once, so by two senders at least.
+| Refill | Round trips | Packets | Time | Rate in `status`, after about a second |
+|---|---|--:|--:|--:|
+| 9 MB in 2,000 shards | 20, 40, 70 ms | 9,000 | 4 s | |
+| 600 MB in 32, half of it long log | 25 ms | 9,000 | 5 s | 353 MB/s |
+| The same | 25 ms | 1,500 | 6 s | 248 MB/s, and later 194 |
 
 ## Not done
 
-- A copy has one connection, and is not braided as links are. On a route that loses packets, cubic holds it to a few MB/s.
+- A copy has one connection, and is not braided as links are. On a route that loses packets, cubic should hold it to a few MB/s, as it did them. That was not measured.
 - If a shard changes owners while it is being copied, the new owner sends a copy of its own.
