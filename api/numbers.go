@@ -32,6 +32,7 @@ const (
 	opAdd    = 1
 	opAppend = 2
 	opMove   = 3
+	opExpire = 4
 
 	// opField is that of an Add, an Append or a Move.
 	opField     = 1
@@ -41,6 +42,7 @@ const (
 	appendEvent = 2
 	moveFrom    = 2
 	moveTo      = 3
+	expireTTL   = 1
 
 	responseTag    = 1
 	responseNow    = 2

@@ -11,7 +11,7 @@ const maxPlainSize = MaxEventSize
 
 // Plain reads the commonest requests where they lie, and allocates nothing. A request is plain if
 //
-//   - it is a read of a record, or a write of adds, appends and moves, with any follow-ups of those,
+//   - it is a read of a record, or a write of adds, appends, moves and times to live, with any follow-ups of the first two,
 //   - it names no outbox's claims,
 //   - it has its fields in the order of their numbers, as encoders lay them out, and
 //   - it would pass Screen and Check.
@@ -45,6 +45,7 @@ const (
 	PlainAdd PlainKind = iota + 1
 	PlainAppend
 	PlainMove
+	PlainExpire
 )
 
 // PlainOp is one operation of a plain write. Only the fields of its kind are meaningful.
@@ -56,6 +57,7 @@ type PlainOp struct {
 	HasMin, HasMax   bool
 	Event            []byte
 	From, To         []byte
+	TTLSeconds       uint32
 }
 
 // Begin reads all of message but a write's operations, and reports whether it is plain so far.
@@ -110,9 +112,11 @@ func (p *Plain) Next(op *PlainOp) bool {
 	case r.enter(opMove):
 		op.Kind, op.Field, op.From, op.To = PlainMove, r.bytes(opField), r.bytes(moveFrom), r.bytes(moveTo)
 		good = mayHaveCondition && isText(op.From, MaxStateSize) && isText(op.To, MaxStateSize)
+	case r.enter(opExpire):
+		op.Kind, op.TTLSeconds, good = PlainExpire, uint32(r.number(expireTTL)), mayHaveCondition
 	}
 	r.end = outer
-	return good && r.at == end && isName(op.Field, MaxFieldSize)
+	return good && r.at == end && (op.Kind == PlainExpire || isName(op.Field, MaxFieldSize))
 }
 
 func isPlainKey(key []byte) bool { return isName(key, MaxKeySize) && !IsClaim(key) }

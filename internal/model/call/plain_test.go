@@ -20,6 +20,10 @@ var (
 	read       = api.AppendMessage(nil, &api.Request{Tag: 7, Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k"}}})
 )
 
+func expire(seconds uint32) *api.Op {
+	return &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}
+}
+
 func bounded(least, most int64) *api.Op {
 	return &api.Op{Op: &api.Op_Add{Add: &api.Add{Field: "bags", Min: &least, Max: &most}}}
 }
@@ -55,7 +59,7 @@ func edges() (messages [][]byte) {
 	messages = append(messages, encode(func(w *api.WriteRequest) { w.Key = api.ClaimKey("other") }, move), encode(then(1, api.ClaimKey("hub-17"), add), add))
 	return append(messages, read, encode(nil), encode(nil, &api.Op{}), encode(nil, boundedAdd, move, event), encode(nil, bounded(1, 0)),
 		encode(nil, slices.Repeat([]*api.Op{boundedAdd}, api.MaxOps)...), encode(nil, slices.Repeat([]*api.Op{add}, api.MaxOps+1)...),
-		encode(nil, add, &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{}}}), append(encode(nil, add), encode(nil, move)...),
+		encode(nil, add, expire(0)), encode(nil, expire(1<<32-1)), encode(then(1, "k", add, expire(1)), add), append(encode(nil, add), encode(nil, move)...),
 		encode(then(1, "k", add), add), encode(then(1, "k", add)), encode(then(1, "", add), add), encode(then(1, "k"), add),
 		encode(then(1, "k", boundedAdd), add), encode(then(1, "k", move), add), encode(then(1, "k", api.NewAdd("", 1)), add),
 		encode(then(api.MaxFollowUps, "k", add, event), add), encode(then(api.MaxFollowUps+1, "k", add), add),
@@ -113,7 +117,7 @@ func visible(b *Brief) Brief {
 
 func TestOrdinaryRequestsAreTakenWithoutAllocating(t *testing.T) {
 	s := new(Space)
-	for _, message := range [][]byte{encode(nil, move, event), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add, event), read,
+	for _, message := range [][]byte{encode(nil, move, event, expire(120*86400)), encode(nil, add), encode(nil, boundedAdd, event), encode(then(1, "k", add, event), add, event), read,
 		encode(func(w *api.WriteRequest) { w.Lineage = "AAAAAAAAAAE" }, add)} {
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			if !s.TakePlain(message, nil) {

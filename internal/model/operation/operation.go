@@ -99,6 +99,8 @@ func packPlain(buf []byte, op *api.PlainOp) []byte {
 	case api.PlainMove:
 		buf = codec.AppendBytes(begin(buf, Move, op.Field), op.From)
 		buf = codec.AppendBytes(buf, op.To)
+	case api.PlainExpire:
+		buf = codec.AppendUint(append(buf, byte(Expire)), op.TTLSeconds)
 	}
 	return buf
 }
