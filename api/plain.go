@@ -71,8 +71,8 @@ func (p *Plain) Begin(message []byte) bool {
 		return false
 	}
 	if !p.IsWrite {
-		p.Key, p.MaxStaleMillis = r.bytes(keyRequestKey), uint32(r.number(keyRequestMaxStale))
-		return isName(p.Key, MaxKeySize) && r.at == r.end
+		p.Key = r.bytes(keyRequestKey)
+		return r.number32(keyRequestMaxStale, &p.MaxStaleMillis) && isName(p.Key, MaxKeySize) && r.at == r.end
 	}
 	p.Client, p.Seq, p.After, p.Key = r.bytes(writeClient), r.number(writeSeq), r.number(writeAfter), r.bytes(writeKey)
 	timely := p.Seq >= MinSeq && p.Seq <= MaxSeq && p.After < p.Seq && (p.After == 0 || p.After >= MinSeq)
@@ -113,10 +113,17 @@ func (p *Plain) Next(op *PlainOp) bool {
 		op.Kind, op.Field, op.From, op.To = PlainMove, r.bytes(opField), r.bytes(moveFrom), r.bytes(moveTo)
 		good = mayHaveCondition && isText(op.From, MaxStateSize) && isText(op.To, MaxStateSize)
 	case r.enter(opExpire):
-		op.Kind, op.TTLSeconds, good = PlainExpire, uint32(r.number(expireTTL)), mayHaveCondition
+		op.Kind, good = PlainExpire, r.number32(expireTTL, &op.TTLSeconds) && mayHaveCondition
 	}
 	r.end = outer
 	return good && r.at == end && (op.Kind == PlainExpire || isName(op.Field, MaxFieldSize))
+}
+
+// number32 reports whether the number fits.
+func (r *fields) number32(field protowire.Number, into *uint32) bool {
+	n := r.number(field)
+	*into = uint32(n)
+	return n>>32 == 0
 }
 
 func isPlainKey(key []byte) bool { return isName(key, MaxKeySize) && !IsClaim(key) }

@@ -52,6 +52,12 @@ func edges() (messages [][]byte) {
 		messages = append(messages,
 			encode(func(w *api.WriteRequest) { w.Seq, w.After = time, 0 }, add), encode(func(w *api.WriteRequest) { w.After = time }, add))
 	}
+	// A time to live and a staleness of more than 32 bits.
+	staleRead := &api.Request{Request: &api.Request_Record{Record: &api.KeyRequest{Key: "k", MaxStaleMillis: 1<<32 - 1}}}
+	for _, message := range [][]byte{encode(nil, add, expire(1<<32-1)), api.AppendMessage(nil, staleRead)} {
+		message[len(message)-1]++
+		messages = append(messages, message)
+	}
 	for _, lineage := range []string{"AAAAAAAAAAE", "AAAAAAAAAAEAAAAAAAAAAI", "AAAAAAAAAAA", "x"} {
 		messages = append(messages, encode(func(w *api.WriteRequest) { w.Lineage = lineage }, add),
 			encode(func(w *api.WriteRequest) { then(2, "k", add)(w); w.Lineage, w.Strict = lineage, true }, add))
