@@ -2,7 +2,7 @@ package store
 
 // sizes are in bytes, but for the counts. None is part of the disk format, and tests shrink them.
 type sizes struct {
-	// pack is when a pack of heads ends, and widePack one of events or completion records.
+	// pack is when a pack of heads ends, and widePack one of completion records. One of events ends between the two.
 	pack, widePack int
 	// segment is the weight that a merge aims to give each cell below it.
 	segment int

@@ -8,6 +8,9 @@ import (
 	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
+// A history costs all the packs that it is in, so they are small. But recordsPerPack share one, to keep its index under a byte for each.
+const recordsPerPack = 10
+
 // A rowWriter makes segments of records that come in order: each head, and then
 // its events in order of field and position. It keeps its first error for end to return.
 type rowWriter struct {
@@ -24,6 +27,8 @@ type rowWriter struct {
 	key []byte
 	// lastStretch is where the last item starts in the open pack of events.
 	lastStretch int
+	// packRecords counts the records since the last pack of events ended.
+	packRecords int
 	// open may yet grow. It has its own buffers.
 	open stretch
 }
@@ -52,9 +57,10 @@ func (w *rowWriter) addHead(h *head, cuts cuts) {
 		p.first = headsKey(p.first[:0], h.point)
 	}
 	// A pack of events ends between records if it can, so that a short history takes one read.
-	if len(w.events.pack) >= w.store.sizes.widePack {
+	if size := len(w.events.pack); size >= w.store.sizes.widePack || size >= w.store.sizes.pack && w.packRecords >= recordsPerPack {
 		w.endEventsPack()
 	}
+	w.packRecords++
 	before := len(p.pack)
 	p.pack = codec.AppendBytes(p.pack, h.key)
 	w.key = p.pack[len(p.pack)-len(h.key):]
@@ -131,6 +137,7 @@ func (w *rowWriter) endEventsPack() {
 		s.read(&r)
 		p.last = eventsKey(p.last[:0], point{w.slot, key}, s.field, s.first+max(s.count, 1)-1)
 		p.endPack()
+		w.packRecords = 0
 	}
 }
 
