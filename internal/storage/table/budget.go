@@ -13,7 +13,7 @@ type Memory struct {
 	Needed, Held, Limit int64
 }
 
-// budget decides which filters and indexes stay in memory. An index always gets in: it
+// budget decides which filters and indexes stay in memory. An index
 // pushes out filters, or else other indexes, the longest held first. A filter gets in only if there is room.
 type budget struct {
 	limit        int64
@@ -49,6 +49,9 @@ func (b *budget) worthLoading(filterSize int64) bool {
 
 // keepIndex gives a table its index.
 func (b *budget) keepIndex(t *Table, x *index) {
+	if t.indexSize() > b.limit {
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.makeRoom(t.indexSize(), &b.filters)

@@ -78,19 +78,25 @@ func (x *index) lastMark(tooFar func(low []byte, offset int64) bool) (entries co
 
 // locate finds the last pack whose low is not above key.
 func (x *index) locate(key []byte) (offset int64, size int) {
-	entries, offset := x.lastMark(func(low []byte, _ int64) bool { return bytes.Compare(low, key) > 0 })
+	offset, size, _ = x.locateRange(key, key)
+	return offset, size
+}
+
+// locateRange is locate for the first key, and also reports whether the last belongs to the same pack.
+func (x *index) locateRange(first, last []byte) (offset int64, size int, hasLast bool) {
+	defer runtime.KeepAlive(x)
+	entries, offset := x.lastMark(func(low []byte, _ int64) bool { return bytes.Compare(low, first) > 0 })
 	// The last low is not above the key, and shares so many bytes with it. One that repeats more differs from the key in the same byte.
 	for matched := 0; entries.More(); {
 		if repeated, rest := int(entries.Uint()), entries.Bytes(); repeated <= matched {
-			if bytes.Compare(rest, key[repeated:]) > 0 {
-				break
+			if bytes.Compare(rest, first[repeated:]) > 0 {
+				return offset, size, bytes.HasPrefix(last, first[:repeated]) && bytes.Compare(rest, last[repeated:]) > 0
 			}
-			matched = repeated + commonPrefix(rest, key[repeated:])
+			matched = repeated + commonPrefix(rest, first[repeated:])
 		}
 		offset, size = offset+int64(size), int(entries.Uint())
 	}
-	runtime.KeepAlive(x)
-	return offset, size
+	return offset, size, true
 }
 
 // A walk goes through an index's entries.

@@ -135,9 +135,10 @@ func (t *Table) Span(places []Place, first, last []byte, most int) (_ []Place, m
 	if err != nil {
 		return places, false, err
 	}
-	from, size := x.locate(first)
+	from, size, hasLast := x.locateRange(first, last)
 	places = append(places, Place{t, from, size})
-	if to, _ := x.locate(last); to > from {
+	if !hasLast {
+		to, _ := x.locate(last)
 		for w := x.walkFrom(from + 1); w.next() && w.offset <= to; {
 			if most--; most == 0 {
 				return places, true, nil
