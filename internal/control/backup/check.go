@@ -71,10 +71,14 @@ func (r *restorer) checkObjects(ctx context.Context) error {
 }
 
 func (r *shardReader) checkImage(ctx context.Context, shard uint32) error {
-	return r.eachPart(ctx, shard, func(part []byte) error {
-		r.read(len(part))
-		return nil
-	})
+	for _, name := range r.plan.Images[shard].Parts {
+		size, err := r.plan.Series.CheckPart(ctx, name)
+		if err != nil {
+			return err
+		}
+		r.read(size)
+	}
+	return nil
 }
 
 func (r *shardReader) checkBand(ctx context.Context, band int) error {

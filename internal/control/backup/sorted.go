@@ -89,30 +89,19 @@ func (r *shardReader) close() {
 func (r *shardReader) withShard(ctx context.Context, shard uint32, use func(write func(context.Context, io.Writer) error) error) error {
 	return r.withLog(ctx, r.plan.BandOf(shard), func(log *spool) error {
 		return use(func(ctx context.Context, out io.Writer) error {
-			err := r.eachPart(ctx, shard, func(part []byte) error {
-				_, err := out.Write(part)
-				return err
-			})
-			if err != nil {
-				return err
+			for _, name := range r.plan.Images[shard].Parts {
+				part, err := r.plan.Series.Get(ctx, name)
+				if err == nil {
+					_, err = out.Write(part)
+				}
+				if err != nil {
+					return err
+				}
 			}
-			_, err = io.Copy(out, log.reader(shard))
+			_, err := io.Copy(out, log.reader(shard))
 			return err
 		})
 	})
-}
-
-func (r *shardReader) eachPart(ctx context.Context, shard uint32, take func(part []byte) error) error {
-	for _, name := range r.plan.Images[shard].Parts {
-		part, err := r.plan.Series.Get(ctx, name)
-		if err == nil {
-			err = take(part)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // pipe has read take what write makes. If write finds the backup at fault, that is the error.

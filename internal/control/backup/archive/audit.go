@@ -9,7 +9,7 @@ import (
 // each image that is broken, as a new one of that shard would mend it, and returns any other fault.
 func (p *Plan) Audit(ctx context.Context, reads bool, bad func(*Image, error)) (err error) {
 	check := func(name string) error {
-		_, err := p.Series.Get(ctx, name)
+		_, err := p.Series.CheckPart(ctx, name)
 		return err
 	}
 	if reads {

@@ -79,6 +79,23 @@ func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (na
 }
 
 func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
+	stored, err := s.fetch(ctx, folder, name)
+	if err != nil {
+		return nil, err
+	}
+	return s.unpack(nil, stored)
+}
+
+// CheckPart reads a part of an image, and returns its stored size. Its checksum vouches that it would decompress, which takes three times as long.
+func (s Series) CheckPart(ctx context.Context, name string) (size int, _ error) {
+	stored, err := s.fetch(ctx, dataFolder, name)
+	if err == nil {
+		_, err = s.Key.open(s.String(), stored)
+	}
+	return len(stored), err
+}
+
+func (s Series) fetch(ctx context.Context, folder, name string) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -90,7 +107,7 @@ func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {
 	case !strings.HasSuffix(name, "-"+hash(stored)):
 		return nil, damaged(full)
 	}
-	return s.unpack(nil, stored)
+	return stored, nil
 }
 
 // Put stores a part of an image.
