@@ -270,3 +270,42 @@ func TestAnOfferedImageOfAnUndoneHistoryIsNotUsed(t *testing.T) {
 	begin(t, nil, "backup", "--job=nightly", "--to", dir, c.addr()).succeeds()
 	require.Equal(t, c.export(), exportCut(t, "--from", dir).records)
 }
+
+// Each start ends with a checkpoint, after which the shared log has no need of the entries that the backup has missed.
+func TestFollowingResumesAfterAPauseWithNoImageAndNoGap(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, f := start(t, devcluster.Config{Nodes: 2, Shards: 2, Window: shortWindow, Flags: []string{"--replicas", "1"}}), newFollower(t)
+	move := func(to string) {
+		begin(t, nil, "shard", "move", "0", "--to", to, c.addr()).succeeds()
+	}
+	move("n1")
+	stop := f.follow(c)
+	f.awaitSaved(c)
+	stop()
+	before := f.latestPlan().Images
+
+	c.fill(30)
+	then := c.export()
+	time.Sleep(clocksDiffer)
+	moment := time.Now()
+	time.Sleep(clocksDiffer)
+	for range 3 {
+		c.fill(30)
+		for _, node := range c.Nodes() {
+			require.NoError(t, node.Stop())
+		}
+		c.restart(c.Nodes()...)
+	}
+	// The shard's only replica now comes by a snapshot.
+	move("n2")
+	c.fill(30)
+
+	stop = f.follow(c)
+	awaitCut(t, nil, f.dir, time.Now().Add(clocksDiffer))
+	f.awaitSaved(c)
+	stop()
+	require.Equal(t, before, f.latestPlan().Images)
+	require.NotContains(t, begin(t, nil, "backup", "verify", "--from", f.dir).succeeds(), "gap")
+	require.Equal(t, then, exportCut(t, "--from", f.dir, "--at", moment.Format(time.RFC3339Nano)).records)
+	f.requireRestores(c)
+}
