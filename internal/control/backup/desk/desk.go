@@ -123,12 +123,18 @@ func (d *Desk) Serve(req *Request, now time.Time) (Answer, error) {
 			take(&self.holds, c)
 		}
 	}
+	// A worker asks for a place as it gives one up. Without a share, the first would keep all that it had.
+	share, own := (PerNode+len(j.workers))/(len(j.workers)+1), map[cluster.NodeID]int{}
+	for _, c := range self.holds {
+		own[c.Node]++
+	}
 	for _, c := range req.Wants {
 		if len(answer.Granted) >= req.Most || j.moved && now.Sub(j.began) < Lease {
 			break
 		}
-		if !taken[c.Piece] && c.Round == j.rounds[c.Piece] && (c.Node == 0 || using[c.Node] < PerNode) {
+		if !taken[c.Piece] && c.Round == j.rounds[c.Piece] && (c.Node == 0 || using[c.Node] < PerNode && own[c.Node] < share) {
 			take(&answer.Granted, c)
+			own[c.Node]++
 		}
 	}
 	self.holds, j.workers[req.Worker] = append(self.holds, answer.Granted...), self

@@ -60,6 +60,7 @@ func TestAllWorkersTogetherKeepToANodesPlaces(t *testing.T) {
 	}
 	require.Len(t, v.ask(Request{Worker: "a", Wants: wants, Most: 5}).Granted, 5)
 	require.Len(t, v.ask(Request{Worker: "b", Wants: wants}).Granted, PerNode-5)
+	require.Len(t, v.ask(Request{Worker: "a", Wants: wants}).Granted, PerNode/2, "the first worker leaves the second its share")
 }
 
 func TestANewDeskFirstHearsWhatWorkersHold(t *testing.T) {
