@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,22 +24,29 @@ import (
 // A loader is one worker's part in filling the cluster. Each shard is sent to one node, which brings in the others.
 type loader struct {
 	*restorer
-	// order has the shards band by band. Each worker has its own, so that few sort the same band.
+	// pieces has the shards of each piece, which is named after the first.
+	pieces map[uint32][]uint32
+	// order has the pieces band by band. Each worker has its own, so that few sort the same band.
 	order []uint32
-	// heldAt is when each shard was last known to be on some node, and rounds how often it had been sent by then.
+	// heldAt is when each shard was last known to be on some node, and rounds how often each piece had been sent by then.
 	heldAt []time.Time
 	rounds []uint32
 
 	mu sync.Mutex
-	// generations has those that this worker has been issued for each shard, and issued the latest.
-	generations []uint64
+	// errands has the pieces that are on their way, and issued is the latest generation of this cut that is known.
+	errands     map[uint32]errand
 	issued      uint64
 	sent, whole int
 	// failure is the last since any worker got a shard across, and failedAt the time of the first.
 	failure  error
 	failedAt time.Time
-	// startedAt is set for the shards that are on their way.
-	startedAt []time.Time
+}
+
+// An errand is the shards of a piece that have been issued a generation.
+type errand struct {
+	shards     []uint32
+	generation uint64
+	began      time.Time
 }
 
 func (r *restorer) begun(view *admin.Whereabouts) bool {
@@ -48,11 +56,9 @@ func (r *restorer) begun(view *admin.Whereabouts) bool {
 // fill returns when every shard has all its replicas.
 func (r *restorer) fill(ctx context.Context) error {
 	shards := len(r.plan.Images)
-	l := &loader{restorer: r, heldAt: make([]time.Time, shards), rounds: make([]uint32, shards)}
-	l.generations, l.startedAt = make([]uint64, shards), make([]time.Time, shards)
-	for shard := range uint32(shards) {
-		l.order = append(l.order, shard)
-	}
+	l := &loader{restorer: r, heldAt: make([]time.Time, shards), rounds: make([]uint32, shards), errands: map[uint32]errand{}}
+	l.pieces = bundle(r.plan)
+	l.order = slices.Sorted(maps.Keys(l.pieces))
 	turns := rand.Perm(r.plan.Bands())
 	slices.SortStableFunc(l.order, func(a, b uint32) int { return cmp.Compare(turns[r.plan.BandOf(a)], turns[r.plan.BandOf(b)]) })
 	r.show(l.progress)
@@ -63,20 +69,48 @@ func (r *restorer) fill(ctx context.Context) error {
 	return r.crew.work(ctx, shift{wanted: l.wanted, begin: l.issue, do: l.load, troubled: afterAnOutage})
 }
 
+// bundle makes one piece of several small shards, as each piece costs an edit of the catalog.
+func bundle(plan *archive.Plan) map[uint32][]uint32 {
+	const fewestPieces, small = 64, 64 << 20
+	sizes := make([]int64, len(plan.Images))
+	copy(sizes, plan.Manifest.Logged)
+	pieces := map[uint32][]uint32{}
+	first, size := uint32(0), int64(0)
+	for shard := range uint32(len(sizes)) {
+		sizes[shard] += plan.Images[shard].Size
+		if size+sizes[shard] > small || len(pieces[first]) >= len(sizes)/fewestPieces || plan.BandOf(shard) != plan.BandOf(first) {
+			first, size = shard, 0
+		}
+		pieces[first], size = append(pieces[first], shard), size+sizes[shard]
+	}
+	return pieces
+}
+
+// missing returns the shards of a piece that are to be sent.
+func (l *loader) missing(piece uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(l.pieces[piece]), func(shard uint32) bool { return time.Since(l.heldAt[shard]) <= timeout.Reload })
+}
+
+// founder returns the node to send a shard to.
+func founder(view *admin.Whereabouts, shard uint32) cluster.NodeID {
+	placement := view.Shards[shard].Placement
+	return placement[max(slices.IndexFunc(placement, func(node cluster.NodeID) bool { return view.Addrs[node] != "" }), 0)]
+}
+
 func (l *loader) progress() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case l.failure != nil:
 		return fmt.Sprintf("trying again: %v", l.failure)
-	case l.sent < len(l.order):
-		return fmt.Sprintf("%d of %d shards are sent; %v", l.sent, len(l.order), l.meter)
+	case l.sent < len(l.heldAt):
+		return fmt.Sprintf("%d of %d shards are sent; %v", l.sent, len(l.heldAt), l.meter)
 	}
-	return fmt.Sprintf("all shards are sent, and %d of %d have all their replicas", l.whole, len(l.order))
+	return fmt.Sprintf("all shards are sent, and %d of %d have all their replicas", l.whole, len(l.heldAt))
 }
 
 func (l *loader) wanted(ctx context.Context) (claims []desk.Claim, over bool, _ error) {
-	// A worker takes its shards from so many, which bounds the bands that it has on its disk.
+	// A worker takes its pieces from so many, which bounds the bands that it has on its disk.
 	const choice = 4 * piecesAtOnce
 	if err := l.cluster.persist(ctx, func() error { return l.cluster.lookEvery(ctx, retryPause) }); err != nil {
 		return nil, false, err
@@ -95,23 +129,26 @@ func (l *loader) wanted(ctx context.Context) (claims []desk.Claim, over bool, _ 
 
 	l.sent, l.whole = 0, 0
 	needed := make([]bool, l.plan.Bands())
-	for _, shard := range l.order {
-		s := view.Shards[shard]
-		if rounds[shard] != l.rounds[shard] {
-			l.rounds[shard], l.heldAt[shard], l.failure = rounds[shard], time.Now(), nil
+	for _, piece := range l.order {
+		sent := rounds[piece] != l.rounds[piece]
+		if sent {
+			l.rounds[piece], l.failure = rounds[piece], nil
 		}
-		if begun && s.Owner != 0 {
-			if l.heldAt[shard] = time.Now(); s.Whole {
+		for _, shard := range l.pieces[piece] {
+			s := view.Shards[shard]
+			if sent || begun && s.Owner != 0 {
+				l.heldAt[shard] = time.Now()
+			}
+			if begun && s.Owner != 0 && s.Whole {
 				l.whole++
 			}
 		}
-		if time.Since(l.heldAt[shard]) <= timeout.Reload {
-			l.sent++
+		missing := l.missing(piece)
+		if l.sent += len(l.pieces[piece]) - len(missing); len(missing) == 0 {
 			continue
 		}
-		if needed[l.plan.BandOf(shard)] = true; !taken[shard] && len(claims) < choice {
-			up := slices.IndexFunc(s.Placement, func(node cluster.NodeID) bool { return view.Addrs[node] != "" })
-			claims = append(claims, desk.Claim{Piece: shard, Round: rounds[shard], Node: s.Placement[max(up, 0)]})
+		if needed[l.plan.BandOf(piece)] = true; !taken[piece] && len(claims) < choice {
+			claims = append(claims, desk.Claim{Piece: piece, Round: rounds[piece], Node: founder(view, missing[rand.N(len(missing))])})
 		}
 	}
 	for band, needed := range needed {
@@ -119,41 +156,53 @@ func (l *loader) wanted(ctx context.Context) (claims []desk.Claim, over bool, _ 
 			l.shards.drop(band)
 		}
 	}
-	return claims, begun && (view.Restore.Fence != 0 || l.whole == len(l.order)), nil
+	return claims, begun && (view.Restore.Fence != 0 || l.whole == len(l.heldAt)), nil
 }
 
 // issue gets a generation that no other worker has, and that is offered only once. A node that seemed to fail may have founded the last after all.
 func (l *loader) issue(ctx context.Context, claims []desk.Claim) error {
-	var shards []uint32
+	var all []uint32
+	missing := map[uint32][]uint32{}
 	for _, claim := range claims {
-		shards = append(shards, claim.Piece)
+		missing[claim.Piece] = l.missing(claim.Piece)
+		all = append(all, missing[claim.Piece]...)
 	}
 	var issued admin.Issued
-	if err := l.step(ctx, "issue", shards, &issued); err != nil {
+	if err := l.step(ctx, "issue", all, &issued); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, shard := range shards {
-		l.generations[shard] = issued.Generation
+	for piece, shards := range missing {
+		l.errands[piece] = errand{shards, issued.Generation, time.Now()}
 	}
 	l.issued = issued.Generation
 	return nil
 }
 
+func (l *loader) run(ctx context.Context, e errand) error {
+	// Neighbouring pieces would otherwise go to the same nodes in step.
+	for _, i := range rand.Perm(len(e.shards)) {
+		shard := e.shards[i]
+		if err := l.send(ctx, founder(l.cluster.view(), shard), shard, e.generation); err != nil {
+			return fmt.Errorf("sending shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
 func (l *loader) load(ctx context.Context, claim desk.Claim) (done bool, _ error) {
 	l.mu.Lock()
-	generation := l.generations[claim.Piece]
-	l.startedAt[claim.Piece] = time.Now()
+	e := l.errands[claim.Piece]
 	l.mu.Unlock()
-	err := l.send(ctx, claim.Node, claim.Piece, generation)
+	err := l.run(ctx, e)
 	l.mu.Lock()
-	l.startedAt[claim.Piece] = time.Time{}
+	delete(l.errands, claim.Piece)
 	l.mu.Unlock()
 	if err == nil {
 		return true, nil
 	}
-	if err = fmt.Errorf("sending shard %d: %w", claim.Piece, err); isFinal(err) || errors.Is(err, archive.ErrBroken) || l.isOutage(err) {
+	if isFinal(err) || errors.Is(err, archive.ErrBroken) || l.isOutage(err) {
 		return false, err
 	}
 	return false, sleep.For(ctx, retryPause/2+rand.N(retryPause))
@@ -163,7 +212,8 @@ func (l *loader) load(ctx context.Context, claim desk.Claim) (done bool, _ error
 func (l *loader) isOutage(failure error) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.failure == nil || slices.ContainsFunc(l.startedAt, func(at time.Time) bool { return !at.IsZero() && time.Since(at) > timeout.Outage/2 }) {
+	isLong := func(e errand) bool { return time.Since(e.began) > timeout.Outage/2 }
+	if l.failure == nil || slices.ContainsFunc(slices.Collect(maps.Values(l.errands)), isLong) {
 		l.failedAt = time.Now()
 	}
 	l.failure = failure

@@ -32,7 +32,7 @@ func TestARestoreDoesNotTakeTheClusterBackFromALaterOne(t *testing.T) {
 	})
 	r := &restorer{
 		RestoreConfig: RestoreConfig{Say: func(string) {}}, cluster: target, meter: newMeter(),
-		origin: admin.Origin{Cluster: "old", Cut: 1}, plan: &archive.Plan{Images: []*archive.Image{{ImageHead: feed.ImageHead{Time: 1}}}},
+		origin: admin.Origin{Cluster: "old", Cut: 1}, plan: &archive.Plan{Manifest: new(archive.Manifest), Images: []*archive.Image{{ImageHead: feed.ImageHead{Time: 1}}}},
 	}
 	crew, leave := join(ctx, "restore", 1, ownDesk())
 	defer leave()
