@@ -67,6 +67,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Upgrades](upgrades.md) | Why finalizing takes two steps, and why one upgrade stops all nodes |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |
+| [Backups of 48 TB](backup-workers.md) | Workers, a log in sections, encryption, and the export of a cut |
 | [The lineage](lineage.md) | Recording which history is real, in place of guessing |
 | [Security](security.md) | TLS, tokens and strangers |
 | [The console](console.md) | Its figures, and the static program |

@@ -13,6 +13,8 @@ The switches that are left trade one good thing for another, and only their user
 | `serve --insecure` | No keys, and that 9% | Anyone could write | [Security](security.md) |
 | `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
 | `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
+| `backup --job` | Workers share a backup | It needs a name | [Workers](backup-workers.md) |
+| `backup --key-file` | The destination's readers learn nothing | A lost key is a lost backup | [Workers](backup-workers.md#encryption) |
 | `backup --node-rate` | p99 stays at 27 to 35 ms, and not 98 to 167 | A single backup should end soon | [Backups](backup.md#figures) |
 | `shard recover --accept-loss` | A shard without a majority serves again | Writes may be lost | [Backups](backup.md) |
 | `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |

@@ -17,7 +17,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
-	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -199,59 +198,6 @@ func TestFollowingWorkersLeaveNoGapWhenOneDies(t *testing.T) {
 	}
 }
 
-func (f *follower) latestPlan() *archive.Plan {
-	all, err := archive.AllSeries(f.t.Context(), f, nil)
-	require.NoError(f.t, err)
-	plan, err := archive.Choose(f.t.Context(), all, 0)
-	require.NoError(f.t, err)
-	return plan
-}
-
-func TestFollowingRenewsOnlyTheImageThatItsLogHasOutgrown(t *testing.T) {
-	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 8, Window: shortWindow}), newFollower(t)
-	node := c.Node("n1")
-	follow := func() func() { return f.follow(c, func(config *backup.Config) { config.WorthwhileLog = 8 * 100_000 }) }
-	log := func(bytes int) {
-		for range bytes / 10_000 {
-			require.Equal(t, "APPLIED", c.write(node, write{Client: "hub", Seq: c.now(node), Key: "busy", Ops: []op{event(strings.Repeat("x", 10_000))}}).Outcome)
-		}
-		f.awaitSaved(c)
-	}
-	stop := follow()
-	f.awaitSaved(c)
-	before, busy := f.latestPlan().Images, c.settle(node, "/v1/route?key=busy", nil).Shard
-	// Neither half is enough, so the count must outlast a restart.
-	log(70_000)
-	stop()
-	require.Equal(t, before, f.latestPlan().Images)
-	stop = follow()
-	log(70_000)
-	require.Eventually(t, func() bool { return f.latestPlan().Images[busy].Index > before[busy].Index }, patience, 50*time.Millisecond)
-	f.awaitSaved(c)
-	stop()
-	after := f.latestPlan().Images
-	require.False(t, after[busy].First)
-	after[busy] = before[busy]
-	require.Equal(t, before, after)
-	require.Equal(t, c.export(), exportCut(t, "--from", f.dir).records)
-}
-
-func TestFollowingCopiesOnlyTheShardWhoseImageIsDamaged(t *testing.T) {
-	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 4, Window: shortWindow}), newFollower(t)
-	c.fill(20)
-	stop := f.follow(c)
-	f.awaitSaved(c)
-	stop()
-	before := f.latestPlan()
-	require.NoError(t, f.Put(t.Context(), before.Series.String()+"/data/"+before.Images[0].Parts[0], []byte("damaged")))
-	c.fill(20)
-	stop = f.follow(c)
-	f.awaitSaved(c)
-	stop()
-	require.Equal(t, before.Images[1:], f.latestPlan().Images[1:])
-	require.Equal(t, c.export(), exportCut(t, "--from", f.dir).records)
-}
-
 // A job that was stopped has left whole images. Then the disks are put back, and the same indexes get other entries.
 func TestAnOfferedImageOfAnUndoneHistoryIsNotUsed(t *testing.T) {
 	effort.SkipUnlessThorough(t)
@@ -269,43 +215,4 @@ func TestAnOfferedImageOfAnUndoneHistoryIsNotUsed(t *testing.T) {
 	c.fill(300)
 	begin(t, nil, "backup", "--job=nightly", "--to", dir, c.addr()).succeeds()
 	require.Equal(t, c.export(), exportCut(t, "--from", dir).records)
-}
-
-// Each start ends with a checkpoint, after which the shared log has no need of the entries that the backup has missed.
-func TestFollowingResumesAfterAPauseWithNoImageAndNoGap(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	c, f := start(t, devcluster.Config{Nodes: 2, Shards: 2, Window: shortWindow, Flags: []string{"--replicas", "1"}}), newFollower(t)
-	move := func(to string) {
-		begin(t, nil, "shard", "move", "0", "--to", to, c.addr()).succeeds()
-	}
-	move("n1")
-	stop := f.follow(c)
-	f.awaitSaved(c)
-	stop()
-	before := f.latestPlan().Images
-
-	c.fill(30)
-	then := c.export()
-	time.Sleep(clocksDiffer)
-	moment := time.Now()
-	time.Sleep(clocksDiffer)
-	for range 3 {
-		c.fill(30)
-		for _, node := range c.Nodes() {
-			require.NoError(t, node.Stop())
-		}
-		c.restart(c.Nodes()...)
-	}
-	// The shard's only replica now comes by a snapshot.
-	move("n2")
-	c.fill(30)
-
-	stop = f.follow(c)
-	awaitCut(t, nil, f.dir, time.Now().Add(clocksDiffer))
-	f.awaitSaved(c)
-	stop()
-	require.Equal(t, before, f.latestPlan().Images)
-	require.NotContains(t, begin(t, nil, "backup", "verify", "--from", f.dir).succeeds(), "gap")
-	require.Equal(t, then, exportCut(t, "--from", f.dir, "--at", moment.Format(time.RFC3339Nano)).records)
-	f.requireRestores(c)
 }

@@ -13,6 +13,6 @@ It goes on saying "saved" and renewing waybill_backup_age_seconds, and no new cu
 **Fix.** It reads back all that the last cut needs, as a restore would. Meanwhile it follows the log and writes cuts, but calls none saved. Damage [starts the series again](follow-says-saved-onto-nothing.md).
 `verify` still fails for the damaged object, and now says if the latest cut restores all the same.
 
-**Cost.** After a restart, the first "saved" and the metric wait for one reading of the backup.
+**Cost.** After a restart, the first "saved" and the metric wait for one reading of the backup, or [for a minute of it](../backup-workers.md#the-log).
 
 **Test.** `TestFollowingDoesNotResumeOnDamage` in `test`.

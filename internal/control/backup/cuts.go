@@ -120,7 +120,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	t.cuts++
 	t.unchecked = t.unchecked && (t.listedAt.IsZero() || time.Since(t.listedAt) < longestReadBack)
 	t.renewImagesIfDue()
-	sound := !t.unchecked && t.spoilt == nil && t.damaged == nil
+	sound := !t.unchecked && t.spoilt == nil && t.damaged == nil && t.isCurrent(m.Cut)
 	if sound {
 		t.saved = m.Cut
 	}
@@ -148,7 +148,7 @@ func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
 	m = t.next
 	m.Parent, m.Cut, needs = t.last.Name, math.MaxUint64, math.MaxUint64
 	for _, s := range t.shards {
-		if !s.following || !s.current || s.reached == 0 {
+		if !s.following || s.reached == 0 {
 			return m, 0, false
 		}
 		// Further entries may have the very time that was reached.
@@ -164,7 +164,13 @@ func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
 		}
 		needs, m.Cursors, m.Logged = min(needs, image.Stamp), append(m.Cursors, s.cursor), append(m.Logged, s.logged)
 	}
-	return m, needs, m.Cut > t.stamp && m.Cut >= t.floor
+	// To catch up after a long pause may take hours, so cuts on the way keep what has been read.
+	return m, needs, m.Cut > t.stamp && (m.Parent != "" || t.isCurrent(m.Cut))
+}
+
+// isCurrent reports whether a cut has every write that was acknowledged before the start. The caller holds t.mu.
+func (t *taker) isCurrent(cut uint64) bool {
+	return cut >= t.floor && !slices.ContainsFunc(t.shards, func(s shardState) bool { return !s.current })
 }
 
 func (t *taker) progress() string {

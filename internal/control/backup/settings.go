@@ -30,7 +30,7 @@ func (r *restorer) restoreReplicas(ctx context.Context) error {
 	})
 }
 
-// restoreOtherSettings comes last, so that no copy-rate slows the restore, and a run that is interrupted leaves no setting of its cut.
+// restoreOtherSettings comes last, so that a run that is interrupted leaves no setting of its cut.
 func (r *restorer) restoreOtherSettings(ctx context.Context) error {
 	return r.restoreSettings(ctx, func(name string) bool { return name != "replicas" })
 }

@@ -58,3 +58,29 @@ func TestAManifestHasTheClocksAsTheyStandAtItsCut(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, later.Ahead, m.Ahead)
 }
+
+func TestCutsAfterARestartAreKeptAtOnceAndCalledSavedLater(t *testing.T) {
+	source := nodeThatAnswers(t, func(string) any {
+		return admin.Whereabouts{Protocol: peer.Protocol, Cluster: "c", Now: 1e15, Settings: cluster.Settings{Shards: 1}}
+	})
+	to, err := bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	taker, err := newTaker(Config{To: to, Follow: true}, source)
+	require.NoError(t, err)
+	taker.tokenless, taker.shards[0] = true, shardState{following: true, current: true, reached: 2e15, image: &archive.Image{Stamp: 1e15}}
+	isSaved := func() bool {
+		taker.shards[0].reached++
+		cut, err := taker.cut(t.Context())
+		require.NoError(t, err)
+		require.True(t, cut)
+		return taker.saved == taker.last.Time
+	}
+	taker.unchecked = true
+	require.False(t, isSaved(), "nothing has been looked for")
+	taker.listedAt = time.Now()
+	require.False(t, isSaved(), "it is being read back")
+	taker.listedAt = taker.listedAt.Add(-longestReadBack)
+	require.True(t, isSaved())
+	taker.shards[0].current = false
+	require.False(t, isSaved(), "it is catching up")
+}

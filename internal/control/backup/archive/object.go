@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -55,10 +56,13 @@ func damaged(name string) error {
 
 func (s Series) path(folder, name string) string { return path.Join(s.String(), folder, name) }
 
-// pack compresses data, and encrypts it if the series has a key.
-func (s Series) pack(data []byte) ([]byte, error) {
-	return s.Key.seal(encoder().EncodeAll(data, make([]byte, 0, encoder().MaxEncodedSize(len(data)))))
+// pack compresses data in room, if that is large enough, and encrypts it if the series has a key.
+func (s Series) pack(room, data []byte) ([]byte, error) {
+	return s.Key.seal(encoder().EncodeAll(data, room))
 }
+
+// rooms spares each part of an image megabytes of fresh memory.
+var rooms = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // unpack appends to buf what was packed.
 func (s Series) unpack(buf, stored []byte) ([]byte, error) {
@@ -70,12 +74,18 @@ func (s Series) unpack(buf, stored []byte) ([]byte, error) {
 }
 
 func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (name string, err error) {
-	stored, err := s.pack(data)
+	room := rooms.Get().(*bytes.Buffer)
+	room.Grow(encoder().MaxEncodedSize(len(data)))
+	stored, err := s.pack(room.AvailableBuffer(), data)
 	if err != nil {
 		return "", err
 	}
 	name = prefix + "-" + hash(stored)
-	return name, s.Bucket.Put(ctx, s.path(folder, name), stored)
+	// A request that has failed may still be reading it.
+	if err = s.Bucket.Put(ctx, s.path(folder, name), stored); err == nil {
+		rooms.Put(room)
+	}
+	return name, err
 }
 
 func (s Series) get(ctx context.Context, folder, name string) ([]byte, error) {

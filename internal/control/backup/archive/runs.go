@@ -44,7 +44,7 @@ func (s Series) PutRuns(ctx context.Context, stamp uint64, runs *Runs) (name str
 	table := make([]byte, tableSize)
 	err = each(ctx, sections, func(_ context.Context, i int) (err error) {
 		if len(runs.sections[i]) > 0 {
-			packed[1+i], err = s.pack(runs.sections[i])
+			packed[1+i], err = s.pack(nil, runs.sections[i])
 			binary.LittleEndian.PutUint32(table[i*rowSize:], uint32(len(packed[1+i])))
 			copy(table[i*rowSize+4:], sum(packed[1+i]))
 		}
