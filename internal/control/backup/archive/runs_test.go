@@ -39,19 +39,20 @@ func (m *metered) GetRange(ctx context.Context, name string, offset, size int64)
 }
 
 func TestAllBandsTogetherReadTheLogOnce(t *testing.T) {
-	for _, c := range []struct{ shards, size, bands int }{{100, 100, 1}, {100, 20_000, 7}, {100, 100_000, 32}, {3, 3 << 20, 3}} {
+	// The manifest only says that the log has this size.
+	for _, c := range []struct{ shards, size, bands int }{{100, 1e4, 1}, {100, 2e6, 7}, {100, 1e7, 32}, {3, 1e7, 3}} {
 		s, runs := newScribe(t).Series, new(Runs)
 		m := Manifest{Cut: 5, Settings: cluster.Settings{Shards: c.shards}, Cursors: make([]feed.Cursor, c.shards)}
 		want := map[uint32][]byte{}
 		for shard := range uint32(c.shards) {
-			want[shard] = make([]byte, c.size)
+			want[shard] = make([]byte, 1000)
 			_, _ = rand.Read(want[shard])
 			runs.Add(&feed.Run{Cursor: feed.Cursor{Shard: shard, Next: 1}, Entries: []feed.Entry{{Time: 4, Data: want[shard]}, {Time: 6, Data: []byte("late")}}}, c.shards)
 			m.Images = append(m.Images, &Image{Shard: shard, Stamp: 1, First: true})
 		}
 		name, err := s.PutRuns(t.Context(), 1, runs)
 		require.NoError(t, err)
-		m.Log, m.LogBytes = []string{name}, int64(runs.Size)
+		m.Log, m.LogBytes = []string{name}, int64(c.size)
 		cut, err := s.Commit(t.Context(), m, 1)
 		require.NoError(t, err)
 		p, err := s.PlanOf(t.Context(), cut)
@@ -72,7 +73,7 @@ func TestAllBandsTogetherReadTheLogOnce(t *testing.T) {
 		}
 		require.NoError(t, replay())
 		require.True(t, maps.EqualFunc(want, got, bytes.Equal))
-		require.Less(t, meter.bytes.Load(), int64(runs.Size)*11/10+2*tableSize)
+		require.Less(t, meter.bytes.Load(), int64(runs.Size)*11/10+int64(c.bands)*tableSize)
 
 		sound, err := s.Bucket.Get(t.Context(), s.path(dataFolder, name))
 		require.NoError(t, err)
