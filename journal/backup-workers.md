@@ -33,6 +33,7 @@ A single backup needs `--job` to be shared. Without a name, a worker that starts
 |---|---|---|
 | Eight places at each node, first come, are fair enough | A worker asks for a place as it gives one up, so the first kept 16 of 24. Four workers took 14.1 s where one took 27.2 | Each has an even share of each node: 7.9 s |
 | A generation for each few shards is cheap | For 2,000 shards of 0.1 MB, the edits of the catalog took longer than the data: 23.5 s with one worker, and 41.3 with four | Small shards go in bundles: 15.2 and 16.8 s. One process of 1.1.0's design took 25.4 s, on the older store |
+| A worker that ends takes its checks with it | A late request kept a failed restore at the desk. The next run skipped what that had checked, and closed a cluster for a damaged backup. A test failed once | A newcomer hears nothing until a worker of the job shows that it is alive |
 | Every image may as well begin with an entry of the time | A single backup of an idle cluster then no longer held the times just before it, and a test failed | Only images that are offered do |
 
 ## The log

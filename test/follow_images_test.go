@@ -129,7 +129,7 @@ func TestPruningDropsAnErasedTextAndKeepsEveryPromisedCut(t *testing.T) {
 		})
 	}
 	require.True(t, hasText())
-	change(op{"delete": {}})
+	change(op{"delete": {"field": "history"}})
 	// One shard is busy, so images are renewed at different times.
 	require.Eventually(t, func() bool { c.collect(node, "busy"); return !hasText() }, patience, 20*time.Millisecond)
 	stop()

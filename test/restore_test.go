@@ -340,7 +340,7 @@ func TestARestoreBringsBackTheSettingsOfItsCut(t *testing.T) {
 	}
 	set(old, "keep-outcomes", "200h")
 	set(old, "keep-log", "5h")
-	set(old, "erase-within", "300h")
+	set(old, "erase-within", "400h")
 	set(old, "copy-rate", "5MB")
 	f.awaitSaved(old)
 	moment := archive.Describe(f.saved.Load())
@@ -351,7 +351,7 @@ func TestARestoreBringsBackTheSettingsOfItsCut(t *testing.T) {
 	set(fresh, "copy-rate", "7MB")
 	begin(t, nil, "restore", "--from", f.dir, "--at", moment, fresh.addr()).succeeds()
 	got := fresh.whereabouts().Settings
-	require.Equal(t, []time.Duration{200 * time.Hour, 5 * time.Hour, 300 * time.Hour}, []time.Duration{got.KeepOutcomes, got.KeepLog, got.EraseWithin()})
+	require.Equal(t, []time.Duration{200 * time.Hour, 5 * time.Hour, 400 * time.Hour}, []time.Duration{got.KeepOutcomes, got.KeepLog, got.EraseWithin()})
 	require.EqualValues(t, 7e6, got.CopyRate)
 	require.Equal(t, 3, got.Replicas)
 }

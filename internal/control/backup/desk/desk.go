@@ -80,9 +80,10 @@ type job struct {
 }
 
 type worker struct {
-	heard  time.Time
-	holds  []Claim
-	notice json.RawMessage
+	heard    time.Time
+	holds    []Claim
+	notice   json.RawMessage
+	admitted bool
 }
 
 // Serve answers a request that came at a time.
@@ -93,13 +94,14 @@ func (d *Desk) Serve(req *Request, now time.Time) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	for piece, round := range req.Rounds {
-		j.rounds[piece] = max(j.rounds[piece], round)
-	}
+	admitted := j.admit(req)
 	j.moved = j.moved || req.Desk != "" && req.Desk != j.id
 	delete(j.workers, req.Worker)
 
-	answer := Answer{Desk: j.id, Rounds: slices.Clone(j.rounds)}
+	answer := Answer{Desk: j.id}
+	if admitted {
+		answer.Rounds = slices.Clone(j.rounds)
+	}
 	taken, using := map[uint32]bool{}, map[cluster.NodeID]int{}
 	take := func(into *[]Claim, c Claim) {
 		*into, taken[c.Piece] = append(*into, c), true
@@ -117,7 +119,7 @@ func (d *Desk) Serve(req *Request, now time.Time) (Answer, error) {
 	if req.Leaves {
 		return answer, nil
 	}
-	self := &worker{heard: now, notice: req.Notice}
+	self := &worker{heard: now, notice: req.Notice, admitted: admitted}
 	for _, c := range req.Holds {
 		if !taken[c.Piece] {
 			take(&self.holds, c)
@@ -129,7 +131,7 @@ func (d *Desk) Serve(req *Request, now time.Time) (Answer, error) {
 		own[c.Node]++
 	}
 	for _, c := range req.Wants {
-		if len(answer.Granted) >= req.Most || j.moved && now.Sub(j.began) < Lease {
+		if !admitted || len(answer.Granted) >= req.Most || j.moved && now.Sub(j.began) < Lease {
 			break
 		}
 		if !taken[c.Piece] && c.Round == j.rounds[c.Piece] && (c.Node == 0 || using[c.Node] < PerNode && own[c.Node] < share) {
@@ -139,6 +141,26 @@ func (d *Desk) Serve(req *Request, now time.Time) (Answer, error) {
 	}
 	self.holds, j.workers[req.Worker] = append(self.holds, answer.Granted...), self
 	return answer, nil
+}
+
+// admit has a newcomer wait until a worker of the job shows that it is alive. Otherwise a restore would
+// count on the checks of a run that had ended before it began, and the backup may have changed between them.
+func (j *job) admit(req *Request) bool {
+	if w := j.workers[req.Worker]; w == nil || !w.admitted {
+		for _, other := range j.workers {
+			if other.admitted {
+				return false
+			}
+		}
+		clear(j.rounds)
+	}
+	for _, w := range j.workers {
+		w.admitted = true
+	}
+	for piece, round := range req.Rounds {
+		j.rounds[piece] = max(j.rounds[piece], round)
+	}
+	return true
 }
 
 // find also forgets silent workers, and the jobs that have no others.

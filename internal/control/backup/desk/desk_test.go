@@ -24,8 +24,27 @@ func (v *visits) ask(req Request) Answer {
 	return answer
 }
 
+// both returns a desk at which the workers a and b have met.
+func both(t *testing.T) *visits {
+	v := &visits{t: t}
+	for _, name := range []string{"a", "b", "a"} {
+		v.ask(Request{Worker: name})
+	}
+	return v
+}
+
+func TestARunCountsOnNothingFromOneThatDiedBeforeItBegan(t *testing.T) {
+	v, rounds, piece := &visits{t: t}, make([]uint32, 20), []Claim{{Piece: 3}}
+	rounds[3] = 1
+	v.ask(Request{Worker: "dead", Rounds: rounds})
+	v.now = v.now.Add(Lease)
+	require.NotContains(t, v.ask(Request{Worker: "next"}).Rounds, uint32(1))
+	v.now = v.now.Add(1)
+	require.Equal(t, piece, v.ask(Request{Worker: "next", Wants: piece}).Granted)
+}
+
 func TestAPieceIsGivenOutAgainOnlyIfItsWorkerFallsSilent(t *testing.T) {
-	v, piece := &visits{t: t}, []Claim{{Piece: 3}}
+	v, piece := both(t), []Claim{{Piece: 3}}
 	require.Equal(t, piece, v.ask(Request{Worker: "a", Wants: piece}).Granted)
 	for range 3 {
 		v.now = v.now.Add(Lease)
@@ -42,7 +61,7 @@ func TestAPieceIsGivenOutAgainOnlyIfItsWorkerFallsSilent(t *testing.T) {
 }
 
 func TestAPieceThatIsDoneIsNotGivenToOneWhoDidNotKnow(t *testing.T) {
-	v, rounds := &visits{t: t}, make([]uint32, 20)
+	v, rounds := both(t), make([]uint32, 20)
 	rounds[3] = 1
 	v.ask(Request{Worker: "a", Rounds: rounds})
 	require.Empty(t, v.ask(Request{Worker: "b", Wants: []Claim{{Piece: 3}}}).Granted)
@@ -59,12 +78,14 @@ func TestAllWorkersTogetherKeepToANodesPlaces(t *testing.T) {
 		wants = append(wants, Claim{Piece: piece, Node: 1})
 	}
 	require.Len(t, v.ask(Request{Worker: "a", Wants: wants, Most: 5}).Granted, 5)
+	v.ask(Request{Worker: "b"})
+	v.ask(Request{Worker: "a", Holds: wants[:5]})
 	require.Len(t, v.ask(Request{Worker: "b", Wants: wants}).Granted, PerNode-5)
 	require.Len(t, v.ask(Request{Worker: "a", Wants: wants}).Granted, PerNode/2, "the first worker leaves the second its share")
 }
 
 func TestANewDeskFirstHearsWhatWorkersHold(t *testing.T) {
-	v, wants := &visits{t: t}, []Claim{{Piece: 1}, {Piece: 2}}
+	v, wants := both(t), []Claim{{Piece: 1}, {Piece: 2}}
 	answer := v.ask(Request{Worker: "a", Desk: "lost", Wants: wants})
 	require.Empty(t, answer.Granted)
 	v.now = v.now.Add(Lease)
