@@ -93,7 +93,11 @@ func (c *crew) request(ctx context.Context, req desk.Request) ([]desk.Claim, err
 	req.Job, req.Worker, req.Desk, req.Notice = c.job, c.self, c.last.Desk, c.posted
 	req.Holds, req.Rounds = slices.Collect(maps.Values(c.holds)), slices.Clone(c.rounds)
 	c.mu.Unlock()
-	answer, err := c.ask(ctx, &req)
+	// A request that was given up could arrive after the one that takes leave, and keep the next run waiting for a lease.
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(timeout.Barrier, cancel) })()
+	answer, err := c.ask(lasting, &req)
 	if err != nil {
 		return nil, err
 	}
