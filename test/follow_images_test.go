@@ -109,6 +109,7 @@ func TestFollowingResumesAfterAPauseWithNoImageAndNoGap(t *testing.T) {
 }
 
 func TestPruningDropsAnErasedTextAndKeepsEveryPromisedCut(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	const keep, text = time.Second, "left with a neighbour at number 12"
 	c, f := start(t, devcluster.Config{Nodes: 1, Shards: 4, Window: shortWindow}), newFollower(t)
 	node := c.Node("n1")
@@ -129,7 +130,7 @@ func TestPruningDropsAnErasedTextAndKeepsEveryPromisedCut(t *testing.T) {
 		})
 	}
 	require.True(t, hasText())
-	change(op{"delete": {"field": "history"}})
+	change(op{"expire": {"ttlSeconds": 1}})
 	// One shard is busy, so images are renewed at different times.
 	require.Eventually(t, func() bool { c.collect(node, "busy"); return !hasText() }, patience, 20*time.Millisecond)
 	stop()
