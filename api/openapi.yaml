@@ -441,6 +441,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         lineage: {$ref: "#/components/schemas/Lineage"}
         seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
+        fateSuffices: {description: "If the token does not cover the key: answer all the same, but without results.", type: boolean}
         trace: {description: "In a look-up with a lineage: say `NEVER_ARRIVED`, and not `LOST`, if a forced recovery has left no trace of the write in any shard.", type: boolean}
     Answer:
       type: object
@@ -459,6 +460,7 @@ components:
             or of a GET's query. If it is not that of what was sent, the answer counts as silence.
           type: string
           pattern: "^[0-9a-f]{16}$"
+        outOfScope: {description: "With `FORBIDDEN`: the token has the right name and role, but not the prefix or the operation.", type: boolean}
         stuck: {description: "With `UNKNOWN`: the shard has had no owner for seconds. The node may then answer without waiting for one.", type: boolean}
     Outcome:
       type: string

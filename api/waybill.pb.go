@@ -1374,7 +1374,9 @@ type Answer struct {
 	// If it is not that of what was sent, the request was damaged on its way, and the answer counts as silence.
 	Checksum string `protobuf:"bytes,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// With UNKNOWN: the shard has had no owner for seconds. Over HTTP and gRPC the node then answers without waiting for one.
-	Stuck         bool `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck bool `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// With FORBIDDEN: the token has the right name and role, but not the prefix or the operation.
+	OutOfScope    bool `protobuf:"varint,11,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *Answer) GetStuck() bool {
 	return false
 }
 
+func (x *Answer) GetOutOfScope() bool {
+	if x != nil {
+		return x.OutOfScope
+	}
+	return false
+}
+
 // WriteID names a write to cancel or look up. The key finds its shard.
 type WriteID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1490,7 +1499,10 @@ type WriteID struct {
 	Seal uint32 `protobuf:"varint,5,opt,name=seal,proto3" json:"seal,omitempty"`
 	// In a look-up with a lineage: if a forced recovery has left no trace of the write in any shard, say NEVER_ARRIVED and not LOST.
 	// It is for a client that has had no answer to the write, and would issue it again. It gets RESTORING until all shards have been asked.
-	Trace         bool `protobuf:"varint,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace bool `protobuf:"varint,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	// If the token does not cover the key, answer all the same, but without results. So a write that
+	// was refused as out of scope can be settled, though an earlier copy may have had a wider token.
+	FateSuffices  bool `protobuf:"varint,7,opt,name=fate_suffices,json=fateSuffices,proto3" json:"fate_suffices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1563,6 +1575,13 @@ func (x *WriteID) GetSeal() uint32 {
 func (x *WriteID) GetTrace() bool {
 	if x != nil {
 		return x.Trace
+	}
+	return false
+}
+
+func (x *WriteID) GetFateSuffices() bool {
+	if x != nil {
+		return x.FateSuffices
 	}
 	return false
 }
@@ -4209,7 +4228,7 @@ const file_waybill_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
 	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
 	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
-	"\x06result\"\xd0\x02\n" +
+	"\x06result\"\xf2\x02\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -4221,14 +4240,17 @@ const file_waybill_proto_rawDesc = "" +
 	"\boriginal\x18\b \x01(\v2\x12.waybill.v1.AnswerR\boriginal\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\tR\bchecksum\x12\x14\n" +
 	"\x05stuck\x18\n" +
-	" \x01(\bR\x05stuck\"\x89\x01\n" +
+	" \x01(\bR\x05stuck\x12 \n" +
+	"\fout_of_scope\x18\v \x01(\bR\n" +
+	"outOfScope\"\xae\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\alineage\x18\x04 \x01(\tR\alineage\x12\x12\n" +
 	"\x04seal\x18\x05 \x01(\rR\x04seal\x12\x14\n" +
-	"\x05trace\x18\x06 \x01(\bR\x05trace\"H\n" +
+	"\x05trace\x18\x06 \x01(\bR\x05trace\x12#\n" +
+	"\rfate_suffices\x18\a \x01(\bR\ffateSuffices\"H\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +

@@ -455,6 +455,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Original = m.Original.CloneVT()
 	r.Checksum = m.Checksum
 	r.Stuck = m.Stuck
+	r.OutOfScope = m.OutOfScope
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -484,6 +485,7 @@ func (m *WriteID) CloneVT() *WriteID {
 	r.Lineage = m.Lineage
 	r.Seal = m.Seal
 	r.Trace = m.Trace
+	r.FateSuffices = m.FateSuffices
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2171,6 +2173,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if this.Stuck != that.Stuck {
 		return false
 	}
+	if this.OutOfScope != that.OutOfScope {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2203,6 +2208,9 @@ func (this *WriteID) EqualVT(that *WriteID) bool {
 		return false
 	}
 	if this.Trace != that.Trace {
+		return false
+	}
+	if this.FateSuffices != that.FateSuffices {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4840,6 +4848,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutOfScope {
+		i--
+		if m.OutOfScope {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Stuck {
 		i--
 		if m.Stuck {
@@ -4945,6 +4963,16 @@ func (m *WriteID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FateSuffices {
+		i--
+		if m.FateSuffices {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Trace {
 		i--
@@ -8013,6 +8041,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Stuck {
 		n += 2
 	}
+	if m.OutOfScope {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8042,6 +8073,9 @@ func (m *WriteID) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seal))
 	}
 	if m.Trace {
+		n += 2
+	}
+	if m.FateSuffices {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11490,6 +11524,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stuck = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutOfScope", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutOfScope = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11695,6 +11749,26 @@ func (m *WriteID) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trace = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FateSuffices", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FateSuffices = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -133,6 +133,6 @@ func answerOf(a *machine.Answer) *api.Answer {
 func machineAnswer(a *api.Answer) machine.Answer {
 	return machine.Answer{
 		Outcome: a.GetOutcome().String(), Cause: a.GetCause().String(), Reason: a.GetReason(),
-		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), Detail: a.GetResults(),
+		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(), Detail: a.GetResults(),
 	}
 }

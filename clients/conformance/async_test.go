@@ -22,6 +22,7 @@ var asyncCases = []testCase{
 	{"async-closed", time.Hour, asyncClosed},
 	{"async-killed", time.Hour, asyncKilled},
 	{"async-bounded", time.Hour, asyncBounded},
+	{"async-narrow-token", time.Hour, asyncNarrowToken},
 	{"async-token-lapses", time.Hour, asyncTokenLapses},
 }
 

@@ -26,11 +26,14 @@ func newTokenIssueCommand() *cobra.Command {
 		Short: "Print a new token. This needs the keys, and a node only with --replace",
 		Long: "Issue prints a token. With the role write or admin, it may write, cancel and look up as the\n" +
 			"client NAME and as any client that begins with NAME and a slash, and as no other but its former names.\n" +
-			"An admin may also look up the writes of any client.",
-		Args: exactArgs(1),
+			"An admin may also look up the writes of any client. Give devices --prefix and --ops.",
+		Example: "  waybill token issue scanner-17 --role write --prefix parcel/ --prefix van/17/ --ops add,append,move",
+		Args:    exactArgs(1),
 	}
 	flags := cmd.Flags()
 	roleName := flags.String("role", "", "read, write or admin; each allows what the one before does")
+	prefixes := flags.StringArray("prefix", nil, "limit the token to the keys that begin with this `text`; may be repeated")
+	opNames := flags.StringSlice("ops", nil, "limit its writes and follow-ups to these `operations`, such as add,append,move")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
 	formerly := flags.StringArray("formerly", nil, "a `name` that the holder once had, and may still write as, so that its outbox can send what it queued then; may be repeated")
@@ -44,12 +47,16 @@ func newTokenIssueCommand() *cobra.Command {
 		if err != nil {
 			return usageError(cmd, err)
 		}
+		ops, err := token.ParseOps(*opNames)
+		if err != nil {
+			return usageError(cmd, err)
+		}
 		key, err := pki.ReadTokenKey(*dir)
 		if err != nil {
 			return fmt.Errorf("%w\n`waybill certs` makes the keys, and --keys says where they are", err)
 		}
 		now := time.Now()
-		claims := token.Claims{Name: args[0], Role: role, Issued: now, Clients: *clients, Formerly: *formerly}
+		claims := token.Claims{Name: args[0], Role: role, Scope: token.Scope{Prefixes: *prefixes, Ops: ops}, Issued: now, Clients: *clients, Formerly: *formerly}
 		if *replace {
 			claims.Follows, err = afterRevocations(cmd.Context(), *addr, *dir, key, claims.Name)
 		} else {

@@ -19,7 +19,7 @@ def plain(value):
 
 
 def reply_of(fields):
-    answers = [Answer(**answer) for answer in fields.pop("answers", [])]
+    answers = [Answer(out_of_scope=answer.pop("outOfScope", False), **answer) for answer in fields.pop("answers", [])]
     refusal = Answer(**fields.pop("refusal")) if "refusal" in fields else None
     return Reply(answers=answers, refusal=refusal, stuck_shards=fields.pop("stuckShards", []), **fields)
 

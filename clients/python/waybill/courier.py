@@ -70,7 +70,10 @@ def reply_of(call: Call, response: Response) -> Reply | None:
 
 def _answer_of(body: dict[str, Any]) -> Answer:
     get = body.get
-    return Answer(body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False), get("checksum", ""), get("results"))
+    return Answer(
+        body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False),
+        get("checksum", ""), get("results"), get("outOfScope", False),
+    )
 
 
 def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:
@@ -83,7 +86,7 @@ def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:
         case "claim":
             claim = content(record, [move("last", call.source, call.target), append("claims", call.event)], [])
             return "/v1/write", with_id(call.client, call.seq, call.lineage, claim.json)
-    texts = (write.json if call.kind == "send" else key_alone(write.key, trace=call.kind == "look") for write in writes)
+    texts = (write.json if call.kind == "send" else key_alone(write.key, trace=call.kind == "look", fate_suffices=True) for write in writes)
     items = ",".join(with_id(item.client, item.seq, item.lineage, text, item.after) for item, text in zip(call.items, texts))
     if call.kind == "cancel":
         return "/v1/cancel", items

@@ -83,8 +83,8 @@ def stored_content(write: dict[str, Any]) -> Content:
     return Content(write["key"], data.decode(), len(data), len(write["ops"]))
 
 
-def key_alone(key: str, trace: bool = False) -> str:
-    return json.dumps({"key": key, "trace": True} if trace else {"key": key})
+def key_alone(key: str, trace: bool = False, fate_suffices: bool = False) -> str:
+    return json.dumps({"key": key} | ({"trace": True} if trace else {}) | ({"fateSuffices": True} if fate_suffices else {}))
 
 
 def with_id(client: str, seq: int, lineage: str, write: str, after: int = 0) -> str:

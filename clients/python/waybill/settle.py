@@ -26,12 +26,12 @@ def send(transport: Transport, id: WriteID, write: str, patience: Patience) -> O
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
     # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-    cancelled = cancel(transport, id, patience)
+    cancelled = cancel(transport, id, patience, fate_suffices=True)
     return outcome if isinstance(cancelled, NotApplied) and cancelled.cause != "CONDITION_FAILED" else cancelled
 
 
-def cancel(transport: Transport, id: WriteID, patience: Patience) -> Outcome:
-    outcome = _post(transport, "/v1/cancel", id, key_alone(id.key), patience)
+def cancel(transport: Transport, id: WriteID, patience: Patience, fate_suffices: bool = False) -> Outcome:
+    outcome = _post(transport, "/v1/cancel", id, key_alone(id.key, fate_suffices=fate_suffices), patience)
     if isinstance(outcome, Invalid):  # That says nothing of the write.
         raise Unavailable(outcome.cause, outcome.reason)
     return outcome

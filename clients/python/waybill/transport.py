@@ -83,6 +83,8 @@ class Transport:
                     raise
                 renewed = True
                 continue
+            if last.body.get("outOfScope"):
+                return last
             if last.cause == "FORBIDDEN" and last.shard is not None:
                 break  # The node has taken the token, and it is for another name.
             if last.cause in ("UNAUTHENTICATED", "FORBIDDEN"):  # Its time is not taken, as no id should be made.

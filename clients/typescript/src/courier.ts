@@ -23,9 +23,9 @@ export function requestOf(call: Call, writes: readonly Content[]): [path: string
     case "claim":
       return ["/v1/write", { ...idOf(call), key: recordOf(call.stream), ops: [move("last", call.from, call.to), append("claims", call.event)] }];
     case "cancel":
-      return ["/v1/cancel", { ...idOf(call.items[0]), key: writes[0].key }];
+      return ["/v1/cancel", { ...idOf(call.items[0]), key: writes[0].key, fateSuffices: true }];
     case "look":
-      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), { key: writes[i].key, trace: true })) }];
+      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), { key: writes[i].key, trace: true, fateSuffices: true })) }];
     case "send":
       return ["/v1/writes", { writes: call.items.map((item, i) => Object.assign(idOf(item), writes[i])) }];
   }
@@ -53,6 +53,6 @@ export function replyOf(call: Call, { status, body, checksum }: Response): Reply
   }
 }
 
-function answerOf({ outcome, cause, reason, position, stuck, checksum, results }: Body): Answer {
-  return { outcome, cause, reason, position: Number(position ?? 0), stuck, checksum, results };
+function answerOf({ outcome, cause, reason, position, stuck, outOfScope, checksum, results }: Body): Answer {
+  return { outcome, cause, reason, position: Number(position ?? 0), stuck, outOfScope, checksum, results };
 }

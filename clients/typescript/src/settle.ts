@@ -29,12 +29,12 @@ export async function send(transport: Transport, id: WriteID, write: Content, pa
     return answer;
   }
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-  const cancelled = await cancel(transport, id, patience);
+  const cancelled = await cancel(transport, id, patience, true);
   return cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED" ? cancelled : answer;
 }
 
-export async function cancel(transport: Transport, id: WriteID, patience: Patience): Promise<Outcome> {
-  const answer = await post(transport, "/v1/cancel", id, {}, patience);
+export async function cancel(transport: Transport, id: WriteID, patience: Patience, fateSuffices?: true): Promise<Outcome> {
+  const answer = await post(transport, "/v1/cancel", id, { fateSuffices }, patience);
   if (answer.outcome === "INVALID") { // That says nothing of the write.
     throw new Unavailable(answer.cause, answer.reason);
   }
@@ -49,7 +49,7 @@ export async function lookUp(transport: Transport, { client, seq, key, lineage }
   return found;
 }
 
-async function post(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Outcome> {
+async function post(transport: Transport, path: string, id: WriteID, write: Content | { fateSuffices?: true }, patience: Patience): Promise<Outcome> {
   let { body } = await ask(transport, path, id, write, patience);
   if (body.outcome === "EXPIRED" && !body.original) {
     ({ body } = await lookUp(transport, id, patience));
@@ -64,7 +64,7 @@ async function post(transport: Transport, path: string, id: WriteID, write: Part
  * After an outage of all nodes, an old id may get RESTORING for minutes, though a look-up knows its outcome.
  * One more copy follows the look-up: if it was the shard that did not serve, only a copy can be told ID_REUSED.
  */
-async function ask(transport: Transport, path: string, id: WriteID, write: Partial<Content>, patience: Patience): Promise<Response> {
+async function ask(transport: Transport, path: string, id: WriteID, write: Content | { fateSuffices?: true }, patience: Patience): Promise<Response> {
   let found: Response | undefined;
   let tooOld = false;
   const givesUp = async (last: Response) => {

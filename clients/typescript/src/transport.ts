@@ -158,6 +158,9 @@ export class Transport {
         renewed = true;
         continue;
       }
+      if (last.body.outOfScope) {
+        return last;
+      }
       if (cause === "FORBIDDEN" && last.shard !== undefined) {
         break; // The node has taken the token, and it is for another name.
       }

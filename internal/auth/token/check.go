@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -27,12 +26,6 @@ type Revocations interface {
 	// Known is false until the node has asked what it missed while it was away.
 	Known() bool
 	Revoked(Claims) bool
-}
-
-// Grant is a token whose signature was good.
-type Grant struct {
-	Claims
-	signer ed25519.PublicKey
 }
 
 // Check returns a token's grant, or the refusal.
@@ -130,46 +123,4 @@ func readOr(clock func() uint64, otherwise time.Time) time.Time {
 func unauthenticated(format string, args ...any) *api.Answer {
 	return api.Refusal(api.Cause_UNAUTHENTICATED, fmt.Sprintf(format, args...)+
 		". If this request was a retry, an earlier copy may have applied: send the same id with a good token")
-}
-
-// Needs returns the refusal if the grant's role is less than role.
-func (g *Grant) Needs(role Role) *api.Answer {
-	if g.Role >= role {
-		return nil
-	}
-	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this needs the role %v, and the token has the role %v", role, g.Role))
-}
-
-// Forbids returns the refusal if the grant does not allow a request. An admin may look up
-// any id, to settle a dispute. No role may write or cancel under another name.
-func (g *Grant) Forbids(request *api.Request) *api.Answer {
-	var client string
-	switch body := request.Request.(type) {
-	case *api.Request_Write:
-		client = body.Write.GetClient()
-	case *api.Request_Cancel:
-		client = body.Cancel.GetClient()
-	case *api.Request_Outcome:
-		if g.Role == Admin {
-			return nil
-		}
-		client = body.Outcome.GetClient()
-	case *api.Request_Record, *api.Request_History, *api.Request_Route, *api.Request_Map, *api.Request_Ping:
-		return nil
-	default:
-		return api.Refusal(api.Cause_FORBIDDEN, "no role allows this kind of request")
-	}
-	return g.ForbidsClient(client)
-}
-
-// ForbidsClient returns the refusal if the holder may not write under a client's name.
-func (g *Grant) ForbidsClient(client string) *api.Answer {
-	if refusal := g.Needs(Write); refusal != nil {
-		return refusal
-	}
-	if name, _, _ := strings.Cut(client, "/"); name != g.Name && !slices.Contains(g.Formerly, name) {
-		return api.Refusal(api.Cause_FORBIDDEN,
-			fmt.Sprintf("the token is for the clients %q and %q, not for %.128q", g.Name, g.Name+"/...", client))
-	}
-	return nil
 }

@@ -2,7 +2,7 @@
 //
 // A token is a JWT signed with Ed25519, so a node can check one and can't make
 // one. Checking the signature gives a Grant, once for each connection. What is
-// left for each request is to compare a role and a name.
+// left for each request is to compare a role and a name, and for a narrow token its keys and operations.
 package token
 
 import (
@@ -30,6 +30,8 @@ const (
 	maxNameSize = 64
 	maxFormer   = 8
 	audience    = "waybill"
+	// narrowAudience has a program that knows no scopes refuse the token, which it would otherwise take for a wide one.
+	narrowAudience = "waybill-narrow"
 )
 
 // Role says what a token allows. Each allows all that the one before it does.
@@ -56,8 +58,9 @@ func ParseRole(name string) (Role, error) {
 // Claims are what a token says. Its times are kept to the second.
 type Claims struct {
 	// Name has no slash, so no id falls under two names.
-	Name            string
-	Role            Role
+	Name string
+	Role Role
+	Scope
 	Issued, Expires time.Time
 	// Clients is how many clients share the name, as behind a gateway. A node's
 	// limits on one client are multiplied by it. Zero means one.
@@ -75,6 +78,8 @@ type Claims struct {
 type payload struct {
 	jwt.RegisteredClaims
 	Role     string           `json:"role"`
+	Prefixes []string         `json:"prefixes,omitempty"`
+	Ops      []string         `json:"ops,omitempty"`
 	Clients  int              `json:"clients,omitempty"`
 	Formerly []string         `json:"formerly,omitempty"`
 	Follows  *jwt.NumericDate `json:"follows,omitempty"`
@@ -106,7 +111,7 @@ func (c Claims) check() error {
 			return err
 		}
 	}
-	return CheckName(c.Name)
+	return cmp.Or(CheckName(c.Name), c.Scope.check(c.Role))
 }
 
 // Issue signs claims.
@@ -124,6 +129,11 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 		Role:     c.Role.String(),
 		Clients:  c.Clients,
 		Formerly: c.Formerly,
+		Prefixes: c.Prefixes,
+		Ops:      c.Ops.names(),
+	}
+	if c.IsNarrow() {
+		p.Audience = jwt.ClaimStrings{narrowAudience}
 	}
 	if !c.Follows.IsZero() {
 		p.Follows = jwt.NewNumericDate(c.Follows)
@@ -135,7 +145,8 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 }
 
 func (p *payload) claims() (Claims, error) {
-	if p.IssuedAt == nil || p.ExpiresAt == nil || p.NotBefore != nil || !slices.Contains(p.Audience, audience) {
+	meant := slices.Contains(p.Audience, audience) || slices.Contains(p.Audience, narrowAudience) && (p.Prefixes != nil || p.Ops != nil)
+	if p.IssuedAt == nil || p.ExpiresAt == nil || p.NotBefore != nil || !meant {
 		return Claims{}, fmt.Errorf(`a token must have "iat", "exp" and the "aud" %q, and no "nbf"`, audience)
 	}
 	role, err := ParseRole(p.Role)
@@ -143,6 +154,10 @@ func (p *payload) claims() (Claims, error) {
 		return Claims{}, err
 	}
 	c := Claims{Name: p.Subject, Role: role, Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Clients: cmp.Or(p.Clients, 1), Formerly: p.Formerly}
+	c.Prefixes = p.Prefixes
+	if c.Ops, err = ParseOps(p.Ops); err != nil {
+		return Claims{}, err
+	}
 	if p.Follows != nil {
 		c.Follows = p.Follows.Time
 	}

@@ -191,14 +191,6 @@ func TestAFormerNameCoversItsIDsToo(t *testing.T) {
 	require.ErrorContains(t, err, "without a slash")
 }
 
-// BenchmarkForbids is what a token costs each write on a stream.
-func BenchmarkForbids(b *testing.B) {
-	grant, write := Grant{Claims: Claims{Name: "scanner-17", Role: Write}}, requestsOf("scanner-17/2U55RO2SHRYW")[0]
-	for b.Loop() {
-		grant.Forbids(write)
-	}
-}
-
 // BenchmarkVerify is what a token costs each connection, and would with other algorithms.
 func BenchmarkVerify(b *testing.B) {
 	p256, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

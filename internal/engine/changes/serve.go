@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -215,7 +216,10 @@ func (s *serving) claim(r *run, start int) {
 	}
 }
 
-var errFull = errors.New("the reply is full")
+var (
+	errFull       = errors.New("the reply is full")
+	errPastPrefix = errors.New("no later key has the prefix")
+)
 
 // copyPiece adds a shard's next records to its run, if it can bring that exactly up to them.
 func (s *serving) copyPiece(i int, records *Records) error {
@@ -235,8 +239,14 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		return nil
 	}
 	start, after := len(s.out.buf), []byte(r.after)
-	err := records.Scan(r.after, func(key, head []byte) error {
-		if !s.hasRoom() {
+	err := records.Scan(max(r.after, justBefore(s.prefix)), func(key, head []byte) error {
+		// The cursor shows the last key, and its holder may be allowed none outside the prefix.
+		switch {
+		case string(key) < s.prefix:
+			return nil
+		case !bytes.HasPrefix(key, s.out.prefix):
+			return errPastPrefix
+		case !s.hasRoom():
 			return errFull
 		}
 		if s.out.wants(key) {
@@ -252,5 +262,17 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		return nil
 	}
 	r.mode, r.after = exact, ""
+	if errors.Is(err, errPastPrefix) {
+		return nil
+	}
 	return err
+}
+
+// justBefore returns a key below prefix, with no client's key between the two: no text has the byte 0xff.
+func justBefore(prefix string) string {
+	last := len(prefix) - 1
+	if last < 0 || prefix[last] == 0 {
+		return prefix[:max(last, 0)]
+	}
+	return prefix[:last] + string([]byte{prefix[last] - 1, 0xff})
 }

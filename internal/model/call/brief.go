@@ -130,7 +130,12 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 	b.Fingerprint = fingerprint(b.text[b.keyAt:])
 }
 
-func appendFollowUpKey(text, key []byte) []byte { return codec.AppendBytes(append(text, '>'), key) }
+// followUpMark is no operation's kind.
+const followUpMark = '>'
+
+func appendFollowUpKey(text, key []byte) []byte {
+	return codec.AppendBytes(append(text, followUpMark), key)
+}
 
 func fingerprint(content []byte) uint64 { return max(xxhash.Sum64(content), AnyFingerprint+1) }
 
@@ -148,6 +153,21 @@ func (b *Brief) Key() []byte {
 
 // Ops returns a write's operations, as package operation packs them.
 func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
+
+// Walk visits the kinds of a write's operations, and then each follow-up's key and kinds.
+func (b *Brief) Walk(followUp func(key []byte), visit func(operation.Kind)) {
+	var op operation.Op
+	text := b.text[b.opsAt:]
+	for r := codec.NewReader(text); r.Len() > 0; {
+		if text[len(text)-r.Len()] == followUpMark {
+			r.Uint()
+			followUp(r.Bytes())
+		} else {
+			op.Read(&r)
+			visit(op.Kind)
+		}
+	}
+}
 
 // PrefetchShard asks the processor for what Shard reads.
 func (c *Call) PrefetchShard() {

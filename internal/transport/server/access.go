@@ -10,9 +10,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/sleep"
-	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 )
@@ -164,48 +162,8 @@ func (s *Server) authenticate(p *pass, header string) *api.Answer {
 	return nil
 }
 
-// forAdmins lets only the role admin through to next.
-func (s *Server) forAdmins(next http.Handler) http.Handler {
-	if s.tokens == nil {
-		return next
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusal := passOf(r).grant.Needs(token.Admin); refusal != nil {
-			s.turnAway(w, refusal)
-		} else {
-			next.ServeHTTP(w, r)
-		}
-	})
-}
-
 func (s *Server) turnAway(w http.ResponseWriter, refusal *api.Answer) {
 	writeResponse(w, s.conclude(kindOther, s.stamp(refusal.Response())))
-}
-
-// forbidsKind returns the refusal if the client may make no request of a kind, which then need not be read.
-func (p *pass) forbidsKind(k kind) *api.Answer {
-	if p.grant == nil || k == kindRead {
-		return nil
-	}
-	return p.grant.Needs(token.Write)
-}
-
-// forbids returns the refusal if the client may not make a request.
-func (p *pass) forbids(request *api.Request) *api.Answer {
-	if p.grant == nil {
-		return nil
-	}
-	return p.grant.Forbids(request)
-}
-
-// mayWriteAs lets an outbox learn that its token is good before it makes ids. It is false of no client.
-func (p *pass) mayWriteAs(client string) bool {
-	return client != "" && (p.grant == nil || p.grant.ForbidsClient(client) == nil)
-}
-
-// allows is the opposite of forbids, for a plain request.
-func (p *pass) allows(b *call.Brief) bool {
-	return p.grant == nil || b.Kind == call.Read || p.grant.ForbidsClient(codec.ViewString(b.Client())) == nil
 }
 
 // watchLapse ends a stream whose token has expired or been revoked, or that was sent away. The

@@ -138,7 +138,7 @@ func (b *batch) add(request *api.Request, size int) {
 		return
 	}
 	c := spareBatchCalls.Get().(*batchCall)
-	c.call.Reset(request, c)
+	c.call.Reset(request, b.pass.replier(request, c))
 	b.addValid(c)
 }
 

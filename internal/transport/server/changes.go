@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
@@ -24,11 +24,11 @@ type renderChanges = func(page *api.ChangePage, changes [][]byte) []byte
 const maxChangesRequest = 1 << 20
 
 // forbidsChanges is the one place that decides who may follow which keys.
-func (p *pass) forbidsChanges(*api.ChangesRequest) *api.Answer {
+func (p *pass) forbidsChanges(request *api.ChangesRequest) *api.Answer {
 	if p.grant == nil {
 		return nil
 	}
-	return p.grant.Needs(token.Read)
+	return cmp.Or(p.grant.ForbidsPrefix(request.Prefix), p.grant.ForbidsConsumer(request.Name))
 }
 
 // changePage returns the rendered page, or else the response that refuses the request.

@@ -170,7 +170,7 @@ type httpCall struct {
 // newCall returns a call that is counted as open. Replies must have room for it.
 func (d *door) newCall(p *pass, request *api.Request, replies chan<- *httpCall) *httpCall {
 	c := &httpCall{door: d, account: p.account, replies: replies}
-	c.call.Reset(request, c)
+	c.call.Reset(request, p.replier(request, c))
 	c.call.Sender = p.sender()
 	c.call.Prepare()
 	d.countOpen(c.account, &c.call, 1)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/transport/console"
@@ -51,11 +52,11 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.HandleFunc("GET "+openAPIPath, serveOpenAPI)
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET /livez", serveLive)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.Handle("GET /metrics", s.forRole(token.Read, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})))
 	mux.Handle("GET /{$}", console.Handler())
 	if extra != nil {
-		mux.Handle("/v1/admin/", s.forAdmins(extra))
-		mux.Handle("/debug/", s.forAdmins(extra))
+		mux.Handle("/v1/admin/", s.forRole(token.Admin, extra))
+		mux.Handle("/debug/", s.forRole(token.Admin, extra))
 	}
 	return mux
 }

@@ -59,6 +59,7 @@ func (v *visit) records(decode func([]byte, *api.RecordsRequest) error) (*api.Re
 		all.Records = append(all.Records, &api.KeyedRecord{Key: key})
 		g.records = append(g.records, gathered{KeyedRecord: all.Records[i]})
 	}
+	g.refuseForbidden()
 	if g.run(); g.refusal != nil {
 		return nil, v.refuse(g.refusal)
 	}
@@ -66,6 +67,16 @@ func (v *visit) records(decode func([]byte, *api.RecordsRequest) error) (*api.Re
 		v.metrics.count(kindRead, r.Refusal.GetOutcome(), r.Refusal.GetCause())
 	}
 	return all, nil
+}
+
+// refuseForbidden comes before any read, as one refusal may be the whole request's.
+func (g *gathering) refuseForbidden() {
+	for i := 0; i < len(g.records) && g.pass.grant != nil && g.refusal == nil; i++ {
+		if refusal := g.pass.grant.ForbidsKey(g.records[i].Key); refusal != nil {
+			g.pass.account.pay(1)
+			g.refuseOne(i, refusal)
+		}
+	}
 }
 
 func (g *gathering) run() {

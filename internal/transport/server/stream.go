@@ -155,7 +155,7 @@ func (st *stream) decode(c *streamCall, message []byte) bool {
 	case *api.Request_Map:
 		st.sendMap(request, body.Map)
 	default:
-		c.call.Reset(request, c)
+		c.call.Reset(request, st.pass.replier(request, c))
 		return true
 	}
 	return false

@@ -41,7 +41,7 @@ func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
 // take reports whether an item's answer has brought its write a step on.
 func (m *Machine) take(f *flight, i int, a *Answer) bool {
 	e := f.entries[i]
-	if a.Cause == "UNAUTHENTICATED" || a.Cause == "FORBIDDEN" {
+	if a.Cause == "UNAUTHENTICATED" || a.Cause == "FORBIDDEN" && !(a.OutOfScope && f.kind == Send) {
 		return false
 	}
 	if !e.hasID() {
@@ -55,7 +55,8 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		e.expired = true
 	case a.Outcome == "INVALID" && f.kind == Send && a.Cause != "ID_REUSED":
 		e.invalid = a // That speaks of one copy. A node of another version may have taken an earlier one.
-	case e.invalid != nil && (a.Cause == "CANCELLED" || a.Cause == "NEVER_ARRIVED" || a.Outcome == "INVALID"):
+	case e.invalid != nil && (a.Cause == "CANCELLED" || a.Cause == "NEVER_ARRIVED" && !e.invalid.OutOfScope || a.Outcome == "INVALID"):
+		// A dead id does not end a write that is out of scope. A copy of the file may have given it another, under a wider token.
 		e.answer = e.invalid
 	case a.Cause == "NEVER_ARRIVED" && m.justExpired(e):
 		e.expired = true

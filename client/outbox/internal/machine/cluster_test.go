@@ -14,6 +14,8 @@ type scan struct {
 	// Nodes refuse one that is malformed, and a gateway swallows one that is poison. One that fails has a condition that does not hold.
 	malformed, poison, fails bool
 	followedUp               bool
+	// outOfScope is set while the token does not cover it.
+	outOfScope bool
 	// earlier has those that were unsettled in its file when it was put.
 	earlier []*scan
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
@@ -149,6 +151,9 @@ func (c *cluster) decide(s *shard, id Item) (a Answer, fresh bool) {
 }
 
 func (c *cluster) write(id Item, w *scan) Answer {
+	if w.outOfScope {
+		return Answer{Outcome: "INVALID", Cause: "FORBIDDEN", OutOfScope: true}
+	}
 	if w.malformed {
 		return refusal(api.Cause_MALFORMED)
 	}

@@ -19,6 +19,9 @@
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
 //
+// A write waits for a token with its name and role. But one that is out of its token's scope would wait for ever, so it is cancelled as any
+// invalid one is. The cancel tells whether a copy has applied under a wider token.
+//
 // Nothing is saved before a claim or a cancel, so a crash needs no step of its own.
 //
 // A shard's unanswered ids share a stream and a lineage, and lie within half the grace. So they expire together, and are

@@ -47,12 +47,13 @@ type Save struct {
 
 // Answer is a node's answer, with the names that JSON gives to outcomes and causes.
 type Answer struct {
-	Outcome  string `json:"outcome"`
-	Cause    string `json:"cause,omitempty"`
-	Reason   string `json:"reason,omitempty"`
-	Position int64  `json:"position,omitempty"`
-	Stuck    bool   `json:"stuck,omitempty"`
-	Checksum string `json:"checksum,omitempty"`
+	Outcome    string `json:"outcome"`
+	Cause      string `json:"cause,omitempty"`
+	Reason     string `json:"reason,omitempty"`
+	Position   int64  `json:"position,omitempty"`
+	Stuck      bool   `json:"stuck,omitempty"`
+	OutOfScope bool   `json:"outOfScope,omitempty"`
+	Checksum   string `json:"checksum,omitempty"`
 	// Detail is the driver's. It comes back in the result.
 	Detail any `json:"-"`
 }

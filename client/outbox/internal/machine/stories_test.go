@@ -306,6 +306,33 @@ var stories = []story{
 		d.rows[1].scan.malformed = true
 		d.open()
 	}, "APPLIED"},
+	{"out-of-scope", "The token has become narrower. One write that it does not cover has applied, and another has not. Neither holds up the next.", func(w *world, d *device) {
+		withIDs(d, here, here, here)
+		w.write((&entry{Write: d.rows[1].Write}).item(0), d.rows[1].scan)
+		d.rows[1].scan.outOfScope, d.rows[2].scan.outOfScope = true, true
+		d.open()
+	}, "APPLIED FORBIDDEN APPLIED"},
+	{"out-of-scope-cancel", "A cancel that is refused as out of scope says nothing of its write.", func(w *world, d *device) {
+		withIDs(d, here)
+		w.write((&entry{Write: d.rows[1].Write}).item(0), d.rows[1].scan)
+		d.rows[1].scan.outOfScope = true
+		w.intercept = func(call Call) (*Reply, bool) {
+			refusal := Answer{Outcome: "INVALID", Cause: "FORBIDDEN", OutOfScope: true, Checksum: "sent"}
+			return &Reply{Checksum: "sent", Answers: []Answer{refusal}}, call.Kind == Cancel && w.calls[Cancel] < 3
+		}
+		d.open()
+	}, "APPLIED"},
+	{"out-of-scope-dead-id", "An id is dead when its write is refused as out of scope. Only a claim can show that no copy of the file has given it another.", func(w *world, d *device) {
+		withIDs(d, here)
+		d.rows[1].scan.outOfScope = true
+		w.intercept = func(call Call) (*Reply, bool) {
+			return &Reply{Answers: []Answer{refusal(api.Cause_NEVER_ARRIVED)}}, call.Kind == Cancel && w.calls[Cancel] < 2
+		}
+		claims := w.calls[Claim]
+		d.open()
+		w.drain(minute)
+		w.expect(Claim, claims+1)
+	}, "FORBIDDEN"},
 	{"ids-expire-together", "A put gets no id beside one that is over half the grace old, of another lineage, or behind a write that has none.", func(w *world, d *device) {
 		w.window = minute
 		d.scan(there)

@@ -334,7 +334,7 @@ func (w *world) check() {
 			// A restore drops refusals, and a copy of the file then sends the write again.
 			refused := result.Outcome == "NOT_APPLIED" || result.Outcome == "INVALID"
 			if result.Outcome == "APPLIED" && !s.everApplied || refused && applied[s] && !s.mayDouble && (!rewound || len(w.devices) == 1) ||
-				result.Outcome == "INVALID" && !s.malformed || result.Cause == "CANCELLED" && !s.cancelled && !s.malformed {
+				result.Outcome == "INVALID" && !s.malformed && !s.outOfScope || result.Cause == "CANCELLED" && !s.cancelled && !s.malformed {
 				w.t.Fatalf("%s ended as %+v", s.name, *result)
 			}
 		}

@@ -48,7 +48,7 @@ def items_answered(m: State, flight: Flight, answers: list[Answer | None]) -> No
 def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
     """Returns whether an item's answer has brought its write a step on."""
     e, kind, outcome, cause = flight.entries[i], flight.call.kind, answer.outcome, answer.cause
-    if cause in ("UNAUTHENTICATED", "FORBIDDEN"):
+    if cause in ("UNAUTHENTICATED", "FORBIDDEN") and not (answer.out_of_scope and kind == "send"):
         return False
     if not e.has_id():
         return search_answered(m, flight.lanes[i], flight.call.items[i].seq, answer)
@@ -58,7 +58,7 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
         e.expired = True
     elif outcome == "INVALID" and kind == "send" and cause != "ID_REUSED":
         e.invalid = answer  # That speaks of one copy. A node of another version may have taken an earlier one.
-    elif e.invalid and (cause in ("CANCELLED", "NEVER_ARRIVED") or outcome == "INVALID"):
+    elif e.invalid and (cause == "CANCELLED" or cause == "NEVER_ARRIVED" and not e.invalid.out_of_scope or outcome == "INVALID"):
         e.answer = e.invalid
     elif cause == "NEVER_ARRIVED" and _just_expired(m, e):
         e.expired = True

@@ -17,6 +17,7 @@ class Answer:
     checksum: str = ""
     # The driver's. It comes back in the result.
     detail: Any = None
+    out_of_scope: bool = False
 
     def is_decision(self) -> bool:
         """Whether it is a write's result, whatever else is known."""

@@ -34,7 +34,8 @@ export function itemsAnswered(m: Machine, f: Flight, items: Item[], answers: (An
     const [l, a] = [f.lanes[i], answers[i]];
     const first = l !== f.lanes[i - 1];
     failed &&= !first;
-    if (a && !isTokenCause(a) && (e.hasID() ? take(m, f, e, a) : searchAnswered(m, l, items[i].seq, a))) {
+    const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
+    if (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(m, l, items[i].seq, a))) {
       answered += e.weight;
       if (first) {
         l.recover();
@@ -63,7 +64,7 @@ function take(m: Machine, f: Flight, e: Entry, a: Answer): boolean {
     e.expired = true;
   } else if (a.outcome === "INVALID" && f.call.kind === "send" && a.cause !== "ID_REUSED") {
     e.invalid = a; // That speaks of one copy. A node of another version may have taken an earlier one.
-  } else if (e.invalid && (a.cause === "CANCELLED" || a.cause === "NEVER_ARRIVED" || a.outcome === "INVALID")) {
+  } else if (e.invalid && (a.cause === "CANCELLED" || (a.cause === "NEVER_ARRIVED" && !e.invalid.outOfScope) || a.outcome === "INVALID")) {
     e.answer = e.invalid;
   } else if (a.cause === "NEVER_ARRIVED" && justExpired(m, e)) {
     e.expired = true;

@@ -54,6 +54,7 @@ export interface Answer {
   reason?: string;
   position?: number;
   stuck?: boolean;
+  outOfScope?: boolean;
   checksum?: string;
   /** The machine passes these on. */
   results?: unknown[];

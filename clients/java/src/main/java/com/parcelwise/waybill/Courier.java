@@ -75,7 +75,7 @@ final class Courier {
         StringBuilder list = new StringBuilder();
         for (int i = 0; i < writes.size(); i++) {
             Call.Item item = call.items.get(i);
-            String content = call.kind == Call.Kind.SEND ? writes.get(i).json : Write.keyAlone(writes.get(i).key);
+            String content = call.kind == Call.Kind.SEND ? writes.get(i).json : Write.keyForFate(writes.get(i).key);
             if (call.kind == Call.Kind.LOOK) {
                 content = "{\"trace\":true," + content.substring(1);
             }

@@ -68,6 +68,7 @@ final class Response {
         Answer answer = new Answer(json.optString("outcome"), json.optString("cause"), json.optString("reason"));
         answer.position = Json.number(json, "position");
         answer.stuck = json.optBoolean("stuck");
+        answer.outOfScope = json.optBoolean("outOfScope");
         answer.checksum = json.optString("checksum");
         answer.detail = json.optJSONArray("results");
         return answer;

@@ -15,12 +15,16 @@ final class Settle {
             return outcome;
         }
         // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-        Outcome cancelled = cancel(transport, id, patience);
+        Outcome cancelled = cancel(transport, id, Write.keyForFate(id.key), patience);
         return cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED") ? cancelled : outcome;
     }
 
     static Outcome cancel(Transport transport, WriteId id, Patience patience) throws Unavailable {
-        Outcome outcome = post(transport, "/v1/cancel", id, Write.keyAlone(id.key), patience);
+        return cancel(transport, id, Write.keyAlone(id.key), patience);
+    }
+
+    private static Outcome cancel(Transport transport, WriteId id, String content, Patience patience) throws Unavailable {
+        Outcome outcome = post(transport, "/v1/cancel", id, content, patience);
         if (outcome.kind == Kind.INVALID) { // That says nothing of the write.
             throw new Unavailable(outcome.cause, outcome.reason);
         }

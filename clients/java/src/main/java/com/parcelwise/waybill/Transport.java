@@ -93,6 +93,9 @@ final class Transport {
                 renewed = true;
                 continue;
             }
+            if (last.body.optBoolean("outOfScope")) {
+                return last;
+            }
             if (last.cause.equals("FORBIDDEN") && last.shard != null) {
                 break; // The node has taken the token, and it is for another name.
             }

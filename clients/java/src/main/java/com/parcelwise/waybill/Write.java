@@ -51,6 +51,11 @@ public final class Write {
         return "{\"key\":" + JSONObject.quote(key) + "}";
     }
 
+    /** For a cancel or a look-up that is to be answered even if the token does not cover the key. */
+    static String keyForFate(String key) {
+        return "{\"fateSuffices\":true," + keyAlone(key).substring(1);
+    }
+
     private static Write checked(String key, String json) {
         // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
         if (json.length() > MAX_BYTES / 3 && json.replaceAll("\\\\u....|\\\\.", "?").getBytes(UTF_8).length > MAX_BYTES) {

@@ -4,7 +4,7 @@ package com.parcelwise.waybill.internal;
 public final class Answer {
     public String outcome = "", cause = "", reason = "", checksum = "";
     public long position;
-    public boolean stuck;
+    public boolean stuck, outOfScope;
     /** The driver's. It comes back in the result. */
     public Object detail;
 

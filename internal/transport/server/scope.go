@@ -1,0 +1,73 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/model/call"
+)
+
+// What a client may do is for its token.Grant to say. Without tokens, it may do all.
+
+// forRole guards what concerns the whole cluster.
+func (s *Server) forRole(role token.Role, next http.Handler) http.Handler {
+	if s.tokens == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusal := passOf(r).grant.NeedsWhole(role); refusal != nil {
+			s.turnAway(w, refusal)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// forbidsKind returns the refusal if the client may make no request of a kind, which then need not be read.
+func (p *pass) forbidsKind(k kind) *api.Answer {
+	if p.grant == nil || k == kindRead {
+		return nil
+	}
+	return p.grant.Needs(token.Write)
+}
+
+// forbids returns the refusal if the client may not make a request.
+func (p *pass) forbids(request *api.Request) *api.Answer {
+	if p.grant == nil {
+		return nil
+	}
+	return p.grant.Forbids(request)
+}
+
+// mayWriteAs lets an outbox learn that its token is good before it makes ids. It is false of no client.
+func (p *pass) mayWriteAs(client string) bool {
+	return client != "" && (p.grant == nil || p.grant.ForbidsClient(client) == nil)
+}
+
+// allows is the opposite of forbids, for a plain request.
+func (p *pass) allows(b *call.Brief) bool {
+	return p.grant == nil || p.grant.ForbidsBrief(b) == nil
+}
+
+// replier returns the way back for a request that was allowed.
+func (p *pass) replier(request *api.Request, to call.Replier) call.Replier {
+	if p.grant != nil && p.grant.TellsOnlyFate(request) {
+		return fateOnly{to}
+	}
+	return to
+}
+
+// fateOnly passes on what became of an id, and nothing of its record.
+type fateOnly struct{ to call.Replier }
+
+func (f fateOnly) Reply(response *api.Response) {
+	response = response.CloneVT() // The backend may share one answer among the copies of a request.
+	for answer := response.GetAnswer(); answer != nil; answer = answer.Original {
+		answer.Results = nil
+		if answer.Cause == api.Cause_CONDITION_FAILED {
+			answer.Reason = "a condition failed, in a record that the token does not cover"
+		}
+	}
+	f.to.Reply(response)
+}
