@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} may still hold records that were erased over erase-within ago."
 
+      - alert: WaybillFiltersOutgrowMemory
+        expr: waybill_store_filter_bytes_needed > 0.9 * waybill_store_filter_bytes_limit
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The filters of {{ $labels.instance }} hardly fit. Raise its --memory, or each cold record will take several reads."
+
       - alert: WaybillOverloaded
         expr: avg_over_time(waybill_overloaded[5m]) > 0.2
         for: 5m

@@ -18,8 +18,8 @@ func (n *Node) followFilters(ctx context.Context, b budget) {
 	for sleep.For(ctx, time.Second) == nil {
 		memory := n.store.Memory()
 		// A new limit stops the world for a moment.
-		if max(memory.Held-held, held-memory.Held) > b.heap/64 {
-			held = memory.Held
+		if outside := b.outsideHeap(memory.Held, n.store.Converting()); max(outside-held, held-outside) > b.heap/64 {
+			held = outside
 			b.limitHeap(held)
 		}
 		// Merges move the need up and down, so only a new height is news.

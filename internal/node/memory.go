@@ -16,8 +16,7 @@ const fixedMemory = 80 << 20
 
 // budget shares out a node's memory, in bytes.
 type budget struct {
-	// heads and blocks are caches, outside Go's heap unless blocksInHeap. The second
-	// is small: each merge fills it with blocks that nobody reads again, and the kernel's cache lies behind it.
+	// heads and blocks are caches, outside Go's heap unless blocksInHeap. The second is only for a store that is being converted.
 	heads, blocks int64
 	// checkpoint is the store's buffer. Up to three may be in the heap at once, and as much again for the long log.
 	checkpoint int64
@@ -42,12 +41,17 @@ func splitMemory(total int64) budget {
 		usualHeap:  total * 2 / 5,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
-	if !blocksInHeap {
-		// Blocks of all sizes come and go, so malloc holds more than the cache does.
-		b.heap -= b.blocks * 3 / 2
-	}
-	b.filters = max(b.heap-b.usualHeap, total/16)
+	b.filters = max(b.heap-b.usualHeap-total/20, total/16)
 	return b
+}
+
+// outsideHeap returns what the store holds that the heap's limit must leave room for.
+func (b budget) outsideHeap(filters int64, converting bool) int64 {
+	if converting && !blocksInHeap {
+		// Blocks of all sizes come and go, so malloc holds more than the cache does.
+		return filters + b.blocks*3/2
+	}
+	return filters
 }
 
 // warmUp shares the cache out as if this node owned half the shards. No share is
@@ -70,12 +74,11 @@ func (b budget) prepareHeap() *hugepage.Heap {
 	return heap
 }
 
-// limitHeap leaves room for what the filters and indexes hold.
-func (b budget) limitHeap(filters int64) {
+func (b budget) limitHeap(outside int64) {
 	// GOMEMLIMIT gains no speed, and is unset by default because the limit follows from --memory. Set it only to
 	// give the heap another share of that budget: journal/memory.md.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(b.heap - filters)
+		debug.SetMemoryLimit(b.heap - outside)
 	}
 }
 

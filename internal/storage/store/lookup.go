@@ -55,7 +55,8 @@ func (s reader) headIn(in *segment, record point, take func(value []byte)) error
 		}
 		return err
 	}
-	place, ok, err := in.main.Find(record.hash(), headsKey(nil, record))
+	var key [64]byte
+	place, ok, err := in.main.Find(record.hash(), headsKey(key[:0], record))
 	if !ok {
 		return err
 	}

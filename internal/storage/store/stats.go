@@ -1,6 +1,10 @@
 package store
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/parcelwise/waybill/internal/storage/table"
+)
 
 // Stats are a store's sizes, in bytes.
 type Stats struct {
@@ -41,6 +45,12 @@ func (s *Store) Tidied() Tidied {
 	t := &s.tidied
 	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load()}
 }
+
+// Memory tells whether the filters and indexes fit.
+func (s *Store) Memory() table.Memory { return s.tables.Memory() }
+
+// Converting reports whether any of an older layout is left. Only that uses Config.CacheSize.
+func (s *Store) Converting() bool { return s.old.segments.Load() > 0 }
 
 // Stats returns the store's present sizes, or zeros after a failure.
 func (s *Store) Stats() Stats {

@@ -51,6 +51,3 @@ func (s *Store) onThreads(n int, read func(i int, r state.Reader) error) error {
 	}
 	return threads.Wait()
 }
-
-// Memory tells whether the filters and indexes fit.
-func (s *Store) Memory() table.Memory { return s.tables.Memory() }

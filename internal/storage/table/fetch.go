@@ -96,9 +96,6 @@ func (f *fetcher) makeRoom(batch []fetched) {
 	}
 }
 
-// shed frees the fetcher's memory.
-func (f *fetcher) shed() { f.pages, f.wanted, f.last = nil, nil, nil }
-
 // asked has short hashes of the packs that were lately read from the disk. A new one overwrites another.
 type asked []atomic.Uint32
 

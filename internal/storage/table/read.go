@@ -89,6 +89,19 @@ type crew struct {
 	err           error
 }
 
+// shed frees the crew's buffers.
+func (c *crew) shed() {
+	f := &c.fetcher
+	f.pages, f.wanted, f.last, c.opener, c.fetched = nil, nil, nil, opener{}, nil
+}
+
+func (c *crew) layOff() {
+	for _, h := range c.hands {
+		h.stop()
+	}
+	c.hands = nil
+}
+
 // A hand is a coroutine that runs its crew's jobs, one after another.
 type hand struct {
 	crew   *crew
@@ -128,6 +141,8 @@ func (h *hand) Read(places []Place, visit func(i int, last, pack []byte) error) 
 type crews struct {
 	mu   sync.Mutex
 	idle []*crew
+	// The first unused of them have not been hired in the last so many hires.
+	unused, hires int
 }
 
 func (cs *crews) hire(s *Set) (c *crew) {
@@ -137,15 +152,23 @@ func (cs *crews) hire(s *Set) (c *crew) {
 	if last < 0 {
 		return &crew{fetcher: fetcher{set: s}}
 	}
-	c, cs.idle = cs.idle[last], cs.idle[:last]
+	c, cs.idle, cs.unused = cs.idle[last], cs.idle[:last], min(cs.unused, last)
+	// One burst must not cost memory for good.
+	const hiresPerReview = 1024
+	if cs.hires++; cs.hires == hiresPerReview {
+		for _, spare := range cs.idle[:cs.unused] {
+			spare.shed()
+			spare.layOff()
+		}
+		cs.unused, cs.hires = last, 0
+	}
 	return c
 }
 
 func (cs *crews) release(c *crew) {
 	const keptBytes = 1 << 20
 	if cap(c.fetcher.pages)+cap(c.opener.plain) > keptBytes {
-		c.fetcher.shed()
-		c.opener, c.fetched = opener{}, nil
+		c.shed()
 	}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -154,10 +177,8 @@ func (cs *crews) release(c *crew) {
 
 func (cs *crews) dismiss() {
 	for _, c := range cs.idle {
-		for _, h := range c.hands {
-			h.stop()
-		}
+		c.layOff()
 		c.fetcher.queue.close()
 	}
-	cs.idle = nil
+	cs.idle, cs.unused = nil, 0
 }

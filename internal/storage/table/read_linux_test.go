@@ -113,3 +113,18 @@ func TestManyCallersReadTogether(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+func TestCrewOfOneBurstIsLaidOff(t *testing.T) {
+	s, _ := newSet(0)
+	defer s.Close()
+	keys := parcels(1000)
+	table := writeAndReopen(t, s, 1, Options{}, keys, 10)
+	burst := func() error { return s.Together(1, func(int, Reader) error { return lookUpTogether(table, keys, 50) }) }
+	require.NoError(t, burst())
+	require.NotEmpty(t, s.crews.idle[0].hands)
+	for range 3000 {
+		require.NoError(t, lookUpTogether(table, keys, 2))
+	}
+	require.Empty(t, s.crews.idle[0].hands)
+	require.NoError(t, burst())
+}
