@@ -51,8 +51,8 @@ func (s *changeSource) fetch(ctx context.Context, request *api.ChangesRequest) (
 		token := dialer.token
 		dialer.mu.Unlock()
 		page, body, err := s.ask(ctx, request, token)
-		if err == nil {
-			return page, body, nil
+		if err == nil || errors.Is(err, ErrClosed) {
+			return page, body, err
 		}
 		if refusal, ok := errors.AsType[*RefusedError](err); ok {
 			if refusal.Cause != api.Cause_UNAUTHENTICATED || dialer.config.RenewToken == nil || renewed {
@@ -68,12 +68,10 @@ func (s *changeSource) fetch(ctx context.Context, request *api.ChangesRequest) (
 		}
 		// An idle client would not learn that the nodes have changed.
 		pausing, cancel := context.WithTimeout(ctx, pause)
-		closed := errors.Is(s.client.Connect(pausing), ErrClosed)
+		_ = s.client.Connect(pausing) // The next request shows whether that has helped.
 		<-pausing.Done()
 		cancel()
-		if closed {
-			return nil, nil, unansweredRead(ErrClosed)
-		} else if ctx.Err() != nil {
+		if ctx.Err() != nil {
 			return nil, nil, unansweredRead(fmt.Errorf("%w: %v", ctx.Err(), err))
 		}
 	}
@@ -120,7 +118,10 @@ func (s *changeSource) post(ctx context.Context, body []byte, token string) (*ht
 	d := s.client.driver
 	d.lock()
 	cluster, addrs := d.session.Addrs()
-	d.unlock()
+	closed := d.session.Closed()
+	if d.unlock(); closed {
+		return nil, unansweredRead(ErrClosed)
+	}
 	scheme := "http://"
 	if d.config.TLS != nil {
 		scheme = "https://"

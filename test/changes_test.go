@@ -255,4 +255,10 @@ func TestConsumersThatNeverReadKeepNoWriteOut(t *testing.T) {
 	}
 	later, _ := drain(t, library, client.ChangeOptions{Cursor: cursor})
 	require.Len(t, later, 1)
+
+	var last error
+	for _, last = range library.Changes(t.Context(), client.ChangeOptions{Cursor: cursor, Follow: true}) {
+		library.Close()
+	}
+	require.ErrorIs(t, last, client.ErrClosed)
 }

@@ -208,6 +208,23 @@ func TestADestinationHasEachChangeOnceThroughCrashes(t *testing.T) {
 	}
 }
 
+func TestATableThatHasLostItsCursorIsRefused(t *testing.T) {
+	t.Parallel()
+	d, all := startPostgres(t), sink.NewShare("", 1, 1)
+	out, err := sink.Open(t.Context(), d.url, all)
+	require.NoError(t, err)
+	defer out.Close()
+	require.NoError(t, out.Put(t.Context(), &api.ChangePage{Cursor: "next", Changes: []*api.Change{{Key: "k", Kind: api.Change_EXPIRY}}}))
+	address, _, _ := strings.Cut(d.url, "&table")
+	conn, err := pgx.Connect(t.Context(), address)
+	require.NoError(t, err)
+	defer conn.Close(t.Context())
+	_, err = conn.Exec(t.Context(), `DROP TABLE "Parcel changes_cursors"`)
+	require.NoError(t, err)
+	_, err = sink.Open(t.Context(), d.url, all)
+	require.ErrorContains(t, err, "could come twice")
+}
+
 func TestADestinationTakesOneConsumerForEachChange(t *testing.T) {
 	t.Parallel()
 	for name, startDestination := range destinations {

@@ -1,5 +1,8 @@
 package session
 
+// Closed reports whether Close has been called.
+func (s *Session) Closed() bool { return s.closed }
+
 // Addrs returns the cluster's id, or "" if that is not known yet, and the addresses at which its nodes may be. Config.Addrs come first.
 func (s *Session) Addrs() (cluster string, addrs []string) {
 	for _, n := range s.cluster.nodes {

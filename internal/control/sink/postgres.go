@@ -83,6 +83,10 @@ func (p *postgres) prepare(ctx context.Context, tx pgx.Tx) error {
 	if err != nil {
 		return err
 	}
+	var filled bool
+	if err := tx.QueryRow(ctx, `SELECT $1 AND EXISTS (TABLE `+p.changes+`)`, len(shares) == 0).Scan(&filled); err != nil || filled {
+		return cmp.Or(err, fmt.Errorf("%w: %s has rows and %s has no cursor, so changes could come twice", ErrUnfit, p.changes, p.cursors))
+	}
 	s, at := p.share, slices.IndexFunc(shares, p.share.overlaps)
 	switch {
 	case at < 0:

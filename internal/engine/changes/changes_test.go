@@ -1,0 +1,126 @@
+package changes
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+)
+
+// The simulator tests most of this package. These are the cases that its runs don't have.
+
+// expiries is a node that owns one shard. From index 2 on, its log has an expiry at each of these times.
+type expiries []uint64
+
+func (log expiries) entry(index uint64) longlog.Entry {
+	stored := entry.AppendTimes([]byte{0}, entry.Times{Time: log[index-2]})
+	return longlog.Entry{Index: index, Stored: entry.AppendWrite(stored, &entry.Write{Key: []byte("k"), Change: record.ExpiryChange})}
+}
+
+func (log expiries) last() uint64 { return uint64(len(log) + 1) }
+
+func (log expiries) Tips([]uint32, uint64) ([]Tip, error) {
+	return []Tip{{Index: log.last(), Time: log[len(log)-1], Owned: true, Leader: 1}}, nil
+}
+
+func (log expiries) Read(cursors []longlog.Cursor, _ int) (runs []longlog.Run) {
+	for _, at := range cursors {
+		run := longlog.Run{Last: log.last(), First: 2}
+		if at.Next < run.First {
+			run.Status = longlog.Gone
+		} else if at.Next > run.First && at.Follows != 0 && at.Follows != log.entry(at.Next-1).Checksum() {
+			run.Status = longlog.Rewound
+		}
+		for index := at.Next; run.Status == longlog.Found && index <= run.Last; index++ {
+			run.Entries = append(run.Entries, log.entry(index))
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+func (expiries) Pin(uint32, func(Records) error) error { return nil }
+
+func oneShard(recoveries ...cluster.Recovery) *cluster.Map {
+	layout := &cluster.Map{Nodes: []cluster.Node{{ID: 1}}, Placements: []cluster.Placement{{Nodes: []cluster.NodeID{1}}}, Recoveries: recoveries}
+	layout.Shards = 1
+	return layout
+}
+
+func (log expiries) ask(t *testing.T, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
+	reader, refusal := Open(request, layout, now)
+	for passes := 0; refusal == nil && passes < 3; passes++ {
+		refusal = reader.Pass(layout, make(Owners, 1), now, 1<<20, func(exchanges []*Exchange) {
+			for _, e := range exchanges {
+				var err error
+				e.Reply, err = Serve(e.Query, layout, log)
+				require.NoError(t, err)
+			}
+		})
+	}
+	if refusal != nil {
+		return nil, refusal.Cause
+	}
+	page, runs := reader.Page(now)
+	require.NoError(t, page.UnmarshalVT(slices.Concat(runs...)))
+	return page, 0
+}
+
+func TestACursorNoticesThatAllDisksWerePutBack(t *testing.T) {
+	page, _ := expiries{10, 20, 30}.ask(t, oneShard(), 35, &api.ChangesRequest{})
+	require.Len(t, page.Changes, 3)
+	lagging, _ := expiries{10, 20}.ask(t, oneShard(), 100, &api.ChangesRequest{Cursor: page.Cursor})
+	require.Equal(t, []uint32{0}, lagging.Stuck)
+	for _, other := range []expiries{{10, 40}, {10, 40, 50}, {10, 40, 50, 60}} {
+		_, cause := other.ask(t, oneShard(), 100, &api.ChangesRequest{Cursor: page.Cursor})
+		require.Equal(t, api.Cause_REWOUND, cause)
+		accepted, _ := other.ask(t, oneShard(), 100, &api.ChangesRequest{Cursor: page.Cursor, AcceptLoss: true})
+		require.Equal(t, []uint32{0}, accepted.Lost)
+		require.Empty(t, accepted.Changes)
+		next, _ := append(other, 110).ask(t, oneShard(), 120, &api.ChangesRequest{Cursor: accepted.Cursor})
+		require.Len(t, next.Changes, 1)
+	}
+}
+
+func TestANodeWithALateMapDoesNotRewindACursor(t *testing.T) {
+	log := expiries{10}
+	page, _ := log.ask(t, oneShard(cluster.Recovery{ID: 7}), 20, &api.ChangesRequest{})
+	_, cause := log.ask(t, oneShard(), 30, &api.ChangesRequest{Cursor: page.Cursor, AcceptLoss: true})
+	require.Equal(t, api.Cause_NOT_SERVING, cause)
+	_, cause = log.ask(t, oneShard(), 30+uint64(mapDelay.Microseconds()), &api.ChangesRequest{Cursor: page.Cursor})
+	require.Equal(t, api.Cause_REWOUND, cause, "by now that recovery can only have been a rehearsal")
+}
+
+// Anyone can give a cursor the right checksum.
+func TestNoCursorMakesANodeFail(t *testing.T) {
+	log, random := expiries{10, 20, 30}, rand.New(rand.NewPCG(1, 2))
+	page, _ := log.ask(t, oneShard(), 35, &api.ChangesRequest{})
+	number := func() uint64 { return []uint64{0, 1, 2, 4, 5, 6, math.MaxUint32, math.MaxUint64}[random.IntN(8)] }
+	for range 2000 {
+		c, _ := parseCursor(page.Cursor)
+		*[]*uint64{&c.first, &c.step, &c.generation, &c.latest, &c.began, &c.lineage.Cluster}[random.IntN(6)] = number()
+		c.places = slices.Repeat([]place{{next: number(), follows: uint32(number()), mode: mode(random.IntN(4)), after: "k"[random.IntN(2):]}}, random.IntN(3))
+		c.turn, c.span = random.IntN(2), random.IntN(3)
+		got, cause := log.ask(t, oneShard(), 40, &api.ChangesRequest{Cursor: c.text(), AcceptLoss: random.IntN(2) == 0})
+		require.True(t, got != nil || cause != 0)
+	}
+}
+
+func TestACursorOfManyBusyShardsStaysSmall(t *testing.T) {
+	c, random := cursor{step: 1, places: make([]place, 16_000)}, rand.New(rand.NewPCG(1, 2))
+	for i := range c.places {
+		c.places[i].next = 1e9 + random.Uint64N(1e7) // They have had over a year of peaks, and differ by 1%.
+	}
+	require.Less(t, len(c.text()), 90_000)
+	parsed, ok := parseCursor(c.text())
+	require.True(t, ok)
+	require.Equal(t, c, parsed)
+}
