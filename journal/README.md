@@ -38,6 +38,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |
 | [The long log](long-log.md) | Two days of entries for followers, backups and changes, for 3% of the processor |
+| [Changes](changes.md) | A cursor with an index for each shard, which the destination commits with the changes |
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
