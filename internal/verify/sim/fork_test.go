@@ -201,7 +201,9 @@ func TestOperatorChoosesTheOriginalsThatHadNotServed(t *testing.T) {
 		s.awaitThat("they go on", func() bool { return !s.doWithout(func(*machine) bool { return true }) && s.owner(0) != nil })
 		wr := s.serve()
 		n3.start()
-		s.runFor(2 * timeout.Longest)
+		s.runFor(timeout.Longest)
+		s.offerSnapshot(n3)
+		s.runFor(timeout.Longest)
 		s.serve()
 		s.Equal(n3.id, n1.accuser())
 		s.replays(n2, wr)
@@ -225,6 +227,15 @@ func TestCopyThatNeverServedNeedsNoOperator(t *testing.T) {
 	})
 }
 
+// offerSnapshot has any owner send one. It would send none to a member that stays silent, but one may have been on its way.
+func (s script) offerSnapshot(to *machine) {
+	if m := s.owner(0); m != nil {
+		owner := m.process.core.Replica(0)
+		member, _ := owner.Summary().Group.On(to.id, to.disk.id)
+		owner.ToldLost(member.ID, raftlog.EntryID{})
+	}
+}
+
 // meetNewerMember brings the copy of n3 back to a shard that has moved from n1 to n4. That was not in the copy, has no mark against it, and leads.
 func meetNewerMember(t *testing.T, first func(script)) {
 	tellFork(t, 4, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
@@ -236,11 +247,7 @@ func meetNewerMember(t *testing.T, first func(script)) {
 		s.bringBack(n3, copied, true)
 		n3.start()
 		s.runFor(timeout.Longest)
-		// An owner sends no snapshot to a member that stays silent, but one may have been on its way.
-		if owner := n4.process.core.Replica(0); owner.Owns() {
-			member, _ := owner.Summary().Group.On(n3.id, n3.disk.id)
-			owner.ToldLost(member.ID, raftlog.EntryID{})
-		}
+		s.offerSnapshot(n3)
 		s.runFor(timeout.Longest)
 		s.machine(2).start()
 		s.serve()
