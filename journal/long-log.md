@@ -65,6 +65,17 @@ Three regions 12, 20 and 25 ms apart, at 8,000 writes a second. The nodes, the l
 
 The last two replay nothing from the long log. So on that rig the return itself, with its changes of owners, costs as much as the paced replay does.
 
+On one machine without delays, `bench/catch-up` paused a node at 10,000 writes a second, again with everything on three cores. The p99 in calm was 13 to 64 ms.
+
+| | Missed, MB | Sent, at most | Times the load | p99 in each second, ms |
+|---|--:|--:|--:|---|
+| A tenth of its data: `FILL=270 AWAY=30` | 74 | 110 | 5.2 | 151, 909, 377, 300, 248, 135, 114 |
+| `FILL=35 AWAY=40 MEMORY=768MiB` | 98 | 122 | 8.2 | 425, 52, 99, 49, 53, 449, 284 |
+| Before the long log: `FILL=20 AWAY=15 MEMORY=768MiB` | 38 | 67 | 8.0 | 306, 377, 136 |
+
+**The goal of a p99 under 100 ms throughout is not met on these rigs.** In a profile of a shorter run with the first row's budget of memory, moving the growing heap into huge pages took a third to a half of each node's time.
+With a small budget the replay's own seconds pass. The first second is slow without the long log too. The last two, when the shards go back, are not explained.
+
 **We meant to replay only what is cheaper than a copy.** Once a copy carries the log, it never is cheaper: it has all that the follower missed, and the state besides. So there is no such choice.
 The price is that a copy of a small, hot shard is mostly log, also when clients wait for it.
 
