@@ -55,4 +55,4 @@ A client has a connection to each owner's node, and its calls in flight bound it
 
 We first left it at that, as only a client that sends some 10,000 writes a second to each distant node feels it. But with owners in a and b, the same hub server in c had a p99 of 6.2 s.
 A braid in four libraries is still not worth it. Order matters only within a shard, so Go's library now opens up to three more ordinary connections to a distant node, once each has over 256 calls out (`session/wide.go`).
-Three runs then had a p99 of 85, 107 and 88 ms. The other libraries send batches over HTTP, and we have not measured them so.
+Three runs then had a p99 of 85, 107 and 88 ms. From a they had 219 on a very crowded machine, and later 56 and 55. The other libraries send batches over HTTP, and we have not measured them so.
