@@ -171,3 +171,16 @@ func TestPatrolStopsWithinAPageForLackOfRoom(t *testing.T) {
 	}
 	require.Zero(t, left())
 }
+
+func TestPatrolIsNotStarvedByEntriesForTheTime(t *testing.T) {
+	r := newRig(t)
+	left := r.manyExpire(3)
+	r.env.Limits.Set(limit.PendingBytes, 1)
+	for range 20 {
+		r.env.Now.Jumped++
+		r.wait(timeout.Tick)
+		r.readDisk()()
+		r.settle()
+	}
+	require.Zero(t, left())
+}

@@ -180,11 +180,11 @@ func (o *Owner) Tick() {
 	if span, due := o.reach.sweep(now.Mono); due {
 		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
 	}
-	if o.owesTime() {
-		o.LogTime()
-	}
 	if o.applied.Expiring {
 		o.patrolDeadlines()
+	}
+	if o.owesTime() { // Before the patrol, that entry could take its room at every tick.
+		o.LogTime()
 	}
 	if o.followUps.known() {
 		o.followUps.source.tick()
