@@ -333,6 +333,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
 - [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)

@@ -135,7 +135,14 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 			latest = r
 		}
 	}
-	return best, !latest.Group.HasMajority(present)
+	// A candidate goes by the members that it knows of, and gets no vote from a longer log.
+	canWin := func(r Remains) bool {
+		self, _ := r.Group.Member(r.Replica)
+		return !r.Damaged && r.Replica.Generation() == newest && self.Votes() && r.Group.HasMajority(func(m membership.Member) bool {
+			return slices.ContainsFunc(all, func(voter Remains) bool { return voter.Replica == m.ID && !voter.Damaged && !r.Last.Before(voter.Last) })
+		})
+	}
+	return best, !latest.Group.HasMajority(present) || !slices.ContainsFunc(all, canWin)
 }
 
 // Surest returns the sound replica of best's generation whose log is known to have committed furthest, and how far.
