@@ -156,6 +156,11 @@ func (w *world) checkForeign(m *machine, replica *shard.Summary, data []byte) {
 func (w *world) noteFork() {
 	for _, l := range w.ledgers {
 		l.beforeFork = l.last.index + maxUnapplied
+		for _, m := range w.machines { // An owner whose disk has stalled may have logged more.
+			if m.process != nil && m.process.core.Replica(l.shard) != nil {
+				l.beforeFork = max(l.beforeFork, m.process.core.Replica(l.shard).Log().Last().Index)
+			}
+		}
 	}
 }
 
