@@ -149,12 +149,14 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 		}
 	})
 	defer patience.Stop()
+	var through uint64
 	for page, err := range cluster.Changes(ctx, c.options) {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		progress := len(page.Changes) > 0 || len(page.Stuck) == 0
-		if progress {
+		// New writes to other shards bring the end no nearer.
+		progress := len(page.Stuck) == 0 || page.Through > through || page.More && len(page.Changes) > 0
+		if through = page.Through; progress {
 			patience.Stop()
 		}
 		if err := c.put(ctx, out, page); err != nil {
