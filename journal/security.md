@@ -119,6 +119,7 @@ use processors of the catalog's own process. No write waits for the catalog, nor
 
 **Revoking one node's certificate.** A node is trusted with everything: whoever has its key can already read and change all data, and change the list that would shut it out. Such a list would take back nothing for sure.
 Replacing the keys does, needs no restart, and is tested on the operator's page. It costs a new `ca.pem` for every client.
+That overlooked a machine that is thrown away after its removal, so [we later built the list](access.md).
 
 ## Replacing the keys
 

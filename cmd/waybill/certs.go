@@ -22,6 +22,7 @@ func newCertsCommand() *cobra.Command {
 			"renew one: a running node takes up new files by itself. docs/operators/secure-cluster.md has the whole way.",
 		Example: "  waybill certs n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,n3.example.com",
 	}
+	cmd.AddCommand(newCertsListCommand(), newCertsRevokeCommand())
 	dir := cmd.Flags().String("keys", defaultKeysDir, "the `directory` with the cluster's secret keys")
 	lifetime := cmd.Flags().Duration("for", pki.NodeLifetime, "how long the certificates last")
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {

@@ -193,7 +193,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(n, thisBuild().metric())
 	extra := http.NewServeMux()
-	extra.Handle(admin.Prefix, admin.Handler(n.Catalog()))
+	extra.Handle(admin.Prefix, admin.Handler(n.Catalog(), n.Certificates()))
 	extra.Handle(admin.Prefix+feed.Prefix, n.Feed())
 	extra.Handle(admin.RefusedPath, admin.RefusedFollowUps(n.Submit, n.Ready))
 	extra.HandleFunc("/debug/pprof/", pprof.Index)
@@ -211,7 +211,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 		}
 		extra.Handle(admin.TokenKeysPath, admin.TokenKeys(config.Tokens))
 	}
-	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens))
+	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens, n.IsNodesName))
 	front := server.New(config)
 	go func() {
 		if err := front.Serve(clients); err != nil {

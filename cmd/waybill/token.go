@@ -95,19 +95,16 @@ func newTokenRevokeCommand() *cobra.Command {
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
+	tokensOnly := cmd.Flags().Bool("tokens-only", false, "NAME is a client's, though a node has it too; that node goes on working")
 	until := cmd.Flags().Time("issued-until", time.Time{}, []string{time.RFC3339}, "spare the tokens issued after this time, in RFC 3339")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		// Tokens are dated to the second, and a replacement must fall in a later one.
 		defer time.Sleep(time.Second)
-		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until, Made: *until, AnyDate: until.IsZero()})
+		answer, err := client.Revoke(cmd.Context(), admin.RevokeRequest{Name: args[0], Until: *until, Made: *until, AnyDate: until.IsZero(), TokensOnly: *tokensOnly})
 		if err != nil {
 			return err
 		}
-		if len(answer.Missed) == 0 {
-			fmt.Fprintln(cmd.OutOrStdout(), "revoked on every node")
-		} else {
-			fmt.Fprintf(cmd.OutOrStdout(), "revoked; not confirmed by %s, which will learn it from the others\n", strings.Join(answer.Missed, ", "))
-		}
+		printRevoked(cmd.OutOrStdout(), answer)
 		if until.IsZero() {
 			fmt.Fprintln(cmd.OutOrStdout(), "the next token for this name needs `token issue --replace`")
 		}

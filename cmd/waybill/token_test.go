@@ -43,7 +43,7 @@ func newIssuer(t *testing.T) *issuer {
 	i.list = revocation.Open(filepath.Join(dir, "revocations"), slog.Default())
 	now := func() uint64 { return uint64(time.Now().Add(time.Duration(i.off.Load())).UnixMicro()) }
 	spreader := &revocation.Spreader{List: i.list, Others: func() []cluster.Node { return nil }}
-	i.node = admin.Revocations(spreader, &token.Checker{ClusterTime: now, Walls: now})
+	i.node = admin.Revocations(spreader, &token.Checker{ClusterTime: now, Walls: now}, func(string) bool { return false })
 	node := httptest.NewUnstartedServer(i.node)
 	node.Listener = tls.NewListener(node.Listener, credentials.ForClients())
 	node.Start()

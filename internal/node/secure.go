@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
@@ -30,6 +31,9 @@ func (n *Node) openRevocations() *revocation.Spreader {
 		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
 		ClusterTime: n.Witnessed,
 		Others: func() []cluster.Node {
+			if n.catalog.Map() == nil {
+				return nil
+			}
 			isSelf := func(node cluster.Node) bool { return node.Name == n.config.Catalog.Name }
 			return slices.DeleteFunc(slices.Clone(n.catalog.Map().Nodes), isSelf)
 		},
@@ -44,6 +48,41 @@ func (n *Node) openRevocations() *revocation.Spreader {
 // Revocations returns the node's list of revoked tokens, or nil if it has no credentials.
 func (n *Node) Revocations() *revocation.Spreader { return n.revocations }
 
+func (n *Node) openCertificates() *revocation.Certificates {
+	certificates := &revocation.Certificates{
+		Credentials: n.config.Credentials, Path: n.directory.Certificates(), Logger: n.config.Logger,
+		Others: n.revocations.Others, Client: n.revocations.Client,
+		Lineage: func() string {
+			if layout := n.catalog.Map(); layout != nil {
+				return layout.LineageName().String()
+			}
+			return ""
+		},
+	}
+	certificates.Load()
+	return certificates
+}
+
+// Certificates returns the node's list of certificates, or nil if it has no credentials.
+func (n *Node) Certificates() *revocation.Certificates { return n.certificates }
+
+// IsNodesName reports whether a name is in the map, or in a node's certificate that still works.
+func (n *Node) IsNodesName(name string) bool {
+	for _, certificate := range n.config.Credentials.Known() {
+		if certificate.Node == name && certificate.Standing == pki.Good {
+			return true
+		}
+	}
+	return slices.ContainsFunc(n.revocations.Others(), func(node cluster.Node) bool { return node.Name == name })
+}
+
+func (n *Node) followCertificates(stop func()) {
+	if n.certificates != nil && n.certificates.Run(n.failed) {
+		n.config.Logger.Warn(catalog.ErrRemoved.Error())
+		stop()
+	}
+}
+
 // servePeers serves the peer port. With credentials, no handler sees a request but a node's.
 func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
 	server := &http.Server{
@@ -54,13 +93,14 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 	}
 	if credentials := n.config.Credentials; credentials != nil {
 		n.revocations.Register(mux)
+		n.certificates.Register(mux)
 		listener = handshake.New(listener, handshake.Config{
-			TLS: credentials.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond,
+			TLS: credentials.ForPeerPort(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond,
 		})
 		server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, staleKey{}, credentials.RootsChanged())
+			return context.WithValue(ctx, staleKey{}, credentials.TrustChanged())
 		}
-		server.Handler = hangUpIfStale(peer.Guard(mux))
+		server.Handler = hangUpIfStale(n.certificates.Guard(peer.Guard(mux)))
 		server.ConnState = func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive { // It has got past the handshake.
 				handshake.Release(conn)
@@ -72,7 +112,7 @@ func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Serve
 	return server
 }
 
-// staleKey leads to a channel that is closed once a connection is older than ca.pem.
+// staleKey leads to a channel that is closed once a connection is older than ca.pem, or than a revocation.
 type staleKey struct{}
 
 // hangUpIfStale gives no refusal, after which a caller would keep the connection. It dials again.
@@ -105,6 +145,9 @@ func (n *Node) peerTLS() *tls.Config {
 
 // vouch checks that the other end of a link has the certificate of the node that it should be.
 func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
+	if n.config.Credentials.Meet(state) != pki.Good {
+		return pki.ErrRevoked
+	}
 	name := pki.NodeName(state)
 	if node, ok := n.catalog.Map().Node(id); !ok || node.Name != name {
 		return fmt.Errorf("the certificate is that of %q, which is not node %d here", name, id)
@@ -112,16 +155,16 @@ func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
 	return nil
 }
 
-// followRoots makes other nodes show their certificates again whenever ca.pem
-// changes, or a link would outlast the trust that it was opened on.
-func (n *Node) followRoots() {
+// followTrust makes other nodes show their certificates again whenever ca.pem
+// changes or one is revoked, or a link would outlast the trust that it was opened on.
+func (n *Node) followTrust() {
 	if n.config.Credentials == nil {
 		return
 	}
-	for changed := n.config.Credentials.RootsChanged(); ; {
+	for changed := n.config.Credentials.TrustChanged(); ; {
 		select {
 		case <-changed:
-			changed = n.config.Credentials.RootsChanged()
+			changed = n.config.Credentials.TrustChanged()
 			n.links.HangUp()
 		case <-n.failed.Done():
 			return

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,8 @@ const (
 type Credentials struct {
 	dir, name string
 	current   atomic.Pointer[loaded]
+	trust     atomic.Pointer[trust]
+	trusting  sync.Mutex // held to change trust
 }
 
 type texts struct{ ca, node, tokenKeys string }
@@ -35,13 +38,12 @@ type loaded struct {
 	roots       *x509.CertPool
 	certificate tls.Certificate
 	tokenKeys   []ed25519.PublicKey
-	// rootsChanged is closed when a later load has other roots.
-	rootsChanged chan struct{}
 }
 
 // Load reads the directory of the node with the given name.
 func Load(dir, name string) (*Credentials, error) {
 	c := &Credentials{dir: dir, name: name}
+	c.trust.Store(&trust{known: Certificates{}, changed: make(chan struct{})})
 	if _, err := c.reload(); err != nil {
 		return nil, fmt.Errorf("the credentials in %s: %w", dir, err)
 	}
@@ -84,20 +86,19 @@ func (c *Credentials) reload() (changed bool, err error) {
 		return false, err
 	}
 	fresh, err := found.parse(c.name)
+	if err == nil {
+		err = c.checkStanding(fresh.certificate.Leaf)
+	}
 	if err != nil {
 		return false, err
 	}
-	if old != nil && old.texts.ca == found.ca {
-		fresh.rootsChanged = old.rootsChanged
-	} else if old != nil {
-		defer close(old.rootsChanged)
-	}
 	c.current.Store(fresh)
+	c.changeTrust(listOf(fresh.certificate.Leaf), old != nil && old.texts.ca != found.ca)
 	return true, nil
 }
 
 func (t texts) parse(name string) (l *loaded, err error) {
-	l = &loaded{texts: t, rootsChanged: make(chan struct{})}
+	l = &loaded{texts: t}
 	if l.roots, err = decodePool(CAFile, t.ca); err != nil {
 		return nil, err
 	}
@@ -147,9 +148,6 @@ func (c *Credentials) Expires() time.Time { return c.current.Load().certificate.
 // TokenKeys returns the keys whose tokens the node takes.
 func (c *Credentials) TokenKeys() []ed25519.PublicKey { return c.current.Load().tokenKeys }
 
-// RootsChanged returns a channel that is closed at the next change of the trusted authorities.
-func (c *Credentials) RootsChanged() <-chan struct{} { return c.current.Load().rootsChanged }
-
 // ForClients returns the settings of the client port.
 func (c *Credentials) ForClients() *tls.Config {
 	return &tls.Config{
@@ -160,9 +158,22 @@ func (c *Credentials) ForClients() *tls.Config {
 	}
 }
 
-// ForNodes returns the settings of both ends of a connection between nodes.
-// Nodes know each other by mark and name, so that one may change its address.
+// ForNodes returns the settings of a connection between nodes.
 func (c *Credentials) ForNodes() *tls.Config {
+	config := c.ForPeerPort()
+	isNode := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := isNode(state); err != nil {
+			return err
+		}
+		return c.checkStanding(state.PeerCertificates[0])
+	}
+	return config
+}
+
+// ForPeerPort is ForNodes, but lets a revoked certificate in. Each request must then pass Meet.
+// Nodes know each other by mark and name, so that one may change its address.
+func (c *Credentials) ForPeerPort() *tls.Config {
 	config := c.ForClients()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &c.current.Load().certificate, nil

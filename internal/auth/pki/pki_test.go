@@ -67,7 +67,7 @@ func TestEachEndChecksTheOther(t *testing.T) {
 	_, err = meet(t, foreign, a)
 	require.ErrorContains(t, err, "unknown authority")
 
-	changed := a.RootsChanged()
+	changed := a.TrustChanged()
 	require.NoError(t, a.put(t, CAFile, both))
 	<-changed
 	require.NoError(t, errors.Join(meet(t, a, foreign)))

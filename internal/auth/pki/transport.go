@@ -6,11 +6,11 @@ import (
 )
 
 // Transport returns base with the settings of ForNodes. It never reuses a
-// connection from before a change of ca.pem: either end may no longer be trusted.
+// connection from before a revocation or a change of ca.pem: either end may no longer be trusted.
 func (c *Credentials) Transport(base *http.Transport) http.RoundTripper {
 	base = base.Clone()
 	base.TLSClientConfig = c.ForNodes()
-	return &transport{credentials: c, pool: base, stale: c.RootsChanged()}
+	return &transport{credentials: c, pool: base, stale: c.TrustChanged()}
 }
 
 type transport struct {
@@ -27,7 +27,7 @@ func (t *transport) current() *http.Transport {
 	select {
 	case <-t.stale:
 		t.pool.CloseIdleConnections()
-		t.pool, t.stale = t.pool.Clone(), t.credentials.RootsChanged()
+		t.pool, t.stale = t.pool.Clone(), t.credentials.TrustChanged()
 	default:
 	}
 	return t.pool

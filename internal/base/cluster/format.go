@@ -44,6 +44,7 @@ var revisions = [...]string{
 	"a change has its length beside the seq, and numbers its fields; nodes ask each other for changes",
 	"copies share connections, and resume",
 	"gaps in a long log are filled from other replicas",
+	"nodes keep a list of their certificates, and of the revoked ones",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/revocation"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
@@ -26,8 +27,9 @@ const Prefix = "/v1/admin/"
 const surveyLife = 100 * time.Millisecond
 
 type handler struct {
-	catalog *catalog.Catalog
-	latest  struct {
+	catalog      *catalog.Catalog
+	certificates *revocation.Certificates
+	latest       struct {
 		sync.Mutex
 		state  *catalog.State
 		survey *survey.Survey
@@ -35,9 +37,9 @@ type handler struct {
 	}
 }
 
-// Handler serves the API from a catalog.
-func Handler(c *catalog.Catalog) http.Handler {
-	h := &handler{catalog: c}
+// Handler serves the API from a catalog. A node without TLS has no certificates.
+func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Handler {
+	h := &handler{catalog: c, certificates: certificates}
 	mux := http.NewServeMux()
 	route := func(method, path string, serve func(*http.Request) (any, error)) {
 		mux.HandleFunc(method+" "+Prefix+path, func(w http.ResponseWriter, r *http.Request) {
@@ -61,7 +63,9 @@ func Handler(c *catalog.Catalog) http.Handler {
 	route("POST", "nodes/drain", h.setDraining(true))
 	route("POST", "nodes/undrain", h.setDraining(false))
 	route("POST", "nodes/do-without", h.doWithout)
-	route("DELETE", "nodes/{name}", h.remove)
+	route("DELETE", "nodes/{name}", h.removeAndRevoke)
+	route("GET", "certificates", h.listCertificates)
+	route("POST", "certificates/revoke", h.revokeCertificate)
 	route("GET", "config", h.settings)
 	route("POST", "config", h.set)
 	route("POST", "upgrade/finalize", h.finalize)

@@ -21,15 +21,15 @@ const TokenKeysPath = Prefix + "token-keys"
 // RevokeRequest revokes the tokens of a name. Its time is by default the latest date that a token in use can have.
 type RevokeRequest = revocation.Revocation
 
-// Revoked answers a RevokeRequest.
+// Revoked answers a RevokeRequest, or a RevokeCertificateRequest.
 type Revoked struct {
-	Until time.Time `json:"until"`
+	Until time.Time `json:"until,omitzero"`
 	// Missed lists the nodes that did not confirm. They learn it from the others.
 	Missed []string `json:"missed,omitempty"`
 }
 
 // Revocations serves the list of revoked tokens, which is nil on a node without TLS.
-func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Handler {
+func Revocations(spreader *revocation.Spreader, tokens *token.Checker, isNode func(name string) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case spreader == nil:
@@ -41,7 +41,7 @@ func Revocations(spreader *revocation.Spreader, tokens *token.Checker) http.Hand
 			Respond(w, nil, refuse(http.StatusServiceUnavailable, "this node does not know the cluster's time yet, so it can't date a revocation"))
 		case r.Method == http.MethodPost:
 			r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
-			answer, err := revoke(spreader, tokens.LatestDate(time.Now()), r)
+			answer, err := revoke(spreader, tokens.LatestDate(time.Now()), isNode, r)
 			Respond(w, answer, err)
 		default:
 			Respond(w, nil, refuse(http.StatusMethodNotAllowed, "use GET or POST"))
@@ -54,7 +54,7 @@ func TokenKeys(tokens *token.Checker) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { Respond(w, tokens.Keys(), nil) })
 }
 
-func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (Revoked, error) {
+func revoke(spreader *revocation.Spreader, latest time.Time, isNode func(string) bool, r *http.Request) (Revoked, error) {
 	var request RevokeRequest
 	err := json.NewDecoder(r.Body).Decode(&request)
 	if err == nil {
@@ -62,6 +62,10 @@ func revoke(spreader *revocation.Spreader, latest time.Time, r *http.Request) (R
 	}
 	if err != nil {
 		return Revoked{}, refuse(http.StatusBadRequest, "%v", err)
+	}
+	if isNode(request.Name) && !request.TokensOnly {
+		return Revoked{}, refuse(http.StatusConflict, "nothing was done, as %s is the name of a node, and nodes have no tokens. "+
+			"`waybill node remove` or `waybill certs revoke` shuts one out. If a client has that name too, give --tokens-only", request.Name)
 	}
 	if request.Until.IsZero() {
 		// It must end the last one's replacement, even if the clocks have gone back since.

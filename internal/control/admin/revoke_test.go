@@ -16,6 +16,6 @@ import (
 func TestANodeWithoutTheTimeDatesNoRevocation(t *testing.T) {
 	starting := &token.Checker{ClusterTime: func() uint64 { return 0 }}
 	request, answer := httptest.NewRequest("POST", admin.RevocationsPath, strings.NewReader(`{"name":"stolen"}`)), httptest.NewRecorder()
-	admin.Revocations(new(revocation.Spreader), starting).ServeHTTP(answer, request)
+	admin.Revocations(new(revocation.Spreader), starting, nil).ServeHTTP(answer, request)
 	require.Equal(t, http.StatusServiceUnavailable, answer.Code)
 }

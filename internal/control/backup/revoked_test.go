@@ -40,7 +40,7 @@ func newRevoking(t *testing.T, issued time.Time, has revocation.Entries) *revoki
 
 	tokens := &token.Checker{Keys: func() []ed25519.PublicKey { return []ed25519.PublicKey{public} }}
 	mux := http.NewServeMux()
-	mux.Handle(admin.RevocationsPath, admin.Revocations(&revocation.Spreader{List: r.list, Others: func() []cluster.Node { return nil }}, tokens))
+	mux.Handle(admin.RevocationsPath, admin.Revocations(&revocation.Spreader{List: r.list, Others: func() []cluster.Node { return nil }}, tokens, func(string) bool { return false }))
 	mux.Handle(admin.TokenKeysPath, admin.TokenKeys(tokens))
 	node := httptest.NewTLSServer(mux)
 	t.Cleanup(node.Close)

@@ -39,7 +39,7 @@ import (
 const callTimeout = 2 * time.Second
 
 // ErrRemoved means that the map no longer has this node.
-var ErrRemoved = errors.New("this node was removed from the cluster. To add it again, start it on a new directory, " +
+var ErrRemoved = errors.New("this node was removed from the cluster. To add it again, start it on a new directory (under TLS, with a new certificate), " +
 	"and keep the old one until `waybill status` is healthy")
 
 // Catalog is one node's part of the catalog.

@@ -90,12 +90,12 @@ func newNetwork(credentials *pki.Credentials) *network {
 	return n
 }
 
-// rootsChanged signals the next change of ca.pem, which etcd reads only when it starts.
-func (n *network) rootsChanged() <-chan struct{} {
+// trustChanged signals the next revocation or change of ca.pem. Only a restart makes etcd check open connections again.
+func (n *network) trustChanged() <-chan struct{} {
 	if n.credentials == nil {
 		return nil
 	}
-	return n.credentials.RootsChanged()
+	return n.credentials.TrustChanged()
 }
 
 func (n *network) url(addr string, offset int) string {
@@ -128,6 +128,7 @@ func (n *network) endpoints(listen, advertise string) member.Endpoints {
 	}
 	if n.credentials != nil {
 		endpoints.CAFile, endpoints.NodeFile = n.credentials.Path(pki.CAFile), n.credentials.Path(pki.NodeFile)
+		endpoints.Revoked = n.credentials.Known().Revoked()
 	}
 	return endpoints
 }
@@ -172,6 +173,8 @@ func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]by
 	body, err := io.ReadAll(io.LimitReader(resp.Body, sealed.MaxSize))
 	if err == nil && resp.StatusCode == http.StatusInsufficientStorage {
 		err = fmt.Errorf("%s %w", addr, cluster.DiskError(fmt.Sprintf("%.400s", strings.TrimSpace(string(body)))))
+	} else if err == nil && resp.StatusCode == http.StatusUnauthorized && c.State() == nil {
+		err = refusal{fmt.Errorf("%s says that %.200s", addr, strings.TrimSpace(string(body)))}
 	} else if err == nil && resp.StatusCode >= 300 {
 		err = fmt.Errorf("%s: %s: %.200s", addr, resp.Status, strings.TrimSpace(string(body)))
 	}

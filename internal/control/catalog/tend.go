@@ -31,7 +31,7 @@ var errLeftOut = errors.New("the catalog goes on without this member")
 // serve runs the member and watches over it. It returns nil if it stopped the
 // member for no fault of the member's.
 func (s *seat) serve(ctx context.Context, cl claim) error {
-	cfg, rootsChanged := s.c.cfg, s.c.net.rootsChanged()
+	cfg, trustChanged := s.c.cfg, s.c.net.trustChanged()
 	process, err := member.Start(member.Spec{
 		Name: cfg.Name, Dir: s.etcdDir(), MarkFile: s.markPath(),
 		Endpoints: s.c.net.endpoints(cfg.Listen, cfg.Advertise),
@@ -49,7 +49,7 @@ func (s *seat) serve(ctx context.Context, cl claim) error {
 		for !s.suspended() {
 			select {
 			case <-s.wake:
-			case <-rootsChanged:
+			case <-trustChanged:
 				return
 			case <-process.Done():
 				return
@@ -175,6 +175,7 @@ func (s *seat) keepHouse(ctx context.Context, own *conn) {
 			s.correctURL(ctx, own, list.Members[i])
 		}
 		s.removeUnseated(ctx, own, list.Members)
+		s.removeRevoked(ctx, own, list.Members)
 	}
 	// Status costs no entry in the log, as AlarmList does.
 	if status, err := own.Status(ctx, own.Endpoints()[0]); err != nil || len(status.Errors) == 0 {

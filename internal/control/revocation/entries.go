@@ -33,6 +33,8 @@ type Revocation struct {
 	Made time.Time `json:"made,omitzero"`
 	// DatesOnly says in a request that Made is left out on purpose. A node otherwise takes Until for it.
 	DatesOnly bool `json:"dates_only,omitempty"`
+	// TokensOnly says in a request that the name is meant as a client's, though a node has it too.
+	TokensOnly bool `json:"tokens_only,omitempty"`
 }
 
 // Entries returns the list of r alone.

@@ -1,6 +1,6 @@
-// Package revocation keeps the list of revoked tokens, and spreads it among the nodes.
+// Package revocation keeps the lists of revoked tokens and of nodes' certificates, and spreads them among the nodes.
 //
-// An entry is a name and a time: that name's tokens issued up to then are
+// An entry for tokens is a name and a time: that name's tokens issued up to then are
 // revoked. Two lists merge by taking the later time for each name, in any order
 // and any number of times. So nodes need no agreement, and a token can be
 // revoked while the catalog is down.

@@ -1,22 +1,13 @@
 package revocation
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
-	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 const (
@@ -67,12 +58,8 @@ func (s *Spreader) Register(mux *http.ServeMux) {
 }
 
 func (s *Spreader) take(body io.Reader) error {
-	data, err := io.ReadAll(io.LimitReader(body, sealed.MaxSize))
-	if err != nil {
-		return err
-	}
 	var news Entries
-	if err := sealed.Decode(data, &news); err != nil {
+	if err := readSealed(body, &news); err != nil {
 		return err
 	}
 	return s.List.merge(news, maxMerged, s.now())
@@ -108,13 +95,7 @@ func (s *Spreader) Run(ctx context.Context) {
 
 // pull merges the lists of some random nodes. What fails is left to a later pull.
 func (s *Spreader) pull(ctx context.Context, count int) {
-	others := s.Others()
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	var calls sync.WaitGroup
-	for _, node := range others[:min(count, len(others))] {
-		calls.Go(func() { _ = s.call(ctx, http.MethodGet, node, nil) })
-	}
-	calls.Wait()
+	callEach(sample(s.Others(), count), func(node cluster.Node) error { return s.call(ctx, node, nil) })
 }
 
 // Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
@@ -123,43 +104,11 @@ func (s *Spreader) Revoke(ctx context.Context, r Revocation) (missed []string, e
 	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
 		return nil, err
 	}
-	others, body := s.Others(), sealed.Encode(news)
-	missed = make([]string, len(others))
-	var calls errgroup.Group
-	calls.SetLimit(maxPushes)
-	for i, node := range others {
-		calls.Go(func() error {
-			if s.call(ctx, http.MethodPost, node, body) != nil {
-				missed[i] = node.Name
-			}
-			return nil
-		})
-	}
-	err = calls.Wait()
-	return slices.DeleteFunc(missed, func(name string) bool { return name == "" }), err
+	body := sealed.Encode(news)
+	return callEach(s.Others(), func(node cluster.Node) error { return s.call(ctx, node, body) }), nil
 }
 
-func (s *Spreader) call(ctx context.Context, method string, node cluster.Node, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+node.PeerAddr+peerPath, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("If-None-Match", s.List.current.Load().digest)
-	response, err := peer.Do(s.Client, request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	switch {
-	case response.TLS != nil && pki.NodeName(*response.TLS) != node.Name:
-		return fmt.Errorf("%s answered at the address of %s", pki.NodeName(*response.TLS), node.Name)
-	case response.StatusCode == http.StatusOK && method == http.MethodGet:
-		return s.take(response.Body)
-	case response.StatusCode == http.StatusOK, response.StatusCode == http.StatusNotModified:
-		return nil
-	default:
-		return fmt.Errorf("%s answered %s", node.Name, response.Status)
-	}
+func (s *Spreader) call(ctx context.Context, node cluster.Node, news []byte) error {
+	_, err := exchange(ctx, s.Client, node, peerPath, s.List.current.Load().digest, news, s.take)
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -93,7 +94,13 @@ func etcdConfig(spec Spec) (*embed.Config, error) {
 	cfg.StrictReconfigCheck = false
 	cfg.MaxLearners = 5
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(childLogger())
-	return cfg, spec.Endpoints.configure(cfg)
+	err := spec.Endpoints.configure(cfg)
+	if err == nil && len(spec.Revoked) > 0 {
+		path := filepath.Join(filepath.Dir(spec.MarkFile), "revoked.crl")
+		cfg.PeerTLSInfo.CRLFile, cfg.ClientTLSInfo.CRLFile = path, path
+		err = writeRevoked(path, spec.Revoked)
+	}
+	return cfg, err
 }
 
 // configure sets up etcd's listeners.

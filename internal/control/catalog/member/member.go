@@ -37,6 +37,8 @@ type Endpoints struct {
 	ListenClient, AdvertiseClient string
 	// CAFile and NodeFile, if set, put mutual TLS on both ports.
 	CAFile, NodeFile string
+	// Revoked has the serial numbers that both ports refuse.
+	Revoked []string
 }
 
 // ErrDamaged means that the member's files failed their check, and that it

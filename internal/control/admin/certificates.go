@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/auth/pki"
+)
+
+// Certificate is one that a node has shown.
+type Certificate struct {
+	Serial  string    `json:"serial"`
+	Node    string    `json:"node"`
+	Expires time.Time `json:"expires"`
+	// InUse says that its node has answered, and has this one now.
+	InUse   bool `json:"in_use"`
+	Revoked bool `json:"revoked"`
+}
+
+// RevokeCertificateRequest needs Node and Expires only for a certificate that no node has seen.
+type RevokeCertificateRequest struct {
+	Serial  string    `json:"serial"`
+	Node    string    `json:"node,omitempty"`
+	Expires time.Time `json:"expires,omitzero"`
+	// InUse accepts that this cuts a running node off.
+	InUse bool `json:"in_use,omitempty"`
+}
+
+var (
+	errNoCertificates = refuse(http.StatusConflict, "this cluster runs without TLS, and so without certificates")
+	serialPattern     = regexp.MustCompile(`^[1-9a-f][0-9a-f]{0,63}$`)
+)
+
+func (h *handler) listCertificates(r *http.Request) (any, error) {
+	if h.certificates == nil {
+		return nil, errNoCertificates
+	}
+	var list []Certificate
+	inUse := h.certificates.Gather(r.Context())
+	for serial, c := range h.certificates.Credentials.Known() {
+		list = append(list, Certificate{Serial: serial, Node: c.Node, Expires: c.Expires, InUse: inUse[serial], Revoked: c.Standing != pki.Good})
+	}
+	slices.SortFunc(list, func(a, b Certificate) int {
+		return cmp.Or(cmp.Compare(a.Node, b.Node), a.Expires.Compare(b.Expires), cmp.Compare(a.Serial, b.Serial))
+	})
+	return list, nil
+}
+
+func (h *handler) revokeCertificate(r *http.Request) (any, error) {
+	if h.certificates == nil {
+		return nil, errNoCertificates
+	}
+	var req RevokeCertificateRequest
+	if err := decode(r, &req); err != nil {
+		return nil, err
+	}
+	inUse := h.certificates.Gather(r.Context())
+	certificate, known := h.certificates.Credentials.Known()[req.Serial]
+	switch {
+	case !known && (req.Node == "" || !serialPattern.MatchString(req.Serial)):
+		return nil, refuse(http.StatusNotFound, "no node has shown a certificate with the serial number %.80q: see `waybill certs list`, or give its file", req.Serial)
+	case !known:
+		certificate = pki.Certificate{Node: req.Node, Expires: req.Expires}
+	case inUse[req.Serial] && !req.InUse:
+		return nil, refuse(http.StatusConflict, "%s is using that certificate: give it a new one first, or cut it off with --in-use", certificate.Node)
+	}
+	missed, err := h.certificates.Revoke(context.WithoutCancel(r.Context()), pki.Certificates{req.Serial: certificate}, pki.Revoked)
+	if inUse[req.Serial] {
+		missed = slices.DeleteFunc(missed, func(name string) bool { return name == certificate.Node })
+	}
+	return Revoked{Missed: missed}, err
+}
+
+// removeAndRevoke also revokes if the node is gone already: an earlier try may have ended between the two.
+func (h *handler) removeAndRevoke(r *http.Request) (any, error) {
+	if h.certificates == nil {
+		return h.remove(r)
+	}
+	h.certificates.Gather(r.Context())
+	answer, err := h.remove(r)
+	if err == nil || statusOf(err) == http.StatusNotFound {
+		err = cmp.Or(h.certificates.RevokeNode(context.WithoutCancel(r.Context()), r.PathValue("name")), err)
+	}
+	return answer, err
+}
+
+// Certificates lists the nodes' certificates, present and past.
+func (c *Client) Certificates(ctx context.Context) (list []Certificate, _ error) {
+	err := c.call(ctx, "GET", "certificates", nil, &list)
+	return list, err
+}
+
+// RevokeCertificate revokes one on every node. It does not need the catalog.
+func (c *Client) RevokeCertificate(ctx context.Context, request RevokeCertificateRequest) (answer Revoked, _ error) {
+	err := c.call(ctx, "POST", "certificates/revoke", request, &answer)
+	return answer, err
+}
