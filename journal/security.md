@@ -143,5 +143,4 @@ with a renewed token.
 ## Not done
 
 - etcd's two ports demand a node's certificate, but have no lobby. A flood there can stall the catalog.
-- A link on which a node sends is not closed when the receiver's authority is dropped. Remove a stolen node first.
 - The drill runs without TLS.

@@ -145,17 +145,23 @@ func (n *Node) peerTLS() *tls.Config {
 
 // vouch checks that the other end of a link has the certificate of the node that it should be.
 func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
-	if n.config.Credentials.Meet(state) != pki.Good {
-		return pki.ErrRevoked
-	}
 	name := pki.NodeName(state)
 	if node, ok := n.catalog.Map().Node(id); !ok || node.Name != name {
 		return fmt.Errorf("the certificate is that of %q, which is not node %d here", name, id)
 	}
-	return nil
+	// It is noted first, so that either this check or followTrust sees a revocation.
+	n.vouched.Store(vouchee{id, string(state.PeerCertificates[0].Signature)}, state)
+	n.config.Credentials.Meet(state)
+	return n.peerTLS().VerifyConnection(state)
 }
 
-// followTrust makes other nodes show their certificates again whenever ca.pem
+// vouchee is a node, with one of the certificates that it has shown on links.
+type vouchee struct {
+	node      cluster.NodeID
+	signature string
+}
+
+// followTrust checks other nodes' certificates again whenever ca.pem
 // changes or one is revoked, or a link would outlast the trust that it was opened on.
 func (n *Node) followTrust() {
 	if n.config.Credentials == nil {
@@ -165,7 +171,12 @@ func (n *Node) followTrust() {
 		select {
 		case <-changed:
 			changed = n.config.Credentials.TrustChanged()
-			n.links.HangUp()
+			for who, state := range n.vouched.Range {
+				if n.peerTLS().VerifyConnection(state.(tls.ConnectionState)) != nil {
+					n.vouched.Delete(who)
+					n.links.HangUp(who.(vouchee).node)
+				}
+			}
 		case <-n.failed.Done():
 			return
 		}

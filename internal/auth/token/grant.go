@@ -10,7 +10,6 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/call"
-	"github.com/parcelwise/waybill/internal/model/operation"
 )
 
 // Grant is a token whose signature was good. Its methods decide all that its holder may do, by whatever way it comes in.
@@ -69,16 +68,17 @@ func (g *Grant) ForbidsBrief(b *call.Brief) *api.Answer {
 	if !g.IsNarrow() {
 		return nil
 	}
-	refusal := g.ForbidsKey(codec.ViewString(b.Key()))
-	if g.Ops != 0 || b.Kind == call.WriteThen {
-		b.Walk(func(key []byte) {
-			refusal = cmp.Or(refusal, g.forbidsRecord(codec.ViewString(key)))
-		}, func(kind operation.Kind) {
-			// The operations on claims are the outbox's own, and api.Check bounds them.
-			if g.Ops != 0 && g.Ops&opBits[kind] == 0 && refusal == nil && !api.IsClaim(b.Key()) {
-				refusal = outOfScope("the token allows only the operations %s, and not %s", strings.Join(g.Ops.names(), ", "), strings.Join(opBits[kind].names(), ""))
-			}
-		})
+	key := codec.ViewString(b.Key())
+	if refusal := g.ForbidsKey(key); refusal != nil {
+		return refusal
+	}
+	// The operations on claims are the outbox's own, and api.Check bounds them.
+	if extra := b.Kinds &^ g.Ops; g.Ops != 0 && extra != 0 && !api.IsClaim(key) {
+		return outOfScope("the token allows only the operations %s, and not %s", strings.Join(g.Ops.Names(), ", "), strings.Join(extra.Names(), ", "))
+	}
+	var refusal *api.Answer
+	if b.Kind == call.WriteThen {
+		b.EachFollowUp(func(key []byte) { refusal = cmp.Or(refusal, g.forbidsRecord(codec.ViewString(key))) })
 	}
 	return refusal
 }

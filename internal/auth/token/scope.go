@@ -19,7 +19,7 @@ type Scope struct {
 	// Prefixes, if there are any, begin the only keys that the holder may read or write.
 	Prefixes []string
 	// Ops, unless empty, are the only operations that its writes and follow-ups may have.
-	Ops Ops
+	Ops operation.Kinds
 }
 
 // IsNarrow reports whether the scope leaves anything out.
@@ -53,38 +53,17 @@ func (s *Scope) check(role Role) error {
 	return nil
 }
 
-// Ops is a set of kinds of operations, with a bit for each of opNames.
-type Ops uint8
-
-var (
-	opNames = []string{"add", "append", "move", "expire", "trim", "set", "delete"}
-	// A kind that is missing here is in no set.
-	opBits = [256]Ops{
-		operation.Add: 1 << 0, operation.Append: 1 << 1, operation.Move: 1 << 2, operation.Expire: 1 << 3,
-		operation.Trim: 1 << 4, operation.Set: 1 << 5, operation.Delete: 1 << 6,
-	}
-)
-
 // ParseOps reads the names of operations. Only nil stands for all.
-func ParseOps(names []string) (ops Ops, _ error) {
+func ParseOps(names []string) (ops operation.Kinds, _ error) {
 	if names != nil && len(names) == 0 {
 		return 0, errors.New("the list of operations is empty")
 	}
 	for _, name := range names {
-		i := slices.Index(opNames, name)
+		i := slices.Index(operation.Names, name)
 		if i < 0 {
-			return 0, fmt.Errorf("%.20q is none of the operations, which are %s", name, strings.Join(opNames, ", "))
+			return 0, fmt.Errorf("%.20q is none of the operations, which are %s", name, strings.Join(operation.Names, ", "))
 		}
 		ops |= 1 << i
 	}
 	return ops, nil
-}
-
-func (o Ops) names() (names []string) {
-	for i, name := range opNames {
-		if o&(1<<i) != 0 {
-			names = append(names, name)
-		}
-	}
-	return names
 }

@@ -130,7 +130,7 @@ func Issue(key ed25519.PrivateKey, c Claims) (string, error) {
 		Clients:  c.Clients,
 		Formerly: c.Formerly,
 		Prefixes: c.Prefixes,
-		Ops:      c.Ops.names(),
+		Ops:      c.Ops.Names(),
 	}
 	if c.IsNarrow() {
 		p.Audience = jwt.ClaimStrings{narrowAudience}

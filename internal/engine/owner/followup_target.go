@@ -144,7 +144,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 func (tg *target) decode(encoded []byte, queued *api.Plain) (good bool) {
 	o := tg.owner
 	if good = queued.BeginQueued(encoded); good {
-		o.env.packedOps, good = operation.PackPlain(o.env.packedOps[:0], queued)
+		o.env.packedOps, good = operation.PackPlain(o.env.packedOps[:0], queued, new(operation.Kinds))
 	}
 	if !good {
 		var whole api.QueuedFollowUp

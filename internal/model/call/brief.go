@@ -40,6 +40,8 @@ type Brief struct {
 	Kind Kind
 	// Strict is a write's: it must not pass the one in After.
 	Strict bool
+	// Kinds are those of a write's operations, and of its follow-ups'.
+	Kinds operation.Kinds
 	// The parts of text are the client's name, the key, the operations, and the follow-ups.
 	keyAt, opsAt, opsEnd uint32
 
@@ -84,7 +86,7 @@ func (c *Call) Brief() *Brief {
 func (c *Call) Prepare() {
 	b, request := &c.brief, c.request
 	key := request.Key()
-	b.Kind, b.Strict, b.KeyID, b.text = Other, false, IDOf(key), b.space[:0]
+	b.Kind, b.Strict, b.Kinds, b.KeyID, b.text = Other, false, 0, IDOf(key), b.space[:0]
 	b.Lineage, _ = lineageOf(request) // It has passed Check.
 	b.maxStaleMillis = request.MaxStaleMillis()
 	switch body := request.Request.(type) {
@@ -121,13 +123,22 @@ func (b *Brief) takeKey(key string) {
 func (b *Brief) takeWrite(write *api.WriteRequest) {
 	b.takeID(write.GetClient(), write.GetSeq(), write.GetKey())
 	b.Kind, b.After, b.Strict = Write, write.GetAfter(), write.GetStrict()
-	b.text = operation.Pack(b.text, write.GetOps()...)
+	b.takeOps(write.GetOps())
 	b.opsEnd = uint32(len(b.text))
 	for _, followUp := range write.GetThen() {
 		b.Kind = WriteThen
-		b.text = operation.Pack(appendFollowUpKey(b.text, codec.View(followUp.Key)), followUp.Ops...)
+		b.text = appendFollowUpKey(b.text, codec.View(followUp.Key))
+		b.takeOps(followUp.Ops)
 	}
 	b.Fingerprint = fingerprint(b.text[b.keyAt:])
+}
+
+func (b *Brief) takeOps(ops []*api.Op) {
+	for _, op := range ops {
+		at := len(b.text)
+		b.text = operation.Pack(b.text, op)
+		b.Kinds.Add(operation.Kind(b.text[at]))
+	}
 }
 
 // followUpMark is no operation's kind.
@@ -154,17 +165,16 @@ func (b *Brief) Key() []byte {
 // Ops returns a write's operations, as package operation packs them.
 func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
 
-// Walk visits the kinds of a write's operations, and then each follow-up's key and kinds.
-func (b *Brief) Walk(followUp func(key []byte), visit func(operation.Kind)) {
+// EachFollowUp visits the keys of a write's follow-ups.
+func (b *Brief) EachFollowUp(visit func(key []byte)) {
 	var op operation.Op
-	text := b.text[b.opsAt:]
+	text := b.text[b.opsEnd:]
 	for r := codec.NewReader(text); r.Len() > 0; {
 		if text[len(text)-r.Len()] == followUpMark {
 			r.Uint()
-			followUp(r.Bytes())
+			visit(r.Bytes())
 		} else {
 			op.Read(&r)
-			visit(op.Kind)
 		}
 	}
 }

@@ -34,10 +34,10 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	text = append(text, p.Client...)
 	b.keyAt = uint32(len(text))
 	text = codec.AppendBytes(text, p.Key)
-	b.opsAt, b.opsEnd = uint32(len(text)), 0
+	b.opsAt, b.opsEnd, b.Kinds = uint32(len(text)), 0, 0
 	if p.IsWrite {
 		var plain bool
-		text, plain = operation.PackPlain(text, &p)
+		text, plain = operation.PackPlain(text, &p, &b.Kinds)
 		b.Kind, b.opsEnd = Write, uint32(len(text))
 		for plain {
 			var key []byte
@@ -45,7 +45,7 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 				break
 			}
 			b.Kind = WriteThen
-			text, plain = operation.PackPlain(appendFollowUpKey(text, key), &p)
+			text, plain = operation.PackPlain(appendFollowUpKey(text, key), &p, &b.Kinds)
 		}
 		var err error
 		if b.Lineage, err = cluster.ParseLineageName(p.Lineage); !plain || err != nil {

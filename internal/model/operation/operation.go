@@ -70,14 +70,16 @@ func Pack(buf []byte, ops ...*api.Op) []byte {
 	return buf
 }
 
-// PackPlain is Pack for operations that are still in their request's bytes. It reports whether they are all plain.
-func PackPlain(buf []byte, p *api.Plain) (_ []byte, plain bool) {
+// PackPlain is Pack for operations that are still in their request's bytes. It notes their kinds, and reports whether they are all plain.
+func PackPlain(buf []byte, p *api.Plain, kinds *Kinds) (_ []byte, plain bool) {
 	var op api.PlainOp
 	for p.More() {
 		if !p.Next(&op) {
 			return buf, false
 		}
+		at := len(buf)
 		buf = packPlain(buf, &op)
+		kinds.Add(Kind(buf[at]))
 	}
 	return buf, true
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -84,6 +85,12 @@ func recoveriesIn(header http.Header) uint64 {
 func linkIn(r *http.Request) uint64 {
 	id, _ := strconv.ParseUint(r.URL.Query().Get("link"), 10, 64)
 	return id
+}
+
+// trustIn comes before a request is judged, so that no later HangUp misses its connection.
+func (l *Links) trustIn(r *http.Request) context.Context {
+	from, _ := strconv.ParseUint(r.URL.Query().Get("from"), 10, 16) // identify refuses a bad one.
+	return l.trust(cluster.NodeID(from))
 }
 
 // identify returns the node that made a request, or why it is not welcome.

@@ -18,7 +18,7 @@ type inbound struct {
 }
 
 func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
-	trust := l.trust()
+	trust := l.trustIn(r)
 	from, conn, ok := l.admit(w, r)
 	if !ok {
 		return

@@ -91,9 +91,7 @@ type Links struct {
 		outbound map[cluster.NodeID]*outbound
 		inbound  map[cluster.NodeID]*inbound
 		open     map[linkName]*link
-		// trust is what the present links were opened on. hangUp ends it, and them.
-		trust  context.Context
-		hangUp context.CancelFunc
+		trusts   map[cluster.NodeID]trust
 	}
 }
 
@@ -112,7 +110,7 @@ func New(config Config) *Links {
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	l.mu.trust, l.mu.hangUp = context.WithCancel(l.ctx)
+	l.mu.trusts = make(map[cluster.NodeID]trust)
 	l.mu.outbound = make(map[cluster.NodeID]*outbound)
 	l.mu.inbound = make(map[cluster.NodeID]*inbound)
 	l.mu.open = make(map[linkName]*link)
@@ -147,18 +145,31 @@ func (l *Links) Close() error {
 	return nil
 }
 
-// HangUp ends all links and streams, so that every node must shake hands again.
-func (l *Links) HangUp() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.mu.hangUp()
-	l.mu.trust, l.mu.hangUp = context.WithCancel(l.ctx)
+// trust is what the present links with a node were opened on. Its end is theirs.
+type trust struct {
+	context.Context
+	end context.CancelFunc
 }
 
-func (l *Links) trust() context.Context {
+// HangUp ends all links and streams with a node, so that it must shake hands again.
+func (l *Links) HangUp(node cluster.NodeID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.mu.trust
+	if t, ok := l.mu.trusts[node]; ok {
+		t.end()
+		delete(l.mu.trusts, node)
+	}
+}
+
+func (l *Links) trust(node cluster.NodeID) context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t, ok := l.mu.trusts[node]
+	if !ok {
+		t.Context, t.end = context.WithCancel(l.ctx)
+		l.mu.trusts[node] = t
+	}
+	return t.Context
 }
 
 func (l *Links) outboundTo(node cluster.NodeID) *outbound {

@@ -224,7 +224,7 @@ func TestTwoNodesShareOneLink(t *testing.T) {
 	connect(t, a, b)
 	require.Zero(t, a.Stats().Connects)
 
-	a.HangUp()
+	a.HangUp(2)
 	eventually(t, func() bool { return a.Stats().Connects+b.Stats().Connects > 1 })
 	a.stop()
 	require.EqualValues(t, 1, await(t, b.gone))

@@ -143,7 +143,7 @@ func (o *outbound) open() (*link, error) {
 		return k, nil
 	}
 
-	trust, id := l.trust(), rand.Uint64()
+	trust, id := l.trust(o.node), rand.Uint64()
 	conn, err := l.dial(l.ctx, o.node, packetsPath, id, patience, timeout.Stuck)
 	if err != nil {
 		return nil, err

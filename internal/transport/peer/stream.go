@@ -23,12 +23,13 @@ func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, er
 	if l.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
+	trust := l.trust(to)
 	conn, err := l.dial(ctx, to, streamPath, 0, timeout.Dial, l.streamIdle)
 	if err != nil {
 		return nil, err
 	}
 	limitUnsent(socket(conn.Conn), maxUnsent)
-	return l.newStream(conn), nil
+	return l.newStream(trust, conn), nil
 }
 
 func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
@@ -38,12 +39,13 @@ func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node serves too many streams", http.StatusServiceUnavailable)
 		return
 	}
+	trust := l.trustIn(r)
 	from, raw, ok := l.admit(w, r)
 	if !ok {
 		<-l.streams
 		return
 	}
-	conn := l.newStream(&idleConn{Conn: raw, in: raw, limit: l.streamIdle})
+	conn := l.newStream(trust, &idleConn{Conn: raw, in: raw, limit: l.streamIdle})
 	finish := func() {
 		conn.Close()
 		<-l.streams
@@ -65,8 +67,8 @@ type stream struct {
 	forget func() bool
 }
 
-func (l *Links) newStream(conn *idleConn) *stream {
-	return &stream{conn, context.AfterFunc(l.trust(), func() { abort(conn.Conn) })}
+func (l *Links) newStream(trust context.Context, conn *idleConn) *stream {
+	return &stream{conn, context.AfterFunc(trust, func() { abort(conn.Conn) })}
 }
 
 func (s *stream) Close() error {
