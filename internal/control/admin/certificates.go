@@ -68,7 +68,8 @@ func (h *handler) revokeCertificate(r *http.Request) (any, error) {
 	case inUse[req.Serial] && !req.InUse:
 		return nil, refuse(http.StatusConflict, "%s is using that certificate: give it a new one first, or cut it off with --in-use", certificate.Node)
 	}
-	missed, err := h.certificates.Revoke(context.WithoutCancel(r.Context()), pki.Certificates{req.Serial: certificate}, pki.Revoked)
+	certificate.Standing = pki.Revoked
+	missed, err := h.certificates.Revoke(context.WithoutCancel(r.Context()), pki.Certificates{req.Serial: certificate})
 	if inUse[req.Serial] {
 		missed = slices.DeleteFunc(missed, func(name string) bool { return name == certificate.Node })
 	}
@@ -81,9 +82,11 @@ func (h *handler) removeAndRevoke(r *http.Request) (any, error) {
 		return h.remove(r)
 	}
 	h.certificates.Gather(r.Context())
+	node, _ := h.catalog.State().NodeNamed(r.PathValue("name"))
+	node.Name = r.PathValue("name")
 	answer, err := h.remove(r)
 	if err == nil || statusOf(err) == http.StatusNotFound {
-		err = cmp.Or(h.certificates.RevokeNode(context.WithoutCancel(r.Context()), r.PathValue("name")), err)
+		err = cmp.Or(h.certificates.RevokeNode(context.WithoutCancel(r.Context()), node), err)
 	}
 	return answer, err
 }

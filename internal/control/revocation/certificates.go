@@ -7,10 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -133,6 +133,10 @@ func (c *Certificates) Run(ctx context.Context) (removed bool) {
 			_ = sleep.For(ctx, pullEvery/20)
 			continue
 		}
+		changed := c.Credentials.TrustChanged()
+		if c.Credentials.Known()[c.Credentials.Serial()].Standing == pki.Removed {
+			return true
+		}
 		_, told := c.pull(ctx, sample(c.Others(), count))
 		err := c.save()
 		switch told {
@@ -145,7 +149,11 @@ func (c *Certificates) Run(ctx context.Context) (removed bool) {
 			c.Logger.Warn("trouble with certificates", "error", err)
 		}
 		trouble, count = fmt.Sprint(err), 1
-		_ = sleep.For(ctx, pullEvery)
+		select {
+		case <-changed:
+		case <-time.After(pullEvery):
+		case <-ctx.Done():
+		}
 	}
 	return false
 }
@@ -172,14 +180,9 @@ func (c *Certificates) Gather(ctx context.Context) (inUse map[string]bool) {
 	return inUse
 }
 
-// Revoke gives certificates a standing on every node, and returns those that did not confirm that it is on their disk.
+// Revoke gives certificates their new standing on every node, and returns those that did not confirm that it is on their disk.
 // It fails if no other has, as this node may be lost, or be the one that is shut out.
-func (c *Certificates) Revoke(ctx context.Context, which pki.Certificates, standing pki.Standing) (missed []string, _ error) {
-	news := pki.Certificates{}
-	for serial, certificate := range which {
-		certificate.Standing = standing
-		news[serial] = certificate
-	}
+func (c *Certificates) Revoke(ctx context.Context, news pki.Certificates) (missed []string, _ error) {
 	c.Credentials.Learn(news)
 	others, body := c.Others(), sealed.Encode(news)
 	_, own := news[c.Credentials.Serial()]
@@ -197,11 +200,23 @@ func (c *Certificates) Revoke(ctx context.Context, which pki.Certificates, stand
 }
 
 // RevokeNode revokes every certificate that is known of a node that has been removed.
-func (c *Certificates) RevokeNode(ctx context.Context, name string) (err error) {
-	its := maps.Clone(c.Credentials.Known())
-	maps.DeleteFunc(its, func(_ string, certificate pki.Certificate) bool { return certificate.Node != name })
-	if len(its) > 0 {
-		_, err = c.Revoke(ctx, its, pki.Removed)
+func (c *Certificates) RevokeNode(ctx context.Context, node cluster.Node) error {
+	news := pki.Certificates{}
+	for serial, certificate := range c.Credentials.Known() {
+		if certificate.Node == node.Name {
+			certificate.Standing = pki.Removed
+			news[serial] = certificate
+		}
 	}
+	if len(news) == 0 {
+		return nil
+	}
+	if node.PeerAddr != "" {
+		// It is told first, so that it sends its clients away. If that fails, they wait until it next asks.
+		telling, cancel := context.WithTimeout(ctx, pullEvery/4)
+		_, _ = c.call(telling, node, sealed.Encode(news))
+		cancel()
+	}
+	_, err := c.Revoke(ctx, news)
 	return err
 }

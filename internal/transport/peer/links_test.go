@@ -372,7 +372,7 @@ func TestAnOldLinkDeliversNothingAfterANewer(t *testing.T) {
 	a := w.start(t, 1)
 	open := func(dialed bool) (*link, net.Conn) {
 		near, far := net.Pipe()
-		return a.newLink(a.trust(), linkName{node: 2}, &idleConn{Conn: near, in: near, limit: patience}, dialed), far
+		return a.newLink(a.trust(2), linkName{node: 2}, &idleConn{Conn: near, in: near, limit: patience}, dialed), far
 	}
 	send := func(to net.Conn, text string) {
 		out := bufio.NewWriter(to)

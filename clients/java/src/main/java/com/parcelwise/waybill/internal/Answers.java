@@ -63,7 +63,8 @@ final class Answers {
             write.expired = true;
         } else if (answer.is("INVALID") && flight.call.kind == Kind.SEND && !answer.because("ID_REUSED")) {
             write.invalid = answer; // That speaks of one copy. A node of another version may have taken an earlier one.
-        } else if (write.invalid != null && (answer.because("CANCELLED") || answer.because("NEVER_ARRIVED") && !write.invalid.outOfScope || answer.is("INVALID"))) {
+        } else if (write.invalid != null
+                && (answer.because("CANCELLED") || answer.because("NEVER_ARRIVED") && !write.invalid.outOfScope || answer.is("INVALID"))) {
             write.answer = write.invalid;
         } else if (answer.because("NEVER_ARRIVED") && hasJustExpired(write)) {
             write.expired = true;
