@@ -27,6 +27,8 @@ const (
 	serialHeader = "Waybill-Certificate"
 	// standingHeader tells a caller why its certificate is refused.
 	standingHeader = "Waybill-Standing"
+	// leavingTime is how long a removed node may take to stop.
+	leavingTime = 3 * time.Second
 )
 
 // Certificates keeps what a node knows of nodes' certificates on its disk, and in step with the other nodes, as Spreader does for tokens.
@@ -211,12 +213,20 @@ func (c *Certificates) RevokeNode(ctx context.Context, node cluster.Node) error 
 	if len(news) == 0 {
 		return nil
 	}
-	if node.PeerAddr != "" {
-		// It is told first, so that it sends its clients away. If that fails, they wait until it next asks.
-		telling, cancel := context.WithTimeout(ctx, pullEvery/4)
-		_, _ = c.call(telling, node, sealed.Encode(news))
-		cancel()
+	if _, own := news[c.Credentials.Serial()]; node.PeerAddr != "" && !own {
+		c.seeOff(ctx, node, sealed.Encode(news))
 	}
 	_, err := c.Revoke(ctx, news)
 	return err
+}
+
+// seeOff tells a node of its removal until it has stopped, as it forwards its last clients' calls meanwhile.
+func (c *Certificates) seeOff(ctx context.Context, node cluster.Node, news []byte) {
+	ctx, cancel := context.WithTimeout(ctx, leavingTime)
+	defer cancel()
+	for {
+		if _, err := c.call(ctx, node, news); err != nil || sleep.For(ctx, pullEvery/20) != nil {
+			return
+		}
+	}
 }
