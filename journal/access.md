@@ -10,7 +10,14 @@ The stream's cached replies need no check: a stream has one token for life, and 
 
     go test ./internal/auth/token -run '^$' -bench ForbidsBrief -count 3
 
-FIGURES
+| Token | ns for a write of two operations, in three runs on a crowded machine |
+|---|---|
+| wide | 17 to 22 |
+| two prefixes | 32 to 43 |
+| and `--ops`, by unpacking the operations again | 90 to 101 |
+| **and `--ops`, by a set of kinds that is noted as they are packed** | 33 to 40 |
+
+None allocates. Noting the kinds costs every write a look-up in a table for each operation, which these figures leave out.
 
 **A leak that we had not expected.** We looked for other keys' text in changes, and found none. It was in the cursor: a consumer that starts from the records kept the last key that was *scanned*, in or out of its prefix.
 With pages of one byte, a narrow token could have listed every key. The scan now starts at the prefix and ends after it, which also spares it the rest of the store.
@@ -48,3 +55,17 @@ Lists pass only within a lineage, or removing nodes from a recovered copy could 
 - **etcd** takes a list of revoked serial numbers, and checks no signature on it. But it checks only new connections, so members restart, as they do for a new `ca.pem`.
   It also checks only those who dial it, and would go on dialling a revoked member. So the others look at that one's certificate, and remove it.
 - **`--in-use` is off**, because a wrong line from `certs list` would cut a sound node off for as long as it takes to renew it. Give it when a running node is in the wrong hands.
+
+### Under load
+
+Four nodes and the load shared three cores of a crowded machine, at 3,000 writes a second from 300 scanners and 10 hub servers (`waybill bench --addr`). We renewed and revoked three certificates, and then removed the fourth node.
+No answer was wrong. The catalog took an edit 0.8 to 1.3 s after each revocation began. Each row is one run:
+
+| Version | Longest write in the revocations, ms | In the removal |
+|---|---|---|
+| all links hang up, as they did for a new `ca.pem` | 201 | 1,015 |
+| only those with the certificate's node | 109 | 1,060 |
+| **and a removed node has up to 3 s to stop** | at most 80 | at most 80 |
+
+A removal that revoked nothing took 68 and 98 ms. We guessed wrong twice about the extra second: it was not the other links, nor that the node heard of its removal late.
+A stopping node still forwards its last clients' calls, and we had cut it off. A node that is asked to remove itself can't wait for its own end, so its clients may still lose that second.

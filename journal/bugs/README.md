@@ -354,6 +354,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
+- [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
