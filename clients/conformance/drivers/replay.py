@@ -7,7 +7,7 @@ import sys
 
 from waybill.machine import Answer, Machine, Reply, Write
 
-NAMES = {"source": "from", "target": "to", "wake_at": "wakeAt"}
+NAMES = {"source": "from", "target": "to", "wake_at": "wakeAt", "out_of_scope": "outOfScope"}
 
 
 def plain(value):
