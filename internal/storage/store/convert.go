@@ -133,6 +133,10 @@ func (v *survey) planConversion() {
 
 // convert rewrites the start of the old heads and events. Its last segment is the rest of them, if there is any.
 func (r *rewrite) convert(old *segment) ([]*segment, error) {
+	// It frees nothing until its end, so it must not take the room that clients need if it can't get there. The size counts garbage too.
+	if free, reserve := r.store.space(); free < reserve+uint64(old.size)/2 {
+		return nil, ErrNoRoom
+	}
 	w := r.newRowWriter()
 	copyRow := r.copyTo(w)
 	rest := &segment{span: old.span, old: old.old, level: oldLevel, census: old.census}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -157,4 +158,22 @@ func TestDamageToAnOldStoreIsNeverConverted(t *testing.T) {
 		}
 	}
 	require.Positive(t, partly, "a bad block always cost all shards")
+}
+
+func TestAConversionThatCannotFinishLeavesTheRoomToClients(t *testing.T) {
+	t.Parallel()
+	sample, free := readOldSample(t), uint64(minReserve+1000)
+	config := stepwise(testConfig(sample.disk(t)))
+	config.Usage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{TotalBytes: 100 << 20, AvailBytes: free}, nil }
+	s, checkpoint := mustOpen(t, config)
+	defer s.Close()
+	old := s.view.old
+	tidyFully(t, s)
+	require.Same(t, old, s.view.old)
+	require.False(t, s.Checked())
+	require.NoError(t, oldSampleReader().compareAll(s, checkpoint, sample.model(t)))
+
+	free, old.putOffUntil = 2*minReserve, time.Time{}
+	tidyFully(t, s)
+	require.Nil(t, s.view.old)
 }

@@ -178,6 +178,19 @@ func (s *Store) release(segments []*segment) {
 	}
 }
 
+// releaseInBackground is for a caller that must not wait while large files are deleted.
+func (s *Store) releaseInBackground(segments []*segment) {
+	if s.simulation != nil {
+		s.release(segments)
+		return
+	}
+	for _, held := range segments {
+		if held.holders.Add(-1) == 0 {
+			s.background.Go(func() { s.failure.report(s.delete(held)) })
+		}
+	}
+}
+
 // delete is for a segment that the manifest does not name.
 func (s *Store) delete(gone *segment) error {
 	if gone.old != nil {

@@ -172,7 +172,7 @@ func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (r readi
 func (r *reading) finish(err *error) {
 	*err = r.store.blame(*err)
 	r.releaseBacklogs()
-	r.store.release(r.segments)
+	r.store.releaseInBackground(r.segments)
 	r.segments = nil
 }
 
