@@ -38,9 +38,14 @@ func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ [
 		return nil, err
 	}
 	defer r.finish(&err)
-	p := &page{key: key, field: field, next: first, last: last, resumes: math.MaxUint64}
-	if r.fillFromBuffers(p); !p.full() {
-		if err := r.fillFromSegments(s.packs, p); err != nil && !errors.Is(err, errEnough) {
+	p := &page{key: key, field: field, next: first, last: last}
+	r.fillFromBuffers(p)
+	// Only a gap needs what lies beyond the page.
+	for _, end := range [...]uint64{min(last, math.MaxUint64-1) + 1, math.MaxUint64} {
+		if p.resumes = math.MaxUint64; p.full() {
+			break
+		}
+		if err := r.fillFromSegments(s.packs, p, end); err != nil && !errors.Is(err, errEnough) {
 			return nil, err
 		}
 	}
@@ -63,9 +68,9 @@ func (r *reading) fillFromBuffers(p *page) {
 	}
 }
 
-func (r *reading) fillFromSegments(packs table.Reader, p *page) error {
+func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) error {
 	record, field := &point{r.slot, codec.View(p.key)}, codec.View(p.field)
-	keys, hash := newProbeKeys(*record, field, p.next, p.last), record.hash()
+	keys, hash := newProbeKeys(*record, field, p.next, p.last, end), record.hash()
 	cursors, probes := make([]eventCursor, len(r.segments)), []*probe(nil)
 	for i, in := range r.segments {
 		defer cursors[i].close()
@@ -74,7 +79,7 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page) error {
 		} else if admits, err := in.main.Admits(hash); err != nil {
 			return err
 		} else if admits && in.events != nil {
-			probes = append(probes, &probe{store: r.store, table: in.events, record: *record, probeKeys: keys})
+			probes = append(probes, &probe{store: r.store, table: in.events, record: *record, mayHaveCuts: in.cuts > 0, probeKeys: keys})
 			cursors[i].source = probes[len(probes)-1]
 		}
 	}
@@ -129,9 +134,10 @@ func (r *reading) gap(p *page) error {
 // A probe yields what one table has of a record's cuts, and of one of its histories from some position on.
 // For a short history both are in one pack.
 type probe struct {
-	store  *Store
-	table  *table.Table
-	record point
+	store       *Store
+	table       *table.Table
+	record      point
+	mayHaveCuts bool
 	*probeKeys
 	// fetched has the record's part of the packs of its cuts and of the first events.
 	fetched [][]byte
@@ -141,10 +147,10 @@ type probe struct {
 	rest  packs
 }
 
-// probeKeys are those of a record's cuts, of the first and the last event that are wanted, and of the history's end.
+// probeKeys are those of a record's cuts, of the first and the last event that are wanted, and of where the search ends.
 type probeKeys struct{ cuts, start, last, end []byte }
 
-func newProbeKeys(record point, field []byte, first, last uint64) *probeKeys {
+func newProbeKeys(record point, field []byte, first, last, end uint64) *probeKeys {
 	const framing = 16
 	all := make([]byte, 0, 4*(len(record.key)+len(field)+framing))
 	key := func(field []byte, position uint64) []byte {
@@ -152,7 +158,7 @@ func newProbeKeys(record point, field []byte, first, last uint64) *probeKeys {
 		all = eventsKey(all, record, field, position)
 		return slices.Clip(all[at:])
 	}
-	return &probeKeys{key(nil, 0), key(field, first), key(field, last), key(field, math.MaxUint64)}
+	return &probeKeys{key(nil, 0), key(field, first), key(field, last), key(field, end)}
 }
 
 // firstPacks bounds what a probe reads unasked, as a page may be full long before its last position.
@@ -160,9 +166,12 @@ const firstPacks = 4
 
 // locate appends the probe's first packs.
 func (p *probe) locate(places []table.Place) (_ []table.Place, err error) {
-	at := len(places)
+	at, from := len(places), p.start
+	if p.mayHaveCuts {
+		from = p.cuts
+	}
 	// As a rule one pack has the cuts and all of the history.
-	if places, p.more, err = p.table.Span(places, p.cuts, p.end, 1); !p.more {
+	if places, p.more, err = p.table.Span(places, from, p.end, 1); !p.more {
 		return places, err
 	}
 	places, _, err = p.table.Span(places, p.start, p.last, firstPacks)
@@ -212,7 +221,7 @@ func (p *probe) next() (slot, []byte, error) {
 		p.fetched = p.fetched[1:]
 		return p.record.slot, pack, nil
 	}
-	if !p.more {
+	if !p.more || bytes.Compare(p.after, p.end) >= 0 {
 		return 0, nil, nil
 	}
 	if p.rest == nil {

@@ -172,7 +172,7 @@ func TestAPageOfALongHistoryTakesAFewPacks(t *testing.T) {
 		page, err := s.Events(0, "a", "history", 3*each-50, 3*each+49)
 		require.NoError(t, err)
 		require.Len(t, page, 100)
-	}), int64(3*checkpoints*2*s.sizes.widePack))
+	}), int64(3*2*s.sizes.widePack))
 }
 
 func TestAStartReadsNoTable(t *testing.T) {
