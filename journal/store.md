@@ -4,7 +4,7 @@ Each write changes three things on each replica: the record's current values (it
 that cost 23.6 µs a replica, which for three is more than a whole write may cost. So the store gathers writes in memory, as the log has already made them durable, and at each checkpoint hands Pebble
 sorted tables with many things packed under one key. That costs 2.7 µs. Later the heads were packed too, which cut the bursts of background work from 2.5 cores to 1.5.
 Later still it was [brought to 1.3 µs](#towards-the-floor), in a running node.
-The price is a second merging layer on top of Pebble, which we must keep up ourselves.
+The price is a second merging layer on top of Pebble, which we must keep up ourselves. It has since [replaced Pebble](old-store.md).
 
 ## The first design
 

@@ -15,4 +15,4 @@ then refuse every write for minutes. There is no fault, and all settings are the
 
 **Cost.** The same.
 
-**Test.** `TestRemovingLongHistoriesReadsEachBlockAFewTimes/erasure` in `internal/storage/store`.
+**Test.** `TestAPurgeReadsEachByteAFewTimes/erasure` in `internal/storage/store`.

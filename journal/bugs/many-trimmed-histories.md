@@ -20,4 +20,4 @@ snapshots and the purge set bounds. [Two more steps](store-steps-that-multiply.m
 
 **Cost.** A tombstone for each stretch where there was one for each history, until the purge compacts them. 1.0.0 reads them as it does those of deadlines.
 
-**Test.** `TestRemovingLongHistoriesReadsEachBlockAFewTimes` and `TestReadsPassNoOtherRecordsTombstones` in `internal/storage/store` count the bytes that are read.
+**Test.** `TestAPurgeReadsEachByteAFewTimes` and `TestReadsPassNoOtherRecordsCuts` in `internal/storage/store` count the bytes that are read.

@@ -18,4 +18,4 @@
 
 **Cost.** Such a snapshot reads its shard's heads and lists twice, and sends nothing during the first pass.
 
-**Test.** `TestSnapshotOfAQuietShardVisitsFewEpochs`, `TestSnapshotPassesNoPurgedHolesForEachEpoch` and `TestReplacedShardsShareTheirLitter` in `internal/storage/store`.
+**Test.** `TestSnapshotOfAQuietShardReadsNoMoreAsOthersGrow`, `TestSnapshotPassesNoPurgedHolesForEachEpoch` and `TestReplacedShardsShareTheirLitter` in `internal/storage/store`. The tests of holes and of litter [went with those](../old-store.md).

@@ -48,9 +48,7 @@ func (r *rewrite) newRowWriter() *rowWriter {
 		w.borders.cells = r.levels[r.level].within(r.span)
 	}
 	if r.level == bottomLevel {
-		if w.borders.staged = r.live.staged; len(w.borders.cells) == 0 || r.inputs[0].level == oldLevel {
-			w.asOldest()
-		}
+		w.borders.staged = r.live.staged
 	} else {
 		w.borders.under, w.borders.width = r.levels[bottomLevel].within(r.span), r.sizes.width(r.level)
 	}

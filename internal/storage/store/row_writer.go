@@ -37,11 +37,10 @@ func (s *Store) newRowWriter(level int) *rowWriter {
 	w := &rowWriter{store: s, level: level, heads: packer{store: s}, events: packer{store: s}, censusTaker: newCensusTaker()}
 	// What lies higher will soon be merged again.
 	w.heads.options.Compress, w.events.options.Compress = level == bottomLevel, level == bottomLevel
+	// A record is in two or three segments, and fine filters for all would take too much memory. These cost one read more in twenty.
+	w.heads.options.Coarse = level != topLevel
 	return w
 }
-
-// asOldest is for segments with nothing below them. Only keys that are nowhere can pass their filters in vain.
-func (w *rowWriter) asOldest() { w.heads.options.Coarse = true }
 
 func (w *rowWriter) addHead(h *head, cuts cuts) {
 	w.endStretch()

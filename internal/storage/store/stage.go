@@ -104,7 +104,6 @@ func (in *intake) goStraight() error {
 	in.piece.frames = frames[:first]
 	err := in.commit()
 	in.rows = in.store.newRowWriter(bottomLevel)
-	in.rows.asOldest()
 	in.rows.borders = &borders{weight: in.store.sizes.bottomSegment()}
 	for _, f := range frames[first:] {
 		if err == nil {

@@ -29,7 +29,6 @@ type Options struct {
 	// Compress is tried on each pack, but seldom where it gains little.
 	Compress bool
 	// Coarse halves the filter, which then admits one in 256 other keys, not one in 65,536.
-	// That suits the table which is asked last, as only keys that are nowhere can be let through in vain.
 	Coarse bool
 }
 

@@ -98,7 +98,7 @@ var plantedStoreBugs = []plantedBug{
 		old:  "!b.view.mayHaveBelow(h.point, topLevel, nil)", new: "len(b.view.mayHave(h.point)) <= 1",
 	},
 	{
-		name: "store-salvages-and-tells-nobody", breaks: TrueStore,
+		name: "store-salvages-and-tells-nobody", breaks: Liveness,
 		file: "storage/store/salvage.go",
 		old:  "t.lost = true", new: "",
 	},
