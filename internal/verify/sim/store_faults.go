@@ -44,7 +44,8 @@ func (s *realStore) mount() vfs.FS {
 	p, w, d := s.process, s.process.world, s.process.machine.disk
 	files := d.files
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
+		// The last reader of a table deletes it, and the node then goes on. An image from there would be one from its past.
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpRemove {
 			return nil
 		}
 		if op.Kind == errorfs.OpLink {
