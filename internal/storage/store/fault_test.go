@@ -309,3 +309,15 @@ func runOnFailingDisk(t *testing.T, failAt int64, lasting bool) bool {
 	require.NoError(t, w.compareAll(after, checkpoint, confirmed), what)
 	return ops.Load() >= failAt
 }
+
+// A crash may come between a commit and its mark. The next start shows that commit to its caller, and so must confirm it.
+func TestACommitThatAStartHasShownIsNeverSilentlyLost(t *testing.T) {
+	t.Parallel()
+	w, disk, model := newWriter(14), newMemDisk(), state.NewMemory()
+	s, _ := mustOpen(t, stepwise(testConfig(disk)))
+	require.NoError(t, errors.Join(w.fill(s, model, 1), s.mark.advance(0), s.Close()))
+	s, _ = mustOpen(t, stepwise(testConfig(disk)))
+	require.NoError(t, s.Close())
+	flipBit(t, disk, manifestName, 100)
+	require.True(t, requireRightOrDamaged(t, w, disk, model, manifestName))
+}

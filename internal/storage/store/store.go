@@ -176,9 +176,10 @@ func (s *Store) open() (err error) {
 	if err := s.remove(strays); err != nil {
 		return err
 	}
-	if err := s.writeManifest(s.view); err != nil || s.mark.version == formatVersion {
+	if err := s.writeManifest(s.view); err != nil || s.mark.version == formatVersion && s.mark.epoch == s.view.epoch {
 		return err
 	}
+	// The caller will rely on this state, even if its commit was never confirmed.
 	return s.mark.advance(s.view.epoch)
 }
 

@@ -57,6 +57,8 @@ type realStore struct {
 	// atClose has what must end before the real store is closed.
 	atClose []func()
 	closed  bool
+	// searched is set once the scrub has run.
+	searched bool
 }
 
 // openStore returns the store that a starting process finds on its disk.
@@ -132,6 +134,7 @@ func (s *realStore) startBackground() {
 		if err := s.real.Scrub(); err != nil {
 			p.machine.fail(err)
 		}
+		s.searched = true
 	})
 }
 

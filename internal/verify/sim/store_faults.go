@@ -188,3 +188,14 @@ func syncStoreDir(fs *vfs.MemFS) {
 	defer dir.Close()
 	must(dir.Sync())
 }
+
+// awaitSearches waits as an operator does before taking a node away. A spoilt table that is not found yet would make that a second fault.
+func (w *world) awaitSearches() {
+	if w.reached[TableSpoilt] == 0 {
+		return
+	}
+	w.runUntil(func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.harmed && m.process != nil && !m.process.store.searched })
+	})
+	w.settle()
+}

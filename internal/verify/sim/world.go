@@ -121,6 +121,7 @@ func Run(seed uint64, log io.Writer) Result {
 		w.runUntil(func() bool { return w.now >= w.zombieUntil })
 		w.settle()
 		if w.shape.lameMinority {
+			w.awaitSearches()
 			w.outlastMinority()
 			w.settle()
 		}
