@@ -75,7 +75,8 @@ Use `--bare` and many parcels to see the rest.
 ## Against the roofline
 
 With 14 million bare parcels, a write made 0.69 reads, which is [the least for writes alone](aged-load.md#the-roofline).
-The clients' reads would add 0.06, and the caches saved about as much. With 20 million, at 39,000 a second, a profile gave:
+The clients' reads would add 0.06, and the caches saved about as much. With 20 million, at 39,000 a second, six seconds gave the profile below.
+That run did not end, as we had given its control group less than `--memory`.
 
 | µs of CPU a write, on the owner | Measured | The least |
 |---|--:|--:|
@@ -88,6 +89,9 @@ The clients' reads would add 0.06, and the caches saved about as much. With 20 m
 | **In all** | **47** | |
 
 So being cold costs a write 22 µs, where the target leaves 57. Each of two followers adds its own merges, and reads nothing for a write.
+
+Three nodes with one core each and 10 million bare parcels carried 20,000 writes a second on the machine's own disk, at a p99 of 71 ms and 77 µs a write in all.
+But each node reads only the third of the heads that it owns, and the kernel had most of those: a write made 0.13 reads.
 
 On slow disks, at a light load, histories of up to ten events that were written in ten passes took 3.4 ms at the median, and 19 at the p99.
 One of that run's three nodes was down, and all shared four cores with the disks and the load.
