@@ -45,7 +45,7 @@ So an object has 32 sections and a table of their hashes, and a worker reads ran
 A week also has 300,000 manifests, which every worker would read one after another. Every 512th now repeats what those before it add.
 
 Images are renewed shard by shard. We first meant to go only by a shard's own log. But one idle shard's old image would then make a restore read a week of everyone's log, however small the data. So all the log since an image counts too.
-A damaged image now costs only its shard. After a restart the whole backup is read back before a cut is called saved, which for 48 TB is half a day with an alarm that backups have stopped. That wait now ends after a minute, once all names are found, and the reading goes on.
+A damaged image now costs only its shard. After a restart the whole backup is read back before a cut is called saved, which for 48 TB is half a day with an alarm that backups have stopped. That wait now ends after a minute of reading with no error, once all objects are found [at their full size](bugs/saved-onto-what-is-cut-short.md), and the reading goes on.
 
 ## Compression
 

@@ -401,6 +401,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
+- [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)

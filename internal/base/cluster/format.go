@@ -45,6 +45,7 @@ var revisions = [...]string{
 	"copies share connections, and resume",
 	"gaps in a long log are filled from other replicas",
 	"nodes keep a list of their certificates, and of the revoked ones",
+	"a backup's objects have their size in their name",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

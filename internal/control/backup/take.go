@@ -97,8 +97,9 @@ type taker struct {
 
 	// unchecked is set until what an earlier run saved has been read back. Cuts rest on it, but none is called saved.
 	unchecked bool
-	// listedAt is when all that was first found to be there.
-	listedAt time.Time
+	// listed is set once all that has been found to be there. readingSince is when the reading began, unless it has failed.
+	listed       bool
+	readingSince time.Time
 	// saved is the last cut that was.
 	saved uint64
 	// spoilt is why no more cuts may rest on the series, and starts counts the times that it has started again.

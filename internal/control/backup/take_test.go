@@ -77,9 +77,11 @@ func TestCutsAfterARestartAreKeptAtOnceAndCalledSavedLater(t *testing.T) {
 	}
 	taker.unchecked = true
 	require.False(t, isSaved(), "nothing has been looked for")
-	taker.listedAt = time.Now()
+	taker.listed = true
+	require.False(t, isSaved(), "the reading has not begun")
+	taker.readingSince = time.Now()
 	require.False(t, isSaved(), "it is being read back")
-	taker.listedAt = taker.listedAt.Add(-longestReadBack)
+	taker.readingSince = taker.readingSince.Add(-longestReadBack)
 	require.True(t, isSaved())
 	taker.shards[0].current = false
 	require.False(t, isSaved(), "it is catching up")

@@ -16,7 +16,7 @@ import (
 // A check runs again after least, or after rest times as long as it took, so that its share of the destination stays small.
 type check struct {
 	least, rest time.Duration
-	// reads is false if it only looks for the objects' names.
+	// reads is false if it only looks for the objects' names and sizes.
 	reads bool
 }
 
@@ -55,6 +55,10 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	}
 	plan, err := t.series.PlanOf(ctx, last)
 	if err == nil {
+		if reads {
+			t.setReadingSince(time.Now())
+			defer t.setReadingSince(time.Time{})
+		}
 		err = plan.Audit(ctx, reads, func(image *archive.Image, cause error) {
 			t.mu.Lock()
 			defer t.mu.Unlock()
@@ -67,9 +71,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	switch {
 	case t.starts != starts:
 	case err == nil:
-		if t.unchecked = t.unchecked && !reads; t.listedAt.IsZero() {
-			t.listedAt = time.Now()
-		}
+		t.unchecked, t.listed = t.unchecked && !reads, true
 	case t.dropping > last.Needs:
 		return errors.New("the cut was dropped while it was read")
 	case errors.Is(err, archive.ErrBroken):
@@ -78,6 +80,12 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 		return err
 	}
 	return nil
+}
+
+func (t *taker) setReadingSince(since time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readingSince = since
 }
 
 type damagedImage struct {

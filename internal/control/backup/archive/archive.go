@@ -1,6 +1,6 @@
 // Package archive is how backups lie in a bucket.
 //
-//	CLUSTER/SERIES/data/STAMP-HASH        a part of a shard's image, or runs of many shards' entries
+//	CLUSTER/SERIES/data/STAMP-SIZE-HASH   a part of a shard's image, or runs of many shards' entries
 //	CLUSTER/SERIES/cuts/CUT-NEEDS-HASH    a manifest: a complete cut, and what it adds to its parent
 //	CLUSTER/SERIES/saved/CUT-NEEDS-HASH   an empty receipt for the last manifest, by which its loss shows
 //	CLUSTER/SERIES/offers/STAMP-HASH      an image that no manifest lists yet

@@ -30,18 +30,19 @@ func (p *Plan) Audit(ctx context.Context, reads bool, bad func(*Image, error)) (
 	})
 }
 
-// lister lists the series' data, and returns what fails for a name that was not there.
+// lister lists the series' data, and returns what fails for a name that was not there, or was cut short.
 func (s Series) lister(ctx context.Context) (func(name string) error, error) {
 	items, err := s.Bucket.List(ctx, s.path(dataFolder, ""))
-	there := make(map[string]bool, len(items))
+	sizes := make(map[string]int64, len(items))
 	for _, item := range items {
-		there[item.Name] = true
+		sizes[item.Name] = item.Size
 	}
 	return func(name string) error {
-		if !there[name] {
+		size, there := sizes[name]
+		if !there {
 			return broken("%s is missing", s.path(dataFolder, name))
 		}
-		return nil
+		return checkSize(s.path(dataFolder, name), size)
 	}, err
 }
 

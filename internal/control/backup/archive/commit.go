@@ -56,6 +56,7 @@ func (s Series) confirm(ctx context.Context, name string, m *Manifest) error {
 	}
 	return each(ctx, len(names), func(ctx context.Context, i int) error {
 		full := path.Join(s.String(), names[i])
-		return brokenIfMissing(full, s.Bucket.Stat(ctx, full))
+		size, err := s.Bucket.Stat(ctx, full)
+		return cmp.Or(brokenIfMissing(full, err), checkSize(full, size))
 	})
 }

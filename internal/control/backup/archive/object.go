@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -54,6 +55,17 @@ func damaged(name string) error {
 	return broken("%s is damaged or cut short: it fails its checksum", name)
 }
 
+// sizeMark comes before the stored size in the name of a part, or of an object of runs. Up to 1.1.0, names had none.
+const sizeMark = "-size"
+
+// checkSize finds an object that is cut short, without reading it.
+func checkSize(name string, size int64) error {
+	if _, rest, sized := strings.Cut(path.Base(name), sizeMark); sized && !strings.HasPrefix(rest, fmt.Sprint(size, "-")) {
+		return broken("%s is damaged or cut short: it has %d bytes", name, size)
+	}
+	return nil
+}
+
 func (s Series) path(folder, name string) string { return path.Join(s.String(), folder, name) }
 
 // pack compresses data in room, if that is large enough, and encrypts it if the series has a key.
@@ -79,6 +91,9 @@ func (s Series) put(ctx context.Context, folder, prefix string, data []byte) (na
 	stored, err := s.pack(room.AvailableBuffer(), data)
 	if err != nil {
 		return "", err
+	}
+	if folder == dataFolder {
+		prefix += sizeMark + strconv.Itoa(len(stored))
 	}
 	name = prefix + "-" + hash(stored)
 	// A request that has failed may still be reading it.

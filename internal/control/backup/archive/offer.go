@@ -54,5 +54,6 @@ func (s Series) Mark(ctx context.Context, name string) error {
 
 // FindMark returns an error that wraps fs.ErrNotExist if a mark is not there.
 func (s Series) FindMark(ctx context.Context, name string) error {
-	return s.Bucket.Stat(ctx, s.path(marksFolder, name))
+	_, err := s.Bucket.Stat(ctx, s.path(marksFolder, name))
+	return err
 }

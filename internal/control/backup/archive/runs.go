@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -53,8 +54,10 @@ func (s Series) PutRuns(ctx context.Context, stamp uint64, runs *Runs) (name str
 	if err != nil {
 		return "", err
 	}
-	packed[0], name = table, Timestamp(stamp)+sectionsMark+hash(table)
-	return name, s.Bucket.Put(ctx, s.path(dataFolder, name), slices.Concat(packed[:]...))
+	packed[0] = table
+	stored := slices.Concat(packed[:]...)
+	name = Timestamp(stamp) + sizeMark + strconv.Itoa(len(stored)) + sectionsMark + hash(table)
+	return name, s.Bucket.Put(ctx, s.path(dataFolder, name), stored)
 }
 
 // getSections returns the runs in the sections from one up to another, or all of an object that has none.

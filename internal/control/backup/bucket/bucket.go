@@ -18,8 +18,8 @@ type Bucket interface {
 	Get(ctx context.Context, name string) ([]byte, error)
 	// GetRange is Get for size bytes from an offset on. It returns fewer if the object ends sooner.
 	GetRange(ctx context.Context, name string, offset, size int64) ([]byte, error)
-	// Stat returns nil if an object is there, and an error that wraps fs.ErrNotExist if it is not.
-	Stat(ctx context.Context, name string) error
+	// Stat returns an object's size, or an error that wraps fs.ErrNotExist.
+	Stat(ctx context.Context, name string) (int64, error)
 	// List returns the objects and folders directly in a folder, in any order. The top is "".
 	List(ctx context.Context, folder string) ([]Item, error)
 	// Delete removes an object, if it is there.

@@ -73,9 +73,12 @@ func (d directory) GetRange(_ context.Context, name string, offset, size int64) 
 	return data[:n], err
 }
 
-func (d directory) Stat(_ context.Context, name string) error {
-	_, err := os.Stat(d.path(name))
-	return err
+func (d directory) Stat(_ context.Context, name string) (int64, error) {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 func (d directory) List(_ context.Context, folder string) (items []Item, err error) {

@@ -119,11 +119,11 @@ func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOption
 	return nil, s.explain(name, err)
 }
 
-func (s *s3) Stat(ctx context.Context, name string) error {
+func (s *s3) Stat(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	_, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{})
-	return s.explain(name, err)
+	info, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{})
+	return info.Size, s.explain(name, err)
 }
 
 func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) {
