@@ -55,6 +55,16 @@ func TestErasureFollowsWhatIsKeptUnlessItWasChosen(t *testing.T) {
 	require.ErrorContains(t, m.Configure("keep-outcomes", "1001h", false), "erase-within (1501h)")
 }
 
+func TestToKeepForCenturiesOverflowsNothing(t *testing.T) {
+	for _, name := range []string{"keep-outcomes", "keep-log"} {
+		m := sixNodes()
+		require.NoError(t, m.Configure(name, "2500000h", false))
+		require.ErrorContains(t, m.Configure("erase-within", "1s", false), "can't be less")
+		records, outcomes := m.PurgeTimes()
+		require.Greater(t, min(records, outcomes), defaultErasure)
+	}
+}
+
 func TestMoreReplicasAskMoreOnlyOfLaterGenerations(t *testing.T) {
 	m := sixNodes()
 	m.Generations = []uint64{1, 2}

@@ -43,7 +43,12 @@ func (s Settings) EraseWithin() time.Duration {
 	return max(cmp.Or(s.ChosenErasure, defaultErasure), s.soonestErasure())
 }
 
-func (s Settings) longestKept() time.Duration { return max(s.Window, s.KeepOutcomes, s.KeepLog) }
+// forEver stands for all longer times, as one and a half times those may overflow.
+const forEver = 100 * 365 * 24 * time.Hour
+
+func (s Settings) longestKept() time.Duration {
+	return min(max(s.Window, s.KeepOutcomes, s.KeepLog), forEver)
+}
 
 // soonestErasure leaves time to give outcomes and the log up, even on an idle node, and then to rewrite their files.
 func (s Settings) soonestErasure() time.Duration {
@@ -54,7 +59,7 @@ func (s Settings) soonestErasure() time.Duration {
 func (s Settings) PurgeTimes() (records, outcomes time.Duration) {
 	records = s.EraseWithin() - time.Minute
 	// Outcomes outlast their time by two fifteenths of the window, and in an idle shard by an eighth of that time too.
-	kept := max(s.Window, s.KeepOutcomes)
+	kept := min(max(s.Window, s.KeepOutcomes), forEver)
 	return records, records - kept - kept/3
 }
 
