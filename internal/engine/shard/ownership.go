@@ -149,5 +149,8 @@ func (o *ownership) tick() {
 		o.answerQuestions(true)
 		o.logTimeForReturned()
 		o.openIfRestored()
+		if !o.owner.Serves() {
+			o.countVoters() // The map may have come to want fewer.
+		}
 	}
 }

@@ -59,3 +59,28 @@ func TestARemovedNodeKeepsNoReplicaFromBeingDeleted(t *testing.T) {
 		s.destroy(doomed)
 	})
 }
+
+// The shard has three voters already, so no change of its members follows.
+func TestRecoveredShardOpensOnceFewerReplicasAreWanted(t *testing.T) {
+	shape := calmShape(5)
+	shape.replicas, shape.window = 5, 15*time.Second
+	tellOn(t, shape, func(s script) {
+		s.apply(s.machine(1))
+		for _, m := range s.machines[2:] {
+			s.wipe(m)
+		}
+		s.startAll()
+		s.runFor(5 * time.Second)
+		s.place(0, 1, 2, 3)
+		s.recoverLost()
+		s.runFor(30 * time.Second)
+		replica := s.owner(0).process.core.Replica(0)
+		s.True(replica.Fenced())
+		s.configure("replicas", "3")
+		s.shape.replicas = 3
+		s.awaitMap()
+		s.runFor(3 * time.Second)
+		s.False(replica.Fenced())
+		s.apply(s.machine(1))
+	})
+}
