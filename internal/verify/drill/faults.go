@@ -118,6 +118,9 @@ func (d *drill) chooseFaults() (chosen []*kind, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q: see --help", name)
 		}
+		if d.Scenario == "" && all[i].takes >= d.Duration {
+			return nil, fmt.Errorf("the fault %s needs a --duration of over %v", name, all[i].takes)
+		}
 		chosen = append(chosen, all[i])
 	}
 	return chosen, nil
