@@ -143,7 +143,10 @@ func (c *Core) NextRound() time.Duration {
 // Gathers reports whether input should wait for NextRound. While an overload queues in the
 // sockets, small rounds would take the processors that reading needs, and hurry nobody.
 // But reads that hold all the memory need several rounds to end, and waiting would make that overload last.
-func (c *Core) Gathers() bool { return c.round.overloaded && c.round.unread && !c.queue.LacksMemory() }
+func (c *Core) Gathers() bool {
+	lacksRoom := func(l *lane) bool { return l.shards.Stale.LacksRoom() }
+	return c.round.overloaded && c.round.unread && !c.queue.LacksMemory() && !slices.ContainsFunc(c.lanes, lacksRoom)
+}
 
 // runLanes works through the shards. Lanes share nothing that they change, so they run side by side.
 func (c *Core) runLanes() error {

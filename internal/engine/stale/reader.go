@@ -64,6 +64,9 @@ func (r *Reader) Submit(shard uint32, c *call.Call) bool {
 	return true
 }
 
+// LacksRoom reports whether reads wait for others to end.
+func (r *Reader) LacksRoom() bool { return r.started < len(r.open) }
+
 func (r *Reader) startMore() {
 	for r.started < len(r.open) && r.taken <= r.Room {
 		r.started++

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
@@ -88,5 +89,29 @@ func TestStaleReadAfterAnAbsence(t *testing.T) {
 			s.runFor(absence)
 			s.rest()
 		}
+	})
+}
+
+// Each round ends only a roomful of them, so to wait between rounds would keep an idle node overloaded.
+func TestOverloadedNodeDoesNotGatherWhileStaleReadsLackRoom(t *testing.T) {
+	tell(t, 3, func(s script) {
+		m := s.machines[0]
+		s.apply(m)
+		s.runFor(8 * time.Second)
+		runBehind := func() {
+			m.process.input.Unread = true
+			m.process.wake()
+			s.runFor(s.shape.pace)
+		}
+		for range 500 {
+			runBehind()
+		}
+		s.True(m.process.core.Gathers())
+		for range 1000 {
+			s.planStaleRead(historyRequest(&api.HistoryRequest{Key: s.keys[0], Field: historyField, From: 1, Limit: 1}), time.Hour)(m)
+		}
+		runBehind()
+		s.True(m.process.core.Pressure().Overloaded)
+		s.False(m.process.core.Gathers())
 	})
 }
