@@ -551,7 +551,7 @@ components:
         name: {description: "If set, the nodes' metrics show the consumer's lag under this name.", type: string, maxLength: 128}
         acceptLoss: {description: "Go on as `from` says, where the answer would be `TRIMMED` or `REWOUND`.", type: boolean}
     Change:
-      description: One thing that happened to a record. Without a `kind` it is a write. `position` rises from one change of a shard to the next.
+      description: One thing that happened to a record. Without a `kind` it is a write. `position` rises from one change of a shard to the next. Records that were read together share one.
       type: object
       required: [shard, position, time, key]
       properties:

@@ -42,7 +42,7 @@ func newChangesCommand() *cobra.Command {
 		Long: "Changes gives every applied write, follow-up and expiry, in order for each key. Without --follow, it ends\n" +
 			"once it has all that were acknowledged before it began. The next run goes on from there.\n\n" +
 			"With --to, the destination keeps the cursor, and has each change once through any crash.\n" +
-			"Otherwise each is a line of JSON. A crash can then print the last lines again, with the same shard and position.",
+			"Otherwise each is a line of JSON. A crash can then print the last lines again, with the same key and position.",
 		Example: "  waybill changes --cursor-file billing.cursor --prefix parcel/\n" +
 			"  waybill changes --follow --from records --to 'postgres://waybill@db/warehouse?table=parcel_changes'\n" +
 			"  waybill changes --follow --part 1/4 --to kafka://broker1:9092,broker2:9092/parcel-changes",

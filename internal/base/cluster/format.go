@@ -46,6 +46,7 @@ var revisions = [...]string{
 	"gaps in a long log are filled from other replicas",
 	"nodes keep a list of their certificates, and of the revoked ones",
 	"a backup's objects have their size in their name",
+	"a run of changes says where its replica's log begins",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

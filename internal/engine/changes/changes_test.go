@@ -56,12 +56,17 @@ func oneShard(recoveries ...cluster.Recovery) *cluster.Map {
 }
 
 func (log expiries) ask(t *testing.T, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
+	return askAmong(t, []Source{log}, layout, now, request)
+}
+
+// askAmong takes the nodes from 1 on.
+func askAmong(t *testing.T, nodes []Source, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
 	reader, refusal := Open(request, layout, now)
 	for passes := 0; refusal == nil && passes < 3; passes++ {
 		refusal = reader.Pass(layout, make(Owners, 1), now, 1<<20, func(exchanges []*Exchange) {
 			for _, e := range exchanges {
 				var err error
-				e.Reply, err = Serve(e.Query, layout, log)
+				e.Reply, err = Serve(e.Query, layout, nodes[e.Node-1])
 				require.NoError(t, err)
 			}
 		})
@@ -87,6 +92,46 @@ func TestACursorNoticesThatAllDisksWerePutBack(t *testing.T) {
 		require.Empty(t, accepted.Changes)
 		next, _ := append(other, 110).ask(t, oneShard(), 120, &api.ChangesRequest{Cursor: accepted.Cursor})
 		require.Len(t, next.Changes, 1)
+	}
+}
+
+// replica has lost the entries before first.
+type replica struct {
+	expiries
+	first uint64
+	owned bool
+}
+
+func (r replica) Tips(shards []uint32, until uint64) ([]Tip, error) {
+	tips, err := r.expiries.Tips(shards, until)
+	tips[0].Owned = r.owned
+	return tips, err
+}
+
+func (r replica) Read(cursors []longlog.Cursor, size int) []longlog.Run {
+	runs := r.expiries.Read(cursors, size)
+	for i, at := range cursors {
+		if at.Next < r.first {
+			runs[i] = longlog.Run{Status: longlog.Gone, First: r.first, Last: r.last()}
+		}
+	}
+	return runs
+}
+
+func TestTheOldestChangesAreThoseOfAnyReplica(t *testing.T) {
+	log, layout := expiries{10, 20, 30, 40}, oneShard()
+	layout.Nodes, layout.Placements[0].Nodes = []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}, []cluster.NodeID{1, 2, 3}
+	for name, nodes := range map[string][]Source{
+		"the owner has the least":       {replica{log, 4, true}, replica{log, 3, false}, replica{log, 2, false}},
+		"the owner has none":            {replica{log, 6, true}, replica{log, 2, false}, replica{log, 3, false}},
+		"the one with the most is late": {replica{log, 4, true}, replica{log[:3], 2, false}, replica{log[:1], 3, false}},
+	} {
+		page, _ := askAmong(t, nodes, layout, 50, &api.ChangesRequest{})
+		var times expiries
+		for _, change := range page.Changes {
+			times = append(times, change.Time)
+		}
+		require.Equal(t, log, times, name)
 	}
 }
 

@@ -14,6 +14,7 @@
 //   - A place moves only with the run that moved it. A run is taken whole or not at all.
 //   - Nothing is skipped unasked. A place that the replicas no longer have is TRIMMED. A cursor of another lineage is REWOUND,
 //     and so is one that the logs contradict, as after all disks were put back.
+//   - The oldest changes are those of any replica that answers. So if the owner's log is cut short, the others are asked too.
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
 //     So each change is in its key's record or follows it, and never both.

@@ -119,7 +119,7 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 	return exchanges
 }
 
-// hear takes what an exchange says of its nth shard, and reports whether it is the owner's word. Others' are kept in case that never comes.
+// hear takes what an exchange says of its nth shard, and reports whether it is the owner's last word. Others' are kept in case that never comes.
 func (p *pass) hear(i int, e *Exchange, n int) bool {
 	s, shard := &p.searches[i], p.cursor.shard(i)
 	switch {
@@ -132,15 +132,24 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 		s.gone++
 	case e.Reply.runs[n].status != elsewhere:
 		r := &e.Reply.runs[n]
-		if s.found == nil || r.owned || r.next > s.found.next {
+		final := r.owned && !r.cutShort
+		if s.found == nil || final || r.beats(s.found) {
 			s.found = r
 		}
-		if p.owners.note(shard, r.leader); r.owned {
+		if p.owners.note(shard, r.leader); final {
 			return true
 		}
 	}
 	s.tried = append(s.tried, e.Node)
 	return false
+}
+
+// beats reports whether a run is better than another replica's from the same place.
+func (r *run) beats(other *run) bool {
+	if r.first != other.first {
+		return r.first < other.first
+	}
+	return r.owned || !other.owned && r.next > other.next
 }
 
 // putBack is for a log that contradicts the cursor within its lineage. No place can be trusted then, and the oldest changes would come twice.

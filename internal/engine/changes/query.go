@@ -52,6 +52,9 @@ type run struct {
 	status status
 	owned  bool
 	leader cluster.NodeID
+	// first is where the replica would start a place that is oldest. If cutShort is set, another may start earlier.
+	first    uint64
+	cutShort bool
 	// time is that of the last entry before the place, or 0 if it is not known.
 	time uint64
 	// changes are encoded as the fields of an api.ChangePage.
@@ -93,7 +96,7 @@ func (reply *Reply) Encode() []byte {
 	for i := range reply.runs {
 		r := &reply.runs[i]
 		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, uint64(r.count))
-		buf = codec.AppendBytes(buf, r.changes)
+		buf = codec.AppendBytes(codec.AppendBool(codec.AppendUint(buf, r.first), r.cutShort), r.changes)
 	}
 	return buf
 }
@@ -105,7 +108,7 @@ func (q *Query) DecodeReply(data []byte) (*Reply, error) {
 	for i := range runs {
 		runs[i] = run{
 			place: readPlace(&r, 0), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
-			time: r.Uint(), count: int(r.Uint()), changes: r.Bytes(),
+			time: r.Uint(), count: int(r.Uint()), first: r.Uint(), cutShort: r.Bool(), changes: r.Bytes(),
 		}
 	}
 	if r.Err() != nil || r.More() {

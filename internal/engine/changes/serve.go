@@ -98,7 +98,7 @@ func (s *serving) judgeTips() (toRead []int) {
 			r.status = elsewhere
 		case short && tip.Time > s.latest:
 			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
-		case short:
+		case short && r.mode != oldest:
 			r.status = elsewhere
 		case r.uncopied():
 		case r.mode == newest:
@@ -135,6 +135,9 @@ func (s *serving) readLogs(toRead []int) error {
 				r.next, r.mode = at.Next, exact
 			}
 			if r.mode == oldest {
+				if at.Next == 0 || at.Next > log.Last {
+					r.status = elsewhere
+				}
 				continue
 			}
 			if err := s.take(i, log, log.Last); err != nil {
@@ -146,20 +149,25 @@ func (s *serving) readLogs(toRead []int) error {
 	return nil
 }
 
-// starts returns where some runs are to be read from. No log has an entry 1, so to ask for that gives the oldest.
+// No log has an entry before this index.
+const firstEntry = 2
+
+// starts returns where some runs are to be read from. To ask for an entry that never was gives the oldest.
 func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
 	var sought []longlog.Cursor
 	for _, i := range runs {
 		at := s.cursor(i)
 		if cursors = append(cursors, at); s.runs[i].mode == oldest {
-			at.Next = 1
+			at.Next = firstEntry - 1
 			sought = append(sought, at)
 		}
 	}
 	found := s.source.Read(sought, 1)
 	for n, i := range runs {
-		if s.runs[i].mode == oldest {
-			cursors[n].Next, found = min(found[0].First, cursors[n].Next), found[1:]
+		if r := &s.runs[i]; r.mode == oldest {
+			r.first = min(found[0].First, cursors[n].Next)
+			r.cutShort = r.first > firstEntry && !found[0].Aging
+			cursors[n].Next, found = r.first, found[1:]
 		}
 	}
 	return cursors

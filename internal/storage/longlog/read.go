@@ -10,6 +10,9 @@ import (
 // maxOpen bounds the files that one reader holds.
 const maxOpen = 64
 
+// ageSlack is about how far apart the replicas drop an entry for its age.
+const ageSlack = time.Minute
+
 // Read returns a run for each cursor, with about maxSize bytes in all. It may wait for the disk.
 //
 // The cursors take turns, a block at a time. Those that are about as far behind
@@ -76,6 +79,7 @@ func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 			run.Status = Rewound
 		case ok && b.before.Index >= index:
 			run.Status, run.First = Gone, b.before.Index+1
+			run.Aging = r.log.now()-b.made > time.Duration(r.log.keep.Load())-ageSlack
 			r.log.suspect(b.gapBefore(index))
 		case ok:
 			run.Before = b.markOf(index - 1)

@@ -65,6 +65,8 @@ type Run struct {
 	Generation, Last uint64
 	// First, with Gone, is the next index that the replica has.
 	First uint64
+	// Aging, with Gone, is set if that entry will itself soon be too old. So no replica owes an earlier one.
+	Aging bool
 	// Before is the entry before the cursor. It is zero if the cursor is beyond Last+1, or if it would take the disk and the read had no room left.
 	Before Mark
 	// Entries have no gaps, and belong to the reader.
