@@ -43,6 +43,17 @@ func (n *Node) longLogConfig() (longlog.Config, error) {
 	return config, err
 }
 
+// shrinkLongLog comes before a start writes to the catalog or the store.
+func (n *Node) shrinkLongLog() {
+	config, err := n.longLogConfig()
+	if err == nil {
+		err = longlog.GiveWay(config)
+	}
+	if err != nil {
+		n.config.Logger.Warn("the long log could not make room on the disk", "error", err)
+	}
+}
+
 // ReadLog returns a run of committed entries for each cursor. It serves them in order, a little at a time, until it has
 // about maxSize bytes, and so may leave the last runs empty. A reader that is behind should let its cursors take turns at being first.
 func (n *Node) ReadLog(ctx context.Context, cursors []longlog.Cursor, maxSize int) ([]longlog.Run, error) {

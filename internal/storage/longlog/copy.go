@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -157,7 +158,12 @@ func (s *Staged) add(b *block) (err error) {
 		if err := s.makeRoom(); err != nil || s.room == 0 {
 			return err
 		}
-		if s.writer, err = l.newWriter(s.series); err != nil {
+		s.writer, err = l.newWriter(s.series)
+		// The folder goes if someone deletes the log to make room.
+		if errors.Is(err, fs.ErrNotExist) && l.config.FS.MkdirAll(l.join(copiesName), 0o755) == nil {
+			s.writer, err = l.newWriter(s.series)
+		}
+		if err != nil {
 			return err
 		}
 		s.began, s.ended = b.made, b.made

@@ -44,10 +44,12 @@ type Log struct {
 	// pinned is shared by those who read a tape, so that its chunks are not used again meanwhile.
 	pinned sync.RWMutex
 
-	// mu guards the fields of every series, and the suspects.
+	// mu guards the fields of every series, the suspects and the lost.
 	mu       sync.Mutex
 	suspects []Stretch
 	own      series
+	// lost has the numbers of the node's own volumes that could not be opened, and whether their gaps were sought.
+	lost map[uint64]bool
 
 	// These are durations. The clock showed frozenAt at the last checkpoint, and the manifest has savedAt.
 	clock, keep, frozenAt atomic.Int64

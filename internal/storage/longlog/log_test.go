@@ -2,6 +2,7 @@ package longlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -144,6 +145,39 @@ func TestTheLogGivesWayOnADiskThatFills(t *testing.T) {
 	others = 0
 	r.fill(5, 1000)
 	r.Len(r.missing(0, 2, 100), 502)
+}
+
+func TestALogThatIsNotOpenGivesWayToo(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(10, 10_000)
+	r.NoError(r.files.Remove("/log/0-1.vol"))
+	r.config.Usage = func() (vfs.DiskUsage, error) {
+		return vfs.DiskUsage{TotalBytes: 2 * minReserve, AvailBytes: minReserve - 25_000}, nil
+	}
+	r.NoError(GiveWay(r.config))
+	r.restart(false)
+	r.Equal([]uint64{2, 3, 4, 5}, r.missing(0, 2, 100))
+	files, sum := r.sizes()
+	r.EqualValues(sum-files["/log/manifest"], r.Stats().Bytes)
+}
+
+func TestALogWhoseFilesWereDeletedTakesCopies(t *testing.T) {
+	r, other := newRig(t, 1), newRig(t, 1)
+	other.fill(3, 0)
+	r.NoError(r.files.RemoveAll("/log/copies"))
+	r.NoError(r.copyFrom(other, 0))
+	r.restart(false)
+	r.Empty(r.missing(0, 2, 100))
+}
+
+func TestOneReaderOfALostVolumeShowsTheGapsOfAllShards(t *testing.T) {
+	r := newRig(t, 3)
+	r.fill(6, 0)
+	r.NoError(errors.Join(r.files.Remove("/log/0-3.vol"), r.files.Remove("/log/0-4.vol")))
+	r.Equal([]uint64{4, 5}, r.missing(1, 2, 100))
+	r.ElementsMatch([]Stretch{{0, 0, 4, 5}, {1, 0, 4, 5}, {2, 0, 4, 5}}, r.TakeGaps())
+	r.Positive(r.Stats().Damaged)
+	r.Empty(r.TakeGaps())
 }
 
 func TestDamageCostsAtMostAVolumeAndIsNeverSilent(t *testing.T) {

@@ -42,7 +42,10 @@ func (l *Log) save(coming []listed) error {
 		}
 	})
 	m.shards, l.savedAt = append(m.shards, coming...), m.clock
+	return l.writeManifest(&m)
+}
 
+func (l *Log) writeManifest(m *manifest) error {
 	files, path := l.config.FS, l.join(manifestName)
 	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {

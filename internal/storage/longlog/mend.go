@@ -1,8 +1,11 @@
 package longlog
 
 import (
+	"errors"
 	"io"
+	"maps"
 	"slices"
+	"sort"
 )
 
 // A gap is found by whoever reads into it. The node then fills it from another replica's log.
@@ -40,8 +43,61 @@ func (b *block) gapBefore(index uint64) Stretch {
 	return Stretch{b.shard, b.generation, index, b.before.Index}
 }
 
+func (l *Log) noteLost(number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.lost[number]; !known {
+		l.lost[number] = false
+	}
+}
+
+// takeLost returns the volumes that are newly found lost, and have not just aged out.
+func (l *Log) takeLost() (numbers []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(l.lost)) {
+		if number < l.own.first {
+			delete(l.lost, number)
+		} else if !l.lost[number] {
+			numbers, l.lost[number] = append(numbers, number), true
+		}
+	}
+	return numbers
+}
+
+// suspectAllOf notes each shard's gap at a lost volume. Readers find few of those, as they seldom ask a follower.
+func (l *Log) suspectAllOf(number uint64) {
+	r, later := &reader{log: l}, l.current(&l.own)
+	defer r.close()
+	l.note(l.path(volumeID{number: number}), errors.New("the whole file is lost"))
+	if later.first = number + 1; !later.empty() && r.open(volumeID{number: later.first}).err != nil {
+		return // The last of a row of lost volumes finds the gaps of them all.
+	}
+	for shard := range uint32(l.shards) {
+		s, _, _ := l.recent(shard, 0, 0)
+		if !s.held() || s.since > number {
+			continue
+		}
+		last := s.thawed.Index
+		if b, ok := r.seek(later, shard, s.generation, 1); ok {
+			last = b.before.Index
+		}
+		lacksFrom := func(index int) bool {
+			clear(r.latest)
+			b, _, ok := r.next(shard, s.generation, uint64(index), 1)
+			return ok && b.before.Index >= last
+		}
+		if lacksFrom(int(last)) && !lacksFrom(1) {
+			l.suspect(Stretch{shard, s.generation, uint64(sort.Search(int(last), lacksFrom)), last})
+		}
+	}
+}
+
 // TakeGaps returns those that were met since the last call, and that have older entries before them. It may wait for the disk.
 func (l *Log) TakeGaps() []Stretch {
+	for _, number := range l.takeLost() {
+		l.suspectAllOf(number)
+	}
 	l.mu.Lock()
 	gaps := l.suspects
 	l.suspects = nil

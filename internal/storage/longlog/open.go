@@ -12,7 +12,7 @@ import (
 
 // Open opens the log of a cluster with so many shards, and makes each replica's end where its state in the store does.
 func Open(config Config, shards int, replicas []Replica) (*Log, error) {
-	l := &Log{config: config, shards: shards}
+	l := &Log{config: config, shards: shards, lost: map[uint64]bool{}}
 	for i := range l.tracks {
 		k, slots := &l.tracks[i], (shards+tracks-1-i)/tracks
 		k.shards, k.active.chains, k.frozen.chains = make([]shardLog, slots), make([]chain, slots), make([]chain, slots)

@@ -54,7 +54,9 @@ func (r *reader) open(id volumeID) *volume {
 		r.volumes, r.latest = map[volumeID]*volume{}, map[uint32]volumeID{}
 	}
 	if r.volumes[id] == nil {
-		r.volumes[id] = r.log.openVolume(id)
+		if r.volumes[id] = r.log.openVolume(id); r.volumes[id].err != nil && id.series == 0 {
+			r.log.noteLost(id.number)
+		}
 	}
 	return r.volumes[id]
 }

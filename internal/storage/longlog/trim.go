@@ -66,6 +66,39 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 	return room >= 0, nil
 }
 
+// GiveWay frees the disk's reserve from a log that is not open. A node whose disk is full would never get as far as Trim.
+func GiveWay(config Config) error {
+	l := &Log{config: config}
+	room := l.spare()
+	if room >= 0 {
+		return nil
+	}
+	m, err := l.readManifest()
+	if err != nil {
+		return nil // Open deals with that.
+	}
+	all := []*series{&m.own}
+	for _, s := range m.shards {
+		for _, p := range s.parts {
+			all = append(all, p.series)
+		}
+	}
+	if all = slices.DeleteFunc(all, (*series).empty); len(all) == 0 {
+		return nil
+	}
+	for ; room < 0 && len(all) > 0; all = slices.DeleteFunc(all, (*series).empty) {
+		s := slices.MinFunc(all, byAge)
+		// After a failure, the manifest may list volumes that are already gone.
+		if info, err := config.FS.Stat(l.path(volumeID{s.id, s.first})); err == nil {
+			room += info.Size()
+		}
+		if err := l.dropFirst(s); err != nil {
+			return err
+		}
+	}
+	return l.writeManifest(&m)
+}
+
 func byAge(a, b *series) int { return cmp.Compare(a.made, b.made) }
 
 // allSeries returns those that have volumes.
