@@ -180,7 +180,7 @@ func (c *changesCommand) put(ctx context.Context, out sink.Sink, page *api.Chang
 		c.say(fmt.Sprintf("accepted a loss in these shards: %v", page.Lost))
 	}
 	if len(page.Stuck) > 0 && page.Through+uint64(timeout.Ownerless.Microseconds()) < page.Now {
-		c.warn("waiting for the owners of these shards, and perhaps of others: %v", page.Stuck)
+		c.warn("the owners of these shards, and perhaps of others, are away or lack their next changes: %v", page.Stuck)
 	}
 	return nil
 }
