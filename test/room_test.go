@@ -49,6 +49,26 @@ func TestRefillEndsOnADiskThatIsTooFullToStartOn(t *testing.T) {
 	c.requireOriginal(small, w, original)
 }
 
+func TestLongLogGivesWayOnADiskThatIsTooFullToStartOn(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1})
+	small := c.Node("n3")
+	w, original := c.collect(small, parcel)
+	c.onSmallDisk(small)
+	var volumes []string
+	require.Eventually(t, func() bool {
+		volumes, _ = filepath.Glob(filepath.Join(small.Dir, "data/long-log/copies/*.vol"))
+		return len(volumes) > 0
+	}, patience, 50*time.Millisecond)
+	small.Kill()
+	for _, volume := range volumes {
+		require.NoError(t, os.WriteFile(volume, make([]byte, 48<<20/len(volumes)), 0o600))
+	}
+	require.ErrorIs(t, os.WriteFile(filepath.Join(small.Dir, "filler"), make([]byte, 128<<20), 0o600), syscall.ENOSPC)
+	c.restart(small)
+	c.requireOriginal(small, w, original)
+}
+
 func TestCopyLeavesTheLastOfADiskAndItsMoveWaits(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})

@@ -25,7 +25,7 @@ No run lost an acknowledged write, or doubled a change.
 | A start from `oldest` began where the owner's log did. With one short log of three, it left out 11,043 of 57,805 changes, and said nothing. | The other replicas are asked too, unless the owner's log is whole or ends by age. With all 2,000 logs cut short, a reading took 1.9 to 2.4 s, against 1.7 to 2.4 for a seventh more from whole ones. | `TestTheOldestChangesAreThoseOfAnyReplica` |
 | The manual said to skip positions that one has seen. Records share theirs, so that dropped 26,827 of 26,859. | It now says to go by key and position. | |
 | A lost file was not counted as damage, and was filled only for the shards that were read there. Each node lost another file, under TLS, and all was read. One empty disk later, changes were `TRIMMED` for good. | One reader's find has the file filled for all shards. The same run then outlasted all three disks. | `TestOneReaderOfALostVolumeShowsTheGapsOfAllShards` |
-| A disk that filled between two checkpoints kept its node failing at each start, and the log gave nothing back. | A start trims the log first. | `TestALogThatIsNotOpenGivesWayToo` |
+| A disk that filled between two checkpoints kept its node failing at each start, and the log gave nothing back. | A start trims the log first. | `TestLongLogGivesWayOnADiskThatIsTooFullToStartOn` |
 | After `rm -r long-log/*`, a running node could take no copy of a shard. | It makes the folder again. | `TestALogWhoseFilesWereDeletedTakesCopies` |
 
 Left as they are:
