@@ -1,6 +1,6 @@
 # An independent test of the long log and of changes
 
-It ran on commit 3de3eb4e, and again with the fixes below: three to five nodes, PostgreSQL 15 and franz-go's fake, all on three cores.
+It began on commit 3de3eb4e. The first run, and those with finds, were repeated with the fixes below. It had three to five nodes, PostgreSQL 15 and franz-go's fake, all on three cores.
 
 Clients recorded each acknowledged write, with random operations, follow-ups and times to live. Each destination had to have exactly those, in each key's order and with the same results.
 Played through, with its expiries, it also had to give the records that the cluster then had. These loads were 1,000 to 3,000 writes a second, not the goal's 100,000.
