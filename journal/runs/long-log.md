@@ -33,6 +33,8 @@ Left as they are:
 - On a cluster older than `keep-log`, 3 of 25 starts from `oldest` got `TRIMMED` within 3 s, as they race the log's end. To start a minute in would need a search by age, and would not help a log that is bounded by bytes.
 - A copy's volume counts as old as its newest entry. So `status` showed a log of 90 s as one of 4 s, after a disk was replaced. It can be short by a sixteenth of `keep-log`.
 - The simulator owes a consumer from `oldest` nothing from before its start, which is why it missed the first find.
+- Seed 3000000000777004522, with `-tags thorough`, fails with "a consumer of changes can't catch up", also before these fixes. Its logs keep 0 bytes, so an owner drops an entry before its followers hear of the commit,
+  and the consumer waits a second for those. Each shard does go on, and each loss is told. But the check wants a moment at which no shard waits, and its ten seconds have none.
 
 ## Tests that were replaced
 
