@@ -111,3 +111,8 @@ Meanwhile an old head took 19 µs from the kernel's cache, and a history 139. We
 
 Every old file has events of all shards, so none can go before the end, and conversion needs room for a second copy. An old snapshot is spooled to tables and read in the same way.
 The tests keep one old store; we also checked 39 others, made by the old code with other seeds.
+
+## What the simulator found
+
+Of 20,000 fresh seeds on this store, one failed through the store. A start showed a commit whose mark a crash had cut off, and later damage to the manifest undid it unnoticed. A start now advances the mark.
+Six failed for other reasons, four of them in the simulator itself. After those five were mended, 30,000 more passed.
