@@ -54,7 +54,7 @@ func newConfigSetCommand() *cobra.Command {
 		cmd.Long += fmt.Sprintf("\n  %-14s %s", o.Name, strings.ReplaceAll(o.Usage, "`", ""))
 	}
 	client := adminClient(cmd)
-	keepLess := cmd.Flags().Bool("keep-less", false, "accept a shorter keep-outcomes or keep-log, or fewer than 3 replicas")
+	keepLess := cmd.Flags().Bool("keep-less", false, "accept a shorter keep-outcomes or keep-log, or replicas that outlive no loss of a node or a zone")
 	_ = cmd.Flags().SetAnnotation("keep-less", onlyTyped, nil) // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := client.Set(cmd.Context(), admin.SetRequest{Name: args[0], Value: args[1], KeepLess: *keepLess}); err != nil {

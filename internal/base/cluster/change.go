@@ -36,8 +36,12 @@ func (m *Map) Configure(name, text string, keepLess bool) error {
 	return nil
 }
 
+func (m *Map) staying() []Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.Draining || n.Gone })
+}
+
 func (m *Map) allows(next Settings) error {
-	staying := slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return n.Draining || n.Gone })
+	staying := m.staying()
 	if next.Replicas > max(m.Replicas, len(staying)) {
 		return fmt.Errorf("%d replicas need as many nodes, and %d stay in the cluster: add nodes first", next.Replicas, len(staying))
 	}
@@ -48,16 +52,29 @@ func (m *Map) allows(next Settings) error {
 }
 
 // lossBy says what would be given up, if anything.
-func (s Settings) lossBy(next Settings) string {
+func (m *Map) lossBy(next Settings) string {
 	switch {
-	case next.KeepOutcomes < s.KeepOutcomes:
+	case next.KeepOutcomes < m.KeepOutcomes:
 		return "a client that is away for longer can't learn whether its last writes applied"
-	case next.KeepLog < s.KeepLog:
+	case next.KeepLog < m.KeepLog:
 		return "older changes can't be read again, and a node or a backup that is further behind needs a whole copy"
-	case next.Replicas < min(s.Replicas, safeReplicas):
+	case next.Replicas < min(m.Replicas, safeReplicas):
 		return "the loss of one node stops its shards, and may lose their data"
+	case m.outlivesAZone(m.Replicas) && !m.outlivesAZone(next.Replicas):
+		return "one zone has half of a shard's replicas or more, so its loss stops that shard"
 	}
 	return ""
+}
+
+// outlivesAZone reports whether so many replicas can be placed with a minority in each zone.
+func (m *Map) outlivesAZone(replicas int) bool {
+	places, inZone := 0, map[string]int{}
+	for _, n := range m.staying() {
+		if inZone[n.Zone]++; 2*inZone[n.Zone] < replicas {
+			places++
+		}
+	}
+	return places >= replicas
 }
 
 // ReplicasToOpen returns how many replicas a restored or recovered generation is measured against before it serves.

@@ -35,7 +35,7 @@ func TestABadSettingChangesNothing(t *testing.T) {
 	for _, c := range [][3]string{
 		{"colour", "red", "There are owner-zones"}, {"window", "1h", "can't change"},
 		{"owner-zones", "a,x", `zone "x"`}, {"owner-zones", "d", `zone "d"`}, {"owner-zones", "a,", "commas"}, {"owner-zones", "", "commas"},
-		{"replicas", "6", "add nodes"}, {"replicas", "0", "from 1"}, {"replicas", "2", "--keep-less"},
+		{"replicas", "6", "add nodes"}, {"replicas", "0", "from 1"}, {"replicas", "2", "--keep-less"}, {"replicas", "4", "--keep-less"},
 		{"keep-outcomes", "3d", "such as 72h"}, {"keep-outcomes", "-1h", "such as 72h"}, {"keep-outcomes", "72h", "--keep-less"},
 		{"keep-log", "47h", "--keep-less"}, {"copy-rate", "100", "such as 100MB"},
 		{"erase-within", "252h", "can't be less than 252h2m"}, {"erase-within", "0s", "more than"},
@@ -68,7 +68,7 @@ func TestToKeepForCenturiesOverflowsNothing(t *testing.T) {
 func TestMoreReplicasAskMoreOnlyOfLaterGenerations(t *testing.T) {
 	m := sixNodes()
 	m.Generations = []uint64{1, 2}
-	require.NoError(t, m.Configure("replicas", "4", false))
+	require.NoError(t, m.Configure("replicas", "4", true))
 	require.NoError(t, m.Configure("replicas", "5", false))
 	require.Equal(t, []int{3, 3, 5}, []int{m.ReplicasToOpen(1), m.ReplicasToOpen(2), m.ReplicasToOpen(3)})
 }
