@@ -107,6 +107,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
+- [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
@@ -130,6 +131,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feed-readers-refused](feed-readers-refused.md)
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
+- [fewer-replicas-leave-shards-closed](fewer-replicas-leave-shards-closed.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
@@ -143,6 +145,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [follow-up-write-overtaken](follow-up-write-overtaken.md)
 - [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
+- [four-replicas-lose-a-zone](four-replicas-lose-a-zone.md)
 - [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
@@ -184,6 +187,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
+- [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
@@ -441,6 +445,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
 - [stale-name-sticks-to-another-node](stale-name-sticks-to-another-node.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
+- [stale-reads-idle-an-overloaded-node](stale-reads-idle-an-overloaded-node.md)
 - [stalled-reads-keep-owner](stalled-reads-keep-owner.md)
 - [stalls-in-turn-stop-a-minority](stalls-in-turn-stop-a-minority.md)
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
