@@ -528,3 +528,28 @@ func TestDiskGoesBackToAMapThatLacksTheHolder(t *testing.T) {
 		s.waitsForHolder(wr, holder)
 	})
 }
+
+// The new owner remembers what the old one has acknowledged, and its heartbeats say that so much has committed.
+func TestDiskGoesBackToEntriesThatWereReplaced(t *testing.T) {
+	tell(t, 3, func(s script) {
+		victim, first, _ := s.cast()
+		s.isolate(victim, 6*time.Second)
+		for range 6 {
+			s.submitWrite(victim, s.stamped(victim))
+			s.runFor(30 * time.Millisecond)
+		}
+		s.runFor(time.Second)
+		victim.backUp()
+		s.runFor(4 * time.Second)
+		s.apply(first)
+		s.runFor(1200 * time.Millisecond)
+		s.until("it has caught up", func() bool {
+			return victim.process.core.Replica(0).Log().Last() == first.process.core.Replica(0).Log().Last()
+		})
+		s.runFor(50 * time.Millisecond)
+		victim.stop(powerCut)
+		s.putBack(victim)
+		victim.start()
+		s.runFor(10 * time.Second)
+	})
+}
