@@ -15,7 +15,7 @@ func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {
 		}
 		// One that neither leads nor follows may be on a disk from a copy of the cluster, with entries that never happened here.
 		leader, _ := replica.Leader()
-		if leader == 0 || replica.InDoubt() {
+		if leader == 0 || replica.InDoubt() || replica.HearsStranger() {
 			continue
 		}
 		tip, summary := &tips[i], replica.Summary()

@@ -50,6 +50,9 @@ func (r *Replica) isOfAnotherHistory(m *wire.RaftMessage) bool {
 		(m.Index < r.Log().Hard.Commit || r.Log().Contains(raftlog.EntryID{Index: m.Index, Term: m.LogTerm}))
 }
 
+// HearsStranger reports whether the leader's heartbeats are all that the replica has of it. Their logs may be of two histories.
+func (r *Replica) HearsStranger() bool { return r.neverHeardOf(r.raft.Leader()) }
+
 // neverHeardOf reports whether no entry that the replica has can have added that member.
 func (r *Replica) neverHeardOf(id membership.ReplicaID) bool {
 	_, member := r.state.Group.Member(id)
