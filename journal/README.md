@@ -13,7 +13,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 - [A store that has grown old](old-store.md): cells and levels, erasure, and conversion.
 6. [Raft's fast path](steady-replicas.md). The ordinary case without the library, and the library for all else.
 7. [Failover](failover.md). Heartbeats between nodes, and elections that do not collide.
-8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy.
+8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy. [Sidelining](sidelining.md) lets a machine reboot while another is long away.
 9. [Retry storms](storms.md). Why a request waits at a node and is not refused.
 10. [The simulator](simulator.md). What it takes as the truth, and what made it find bugs.
 

@@ -109,6 +109,37 @@ func TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne(t *testing.T) {
 	c.restart(n3)
 }
 
+func TestRebootNeedsNoPeerThatHasLongBeenAway(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Flags: []string{"--replace-after", "1s"}})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	awaitSidelined := func() {
+		require.Eventually(t, func() bool {
+			return strings.Count(c.verb(n1, "shard", "list", "--json"), `"sidelined"`) == 8
+		}, patience, 100*time.Millisecond)
+	}
+	n3.Kill()
+	awaitSidelined()
+	w, original := c.collect(n1, parcel)
+	n1.Kill()
+	require.NoError(t, os.RemoveAll(memory(n1)))
+	require.NoError(t, n1.Restart())
+	c.requireOriginal(n2, w, original)
+
+	// The price: the voter that returns does not take a silent one's place unasked.
+	awaitSidelined()
+	n2.Kill()
+	require.NoError(t, n3.Restart())
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.verb(n1, "status"), "`waybill node do-without n2 --accept-loss`")
+	}, patience, 100*time.Millisecond)
+	require.Eventually(t, func() bool {
+		c.verb(n1, "node", "do-without", "n2", "--accept-loss")
+		return try(n1, "/v1/write", w).Outcome != "UNKNOWN"
+	}, patience, 100*time.Millisecond)
+	c.requireOriginal(n3, w, original)
+}
+
 func TestAllRebootAndOneDiskIsEmpty(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)

@@ -47,6 +47,7 @@ var revisions = [...]string{
 	"nodes keep a list of their certificates, and of the revoked ones",
 	"a backup's objects have their size in their name",
 	"a run of changes says where its replica's log begins",
+	"a voter may be sidelined, and a word says how long each member has been away",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

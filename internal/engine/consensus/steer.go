@@ -81,15 +81,26 @@ func (r *Raft) ProposeMembers(next *membership.Group) error {
 
 // ApplyChange returns the members after an entry that changes them, and tells the library.
 func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
-	change := &pb.ConfChangeV2{}
-	if err := proto.Unmarshal(e.Data, change); err != nil {
-		return membership.Group{}, err
-	}
-	group, err := membership.Changed(change)
+	change, group, err := readChange(e)
 	if err != nil {
 		return group, err
 	}
 	return group, r.library.ApplyConfChange(change).Equivalent(group.ConfState())
+}
+
+// MembersAfter returns the members that such an entry would lead to.
+func MembersAfter(e *raftlog.Entry) membership.Group {
+	_, group, _ := readChange(e) // One that can't be read stops the node when it is applied.
+	return group
+}
+
+func readChange(e *raftlog.Entry) (*pb.ConfChangeV2, membership.Group, error) {
+	change := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		return nil, membership.Group{}, err
+	}
+	group, err := membership.Changed(change)
+	return change, group, err
 }
 
 // SendMore prompts a leader to send a member what it lacks.

@@ -164,6 +164,9 @@ func (c *Core) tendDoubt() {
 		c.amend(func(id *identity.Identity) { id.TakePart(skipping...) }, c.peers.Rely)
 	}
 	if !c.config.Identity.Doubted() {
+		if slices.ContainsFunc(d.waived, c.peers.Live) {
+			c.waive(slices.DeleteFunc(d.waived, c.peers.Live)) // The leave was not for its next absence.
+		}
 		return
 	}
 	if !d.warned && slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.Excused }) {
@@ -221,10 +224,10 @@ func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(o
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
-	if !c.config.Identity.Doubted() && len(c.standing.awaited) == 0 || !c.hasWaited() {
+	if !c.config.Identity.Doubted() && len(c.standing.awaited) == 0 && !c.standing.health.ownerless || !c.hasWaited() {
 		return nil
 	}
-	shards := map[cluster.NodeID][]uint32{}
+	shards, sidelining := map[cluster.NodeID][]uint32{}, !c.config.Identity.Doubted()
 	if c.standing.caution == shard.InDoubt {
 		for _, node := range c.unheard() {
 			shards[node] = nil
@@ -234,6 +237,7 @@ func (c *Core) waits() (waits []cluster.Wait) {
 		if s.replica != nil {
 			for _, node := range s.replica.WaitsFor() {
 				shards[node] = append(shards[node], s.shard)
+				sidelining = sidelining && s.replica.MaySideline()
 			}
 		}
 	}
@@ -247,7 +251,7 @@ func (c *Core) waits() (waits []cluster.Wait) {
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
 		silent := node != c.config.Self && !c.peers.Live(node)
 		accuses := c.peers.Verdict(node) == identity.Forked || isWitness(node)
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Witness: witness})
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Sidelining: sidelining, Witness: witness})
 	}
 	return waits
 }
@@ -272,8 +276,8 @@ func (c *Core) Witnesses() []cluster.NodeID {
 // WentBack reports whether one has, and the replicas have yet to make up for it.
 func (c *Core) WentBack() bool { return len(c.config.Identity.Witnesses) > 0 }
 
-// DoWithout is an operator's leave to go on without a node's word, for as long as this process
-// runs. It reports whether the node was waited for, and otherwise changes nothing.
+// DoWithout is an operator's leave to go on without a node's word, until that is back or this process
+// ends. It reports whether the node was waited for, and otherwise changes nothing.
 func (c *Core) DoWithout(node cluster.NodeID) bool {
 	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
 		return false

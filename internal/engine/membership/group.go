@@ -53,7 +53,12 @@ type Member struct {
 	// its disk has forgotten its votes, so it comes back as another member.
 	Disk cluster.DiskID
 	Role Role
+	// Sidelined is set for a voter that has long been away: see sideline.go. No member of a joint group is.
+	Sidelined bool
 }
+
+// sidelinedVoter is how such a voter's role is encoded.
+const sidelinedVoter = Outgoing + 1
 
 // Votes reports whether the member has a vote.
 func (m Member) Votes() bool { return m.Role != Learner }
@@ -155,6 +160,9 @@ func (g *Group) Append(buf []byte) []byte {
 	for _, m := range g.Members {
 		buf = codec.AppendUint(buf, m.ID)
 		buf = codec.AppendFixed(buf, uint64(m.Disk))
+		if m.Sidelined {
+			m.Role = sidelinedVoter
+		}
 		buf = codec.AppendUint(buf, m.Role)
 	}
 	buf = codec.AppendUint(buf, g.LastSerial)
@@ -171,6 +179,9 @@ func ReadGroup(r *codec.Reader) Group {
 	var g Group
 	for range r.Count() {
 		m := Member{ID: ReplicaID(r.Uint()), Disk: cluster.DiskID(r.Fixed()), Role: Role(r.Uint())}
+		if m.Role == sidelinedVoter {
+			m.Role, m.Sidelined = Voter, true
+		}
 		if m.Role > Outgoing {
 			r.Fail()
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
@@ -56,6 +57,7 @@ func (h host) applyChange(e *raftlog.Entry) error {
 	}
 	before := h.state.Group
 	h.state.Group = group
+	h.hasSidelined = slices.ContainsFunc(group.Members, isSidelined)
 	h.roster.env.Regrouped = true
 	if h.raft.Leads() {
 		h.leader.regrouped(&before)

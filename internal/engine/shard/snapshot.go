@@ -63,7 +63,7 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := *r.state
 	summary.Replica = w.To
-	return summary, r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m)
+	return summary, r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m) && !r.move.sideline.shutsOut(w.To, nil)
 }
 
 // Done reports how far the member's disk is now known to reach, or 0 after a

@@ -35,8 +35,10 @@ func (w *world) stamp(seq uint64) stamp {
 func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 	wr, lasts := a.write, w.shape.window
 	lookUp := a.request.GetOutcome() != nil
-	if lookUp {
+	if lookUp && wr.stamp.timely {
 		lasts, _ = w.outcomesKept(wr.stamp.revision)
+	} else if lookUp {
+		lasts, _ = w.outcomesKept(0) // Its seq may lie in what an earlier setting dropped.
 	}
 	age, seqAge := w.now-wr.stamp.sent, -w.ahead(wr.request.Seq)
 	reached := w.mayBeAhead()

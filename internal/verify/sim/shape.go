@@ -72,6 +72,8 @@ type shape struct {
 	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
 	clusterID string
 	lineages  bool
+	// sidelineAfter is 0 for the usual time, which few runs reach.
+	sidelineAfter time.Duration
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }
@@ -124,6 +126,9 @@ func drawShape(d dice) shape {
 				s.faults = append(s.faults, f.name)
 			}
 		}
+	}
+	if d.sidelining {
+		s.sidelineSoon(d)
 	}
 	return s
 }

@@ -145,6 +145,8 @@ type world struct {
 	// calm is set once the faults have stopped.
 	calm        bool
 	zombieUntil time.Duration
+	// darkUntil keeps one go-dark from spoiling another.
+	darkUntil time.Duration
 	// recoveryIsDue is set until a forced recovery with follow-ups is over.
 	recoveryIsDue bool
 
@@ -313,9 +315,15 @@ func (a *agenda) Pop() any {
 }
 
 // dice is a run's only source of chance.
-type dice struct{ *rand.Rand }
+type dice struct {
+	*rand.Rand
+	// sidelining is set for the seeds of any family that have Sidelining added.
+	sidelining bool
+}
 
-func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c))} }
+func newDice(seed uint64) dice {
+	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Sidelining%2 == 1}
+}
 
 func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
 
