@@ -60,9 +60,9 @@ The Go library's conformance no longer runs in the plain and the race passes, wh
   A slow node showed something else: `waybill init` returned while 64 of 2,000 shards were short of a replica, so the manual's next command,
   `waybill status`, exited 2. `init` now waits for them. On four cores of their own the drills have room even under the detector, and their longest wait is 3.2 s.
 - **Two of 141 guards were missed by no test**: that a heartbeat tells of no entry beyond the commit, and that a request for a vote waits for no sync. Each now has one.
-- **Three of 250 planted bugs get away.** They are named in `planted_test.go`, and reported as skipped.
-  - `copy-not-noticed` survives 20,000 seeds. A second defence probably hides it.
-  - `voter-campaigns-at-once` and `idle-nodes-follow-each-other` pass their scripts.
+- **Three of 250 planted bugs got away.**
+  - `copy-not-noticed` survived 20,000 seeds, as the machine's mark shows the same. Its script now puts that mark back too.
+  - `voter-campaigns-at-once` and `idle-nodes-follow-each-other` passed their scripts. The first only changes who wins, so its new script asks that.
 
   Six more need from 1,500 to 6,000 seeds, and a change of the dice could lose them. They want scripts.
 - **A script of the simulator took a broken promise for its expected miss**, if the same run had both. That now exits 3, as does a node's panic in any script.

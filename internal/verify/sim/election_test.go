@@ -68,6 +68,27 @@ func newsComesLate(s script, late time.Duration) {
 	s.electsWithin(100 * time.Millisecond)
 }
 
+// The second takes itself to be first in line too, and would win a tie. It hears of the death when the first has its pre-vote out.
+func TestReplicaThatGrantsAPreVoteLetsTheCandidateWin(t *testing.T) {
+	shape := calmShape(5)
+	shape.replicas = 5
+	tellOn(t, shape, func(s script) {
+		owner, second, first, d, e := s.castOfFive()
+		s.mislead(first, first.id, second.id, d.id, e.id, owner.id)
+		s.mislead(second, second.id, first.id, d.id, e.id, owner.id)
+		s.runFor(time.Second)
+		owner.stop(powerCut)
+		for _, hearers := range [][]*machine{{first}, {second}, {d, e}} {
+			s.runFor(40 * time.Millisecond)
+			s.breakNews(owner, hearers...)
+		}
+		if s.electsWithin(100*time.Millisecond) != first {
+			s.violate(Liveness, "%v spoilt the election that it had agreed to", second)
+		}
+		s.putRight()
+	})
+}
+
 // Two survivors each take themselves to be first in line, and campaign at the same moment.
 func TestOneOfTwoRivalsWithdraws(t *testing.T) {
 	tell(t, 3, func(s script) {

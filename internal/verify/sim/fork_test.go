@@ -243,6 +243,10 @@ func meetNewerMember(t *testing.T, first func(script)) {
 		s.serve()
 		s.place(0, 4, 2, 3)
 		s.awaitThat("n4 leads", func() bool { return s.owner(0) == n4 && s.machine(1).process.core.Replica(0) == nil })
+		// A replica declines a snapshot that is not ahead of its log.
+		for range 3 {
+			s.serve()
+		}
 		first(s)
 		s.bringBack(n3, copied, true)
 		n3.start()
@@ -504,4 +508,9 @@ func TestTwoNodesHaveSkippedEachOther(t *testing.T) {
 		}
 		first.absent = false
 	})
+}
+
+// The copy's replica heard the heartbeats of a member that is newer than the copy, and told a consumer that its cursor was rewound.
+func TestCopyServesNoChangesUnderAStranger(t *testing.T) {
+	require.Nil(t, Run(ForkSeeds+Sidelining+100217, nil).Failure)
 }

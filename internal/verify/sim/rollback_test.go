@@ -66,6 +66,30 @@ func TestDiskGoesBackAtAReboot(t *testing.T) {
 	})
 }
 
+// The mark in the run folder was copied back with the files. Only their being copies shows anything.
+func TestCopyComesBackWithItsMark(t *testing.T) {
+	shape := calmShape(3)
+	shape.window = 5 * time.Minute
+	tellOn(t, shape, func(s script) {
+		victim, holder, lagging := s.cast()
+		lagging.stop(killed)
+		s.runFor(time.Second)
+		victim.backUp()
+		kept := victim.kept
+		wr := s.apply(victim)
+		victim.stop(killed)
+		holder.stop(powerCut)
+		s.runFor(time.Second)
+		s.putBack(victim)
+		victim.disk.copies, victim.kept = victim.disk.copies+1, kept
+		victim.start()
+		lagging.start()
+		s.runFor(time.Second)
+		s.tempt(victim)
+		s.waitsForHolder(wr, holder)
+	})
+}
+
 func TestDiskGoesBackWhileItsMachineStaysUp(t *testing.T) {
 	tell(t, 3, func(s script) {
 		wr, _, holder, _ := s.leaveOneHolder(killed)
