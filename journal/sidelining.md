@@ -43,6 +43,7 @@ A spared voter is not noted as skipped, so its return costs no election. It gets
 | Drop all messages to and from the voter. | By argument: a replica that never heard of the reinstatement would ignore it for ever once it leads. So answers pass. |
 | One lost player frees all sidelined voters. | With five replicas two of them commit with one player, and two old disks then hide that (`TestOnlyOneSidelinedVoterStandsInForOneLostDisk`). |
 | The owner's view is enough. | One cut link and the owner's death then stop a shard with a sound majority (`TestOneCutLinkSidelinesNobody`). |
+| Every word can say how long each member has been away. | Load seed 1359, an outage, then waited 10.012 s of the 10 allowed. Any change throws its dice anew, but the bytes were of no use there. |
 | An append that carries the sidelining entry is never sent to its voter. | The voter could then never catch up. About a tenth of the first 1,000 seeds showed it. |
 
 ## What it costs

@@ -140,7 +140,7 @@ func (s *sideline) presence(m membership.Member) membership.Presence {
 			continue
 		}
 		w := s.words[player.ID.Node()]
-		i := slices.IndexFunc(w.Group.Members, func(theirs membership.Member) bool { return theirs.ID == m.ID })
+		i := slices.IndexFunc(w.Group.Members[:len(w.Away)], func(theirs membership.Member) bool { return theirs.ID == m.ID })
 		if i >= 0 && w.Away[i] == 0 {
 			return membership.Present
 		}
