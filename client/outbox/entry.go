@@ -64,6 +64,7 @@ type state struct {
 	Void    bool   `json:"void,omitempty"`
 	Lineage string `json:"lineage,omitempty"`
 	Floor   int64  `json:"floor,omitempty"`
+	Former  int64  `json:"former,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
@@ -77,7 +78,7 @@ func (e entry) write() Write {
 }
 
 func stepOf(save machine.Save) step {
-	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor}
+	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former}
 	if save.Result != nil {
 		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
 	}
@@ -101,7 +102,7 @@ func (s step) unsettled() (machine.Write, error) {
 	size, _ := e.write().check()
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
-		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former,
 	}, err
 }
 

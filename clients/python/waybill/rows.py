@@ -9,7 +9,7 @@ from .ops import Content, stored_content
 from .outcomes import Outcome, WriteID
 from .queue import Entry
 
-_STATE = ("stream", "client", "seq", "void", "lineage", "floor")
+_STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
 

@@ -105,6 +105,20 @@ func (c *cluster) restore(at int64) {
 	}
 }
 
+// backUp returns what restores the cluster as it is now, also if a recovery or a restore has dropped some of that meanwhile.
+func (c *cluster) backUp() (restore func()) {
+	logs, at := map[*shard][]record{}, c.now
+	for _, s := range c.shards {
+		logs[s] = slices.Clone(s.log)
+	}
+	return func() {
+		for s, log := range logs {
+			s.log = log
+		}
+		c.restore(at)
+	}
+}
+
 func refusal(cause api.Cause) Answer {
 	return Answer{Outcome: api.Refusal(cause, "").Outcome.String(), Cause: cause.String()}
 }

@@ -23,6 +23,8 @@ type entry struct {
 	listedLineage string
 	// givenUp says that the record forbids it any further id.
 	givenUp bool
+	// absentUnder is the lineage under which its former id is known to have no result.
+	absentUnder string
 
 	// These are about its present id. answer is the last word, and invalid a refusal of the write, which a cancel must bear out.
 	answer, invalid *Answer

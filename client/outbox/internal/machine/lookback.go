@@ -5,6 +5,7 @@ const firstReach, leastReach = 188 * hour, 100 * millisecond
 
 // search is what a lane has learnt by a look-up above a floor, which any later record of the stream shows in.
 type search struct {
+	// stream is nil while the look-up is of the first write's former id.
 	stream  *stream
 	floor   int64
 	lineage string
@@ -32,6 +33,10 @@ func (m *Machine) needsSearch(l *lane) bool {
 // searchItem has no lineage, so that the owner judges it by its records alone.
 func (m *Machine) searchItem(l *lane) Item {
 	first, s := l.writes[0], l.search
+	if first.Former != 0 && first.absentUnder != m.lineage {
+		l.search = search{lineage: m.lineage}
+		return Item{Number: first.Number, Client: first.Stream, Seq: first.Former}
+	}
 	tooOld := first.Floor == 0 || s.tooOld && s.stream == first.stream && s.floor == first.Floor
 	l.search = search{stream: first.stream, floor: first.Floor, lineage: m.lineage, tooOld: tooOld}
 	seq := first.Floor + 1
@@ -41,9 +46,24 @@ func (m *Machine) searchItem(l *lane) Item {
 	return Item{Number: first.Number, Client: first.Stream, Seq: seq}
 }
 
+// formerAnswered gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict.
+func formerAnswered(l *lane, a *Answer) bool {
+	switch e := l.writes[0]; {
+	case a.Outcome == "APPLIED" || a.Cause == "CONDITION_FAILED" || a.Cause == "CANCELLED":
+		e.Seq, e.Lineage, e.Void, e.answer = e.Former, "", false, a
+	case a.Outcome == "UNKNOWN" && a.Cause != "STILL_OPEN":
+		return false
+	default:
+		e.absentUnder = l.search.lineage
+	}
+	return true
+}
+
 func (m *Machine) searchAnswered(l *lane, seq int64, a *Answer) bool {
 	s := &l.search
 	switch {
+	case s.stream == nil:
+		return formerAnswered(l, a)
 	case a.Cause == "LOST":
 		// Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
 		s.done, s.found = true, a.Position != 0

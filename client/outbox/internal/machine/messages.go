@@ -36,6 +36,8 @@ type Write struct {
 	Lineage string `json:"lineage,omitempty"`
 	// Floor is at or above each record that the file can account for, of this stream in this shard.
 	Floor int64 `json:"floor,omitempty"`
+	// Former is the seq of its first id that became void under another lineage. A restore can bring that id's write back.
+	Former int64 `json:"former,omitempty"`
 }
 
 // Save is a write's new state.

@@ -24,6 +24,8 @@ var mixes = []string{
 	"copy late sleep forget restore old",
 	"late sleep forget recover restore cancel old",
 	"copy late sleep recover",
+	"late sleep cancel undo",
+	"copy late sleep undo",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -84,6 +86,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		backups = nil // Each copy would draw a stream of its own.
 	}
 	var cuts []int64
+	var undo func()
 	for range 20 + w.rand.IntN(100) {
 		d := pick(w, w.devices...)
 		switch x := w.rand.IntN(100); {
@@ -132,6 +135,11 @@ func play(t testing.TB, seed uint64, mix string) *world {
 			w.restore(pick(w, cuts...))
 		case x >= 66 && x < 68 && has("recover") && len(cuts) > 0:
 			w.recover(pick(w, w.shards...), pick(w, cuts...))
+		case x >= 68 && x < 74 && has("undo") && undo == nil:
+			undo = w.backUp()
+			w.recover(pick(w, w.shards...), w.now-pick[int64](w, second, minute))
+		case x >= 68 && x < 72 && has("undo") && w.restores == 0:
+			undo()
 		default:
 			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
 		}

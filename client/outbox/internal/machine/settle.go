@@ -144,6 +144,9 @@ func (m *Machine) fatesOf(ids []*entry) []fate {
 }
 
 func (m *Machine) void(e *entry, floor int64) {
+	if e.Former == 0 && e.Lineage != "" && e.Lineage != m.lineage {
+		e.Former = e.Seq
+	}
 	e.Void, e.Client, e.Floor = true, "", floor
 	e.answer, e.invalid, e.expired = nil, nil, false
 	m.changed[e.Number] = e

@@ -157,6 +157,21 @@ var stories = []story{
 		w.recover(w.shardOf(here), 0)
 		d.open()
 	}, "LOST APPLIED"},
+	{"recovery-undone", "A recovery loses two writes, which get new ids, as does a third. A restore then brings the two back, and they take their former ids.", func(w *world, d *device) {
+		withIDs(d, here, here, here)
+		for _, r := range []row{d.rows[1], d.rows[2]} {
+			w.write((&entry{Write: r.Write}).item(0), r.scan)
+		}
+		restore := w.backUp()
+		w.recover(w.shardOf(here), 0)
+		w.intercept = func(call Call) (*Reply, bool) { return nil, call.Kind == Send && call.Items[0].Lineage == w.lineage() }
+		d.open()
+		w.run(second)
+		w.expect(Claim, 1)
+		w.intercept = nil
+		restore()
+		d.open()
+	}, "APPLIED APPLIED APPLIED"},
 	{"cancelled", "A person cancels the second write. That shuts the first out, which gets a new id.", func(w *world, d *device) {
 		withIDs(d, here, here)
 		d.rows[2].scan.cancelled = true

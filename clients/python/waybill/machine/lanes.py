@@ -34,10 +34,10 @@ class Record:
 class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
-    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "answer", "invalid", "expired")
+    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired")
 
     def __init__(self, w: Write, record: Record) -> None:
-        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor)
+        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former)
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
@@ -45,6 +45,8 @@ class Entry(Save):
         self.listed_seq, self.listed_lineage = 0, ""
         # The record forbids it any further id.
         self.given_up = False
+        # The lineage under which its former id is known to have no result.
+        self.absent_under = ""
         # These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
         self.answer: Answer | None = None
         self.invalid: Answer | None = None
@@ -66,7 +68,7 @@ class Entry(Save):
         return Item(self.number, self.client or self.stream, self.seq, self.lineage, after)
 
     def save(self) -> Save:
-        return Save(self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.result)
+        return Save(self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former, self.result)
 
 
 def weight_of(entries: list[Entry]) -> int:
@@ -77,6 +79,7 @@ def weight_of(entries: list[Entry]) -> int:
 class Search:
     """What a lane has learnt by a look-up above a floor, which any later record of the stream shows in."""
 
+    # None while the look-up is of the first write's former id.
     record: Record | None = None
     floor: int = 0
     lineage: str = ""

@@ -27,13 +27,30 @@ def needs_search(m: State, lane: Lane) -> bool:
 def search_item(m: State, lane: Lane) -> Item:
     """It has no lineage, so that the owner judges it by its records alone."""
     first, s = lane.writes[0], lane.search
+    if first.former and first.absent_under != m.lineage:
+        lane.search = Search(lineage=m.lineage)
+        return Item(first.number, first.stream, first.former)
     too_old = first.floor == 0 or s.too_old and s.record is first.record and s.floor == first.floor
     lane.search = Search(first.record, first.floor, m.lineage, too_old)
     return Item(first.number, first.stream, max(first.floor + 1, m.earliest() - m.reach) if too_old else first.floor + 1)
 
 
+def _former_answered(lane: Lane, answer: Answer) -> bool:
+    """Gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict."""
+    e = lane.writes[0]
+    if answer.outcome == "APPLIED" or answer.cause in ("CONDITION_FAILED", "CANCELLED"):
+        e.seq, e.lineage, e.void, e.answer = e.former, "", False, answer
+    elif answer.outcome == "UNKNOWN" and answer.cause != "STILL_OPEN":
+        return False
+    else:
+        e.absent_under = lane.search.lineage
+    return True
+
+
 def search_answered(m: State, lane: Lane, seq: int, answer: Answer) -> bool:
     s = lane.search
+    if not s.record:
+        return _former_answered(lane, answer)
     if answer.cause == "LOST":  # Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
         s.done, s.found = True, answer.position != 0
     elif answer.outcome == "EXPIRED":  # The device may have slept since it asked, so what is halved is the age that the id has now.
@@ -47,6 +64,6 @@ def search_answered(m: State, lane: Lane, seq: int, answer: Answer) -> bool:
         s.done = s.found = True
     else:
         return False
-    if s.found and s.record:  # The record may list the id by now.
+    if s.found:  # The record may list the id by now.
         s.record.stale = True
     return True

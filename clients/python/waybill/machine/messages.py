@@ -42,6 +42,8 @@ class Write:
     lineage: str = ""
     # At or above each record that the file can account for, of this stream in this shard.
     floor: int = 0
+    # The seq of its first id that became void under another lineage. A restore can bring that id's write back.
+    former: int = 0
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

@@ -41,6 +41,8 @@ export class Entry implements Write {
   listedLineage = "";
   /** The record forbids it any further id. */
   givenUp = false;
+  /** The lineage under which its former id is known to have no result. */
+  absentUnder?: string;
   // These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
   answer?: Answer;
   invalid?: Answer;
@@ -72,6 +74,7 @@ export class Entry implements Write {
 
 /** What a lane has learnt by a look-up above a floor, which any later record of the stream shows in. */
 export interface Search {
+  /** There is none while the look-up is of the first write's former id. */
   stream?: Stream;
   floor?: number;
   lineage?: string;

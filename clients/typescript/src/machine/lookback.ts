@@ -25,13 +25,34 @@ export function needsSearch(m: Machine, l: Lane): boolean {
 
 /** It has no lineage, so that the owner judges it by its records alone. */
 export function searchItem(m: Machine, l: Lane): Item {
-  const [{ number, stream, state: { floor } }, s] = [l.writes[0], l.search];
+  const [{ number, stream, absentUnder, state: { floor, former } }, s] = [l.writes[0], l.search];
+  if (former && absentUnder !== m.lineage) {
+    l.search = { lineage: m.lineage };
+    return { number, client: stream.name, seq: former };
+  }
   const tooOld = floor === 0 || (s.tooOld && s.stream === stream && s.floor === floor);
   l.search = { stream, floor, lineage: m.lineage, tooOld };
   return { number, client: stream.name, seq: Math.max(floor + 1, tooOld ? m.earliest() - m.reach : 0) };
 }
 
-export function searchAnswered(m: Machine, { search: s }: Lane, seq: number, a: Answer): boolean {
+/** Gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict. */
+function formerAnswered({ search, writes: [e] }: Lane, a: Answer): boolean {
+  if (a.outcome === "APPLIED" || a.cause === "CONDITION_FAILED" || a.cause === "CANCELLED") {
+    Object.assign(e.state, { seq: e.state.former, lineage: "", void: false });
+    e.answer = a;
+  } else if (a.outcome === "UNKNOWN" && a.cause !== "STILL_OPEN") {
+    return false;
+  } else {
+    e.absentUnder = search.lineage;
+  }
+  return true;
+}
+
+export function searchAnswered(m: Machine, l: Lane, seq: number, a: Answer): boolean {
+  const s = l.search;
+  if (!s.stream) {
+    return formerAnswered(l, a);
+  }
   if (a.cause === "LOST") { // Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
     [s.done, s.found] = [true, Boolean(a.position)];
   } else if (a.outcome === "EXPIRED") { // The device may have slept since it asked, so what is halved is the age that the id has now.
@@ -46,6 +67,6 @@ export function searchAnswered(m: Machine, { search: s }: Lane, seq: number, a: 
   } else {
     return false;
   }
-  s.stream!.stale ||= Boolean(s.found); // The record may list the id by now.
+  s.stream.stale ||= Boolean(s.found); // The record may list the id by now.
   return true;
 }

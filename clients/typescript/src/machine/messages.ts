@@ -29,6 +29,8 @@ export interface State {
   lineage: string;
   /** At or above each record that the file can account for, of this stream in this shard. */
   floor: number;
+  /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
+  former?: number;
 }
 
 export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };

@@ -143,6 +143,9 @@ function fatesOf(ids: Entry[], lineage: string): Fate[] {
 }
 
 function makeVoid(m: Machine, e: Entry, floor: number, search: boolean): void {
+  if (e.state.lineage !== "" && e.state.lineage !== m.lineage) {
+    e.state.former ??= e.state.seq;
+  }
   Object.assign(e.state, { void: true, client: "", floor, lineage: search ? "" : e.state.lineage });
   [e.answer, e.invalid, e.expired] = [undefined, undefined, false];
   m.changed.add(e);

@@ -48,6 +48,7 @@ final class Entry {
             JSONObject json = new JSONObject().put("note", note).put("stream", state.stream).put("lineage", state.lineage);
             json.put("seq", Long.toString(state.seq)).put("floor", Long.toString(state.floor));
             json.putOpt("client", state.client.isEmpty() ? null : state.client).putOpt("void", state.isVoid ? true : null);
+            json.putOpt("former", state.former == 0 ? null : Long.toString(state.former));
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
@@ -88,6 +89,7 @@ final class Entry {
         state.isVoid = json.optBoolean("void");
         state.lineage = json.optString("lineage");
         state.floor = Json.number(json, "floor");
+        state.former = Json.number(json, "former");
         return state;
     }
 

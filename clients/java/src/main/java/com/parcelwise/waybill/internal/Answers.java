@@ -54,7 +54,7 @@ final class Answers {
             return false;
         }
         if (!write.hasId()) {
-            return machine.lookback.answered(flight.lanes.get(i).search, flight.call.items.get(i).seq, answer);
+            return machine.lookback.answered(flight.lanes.get(i), flight.call.items.get(i).seq, answer);
         }
         if (write.size > Sending.MAX_REQUEST) {
             write.invalid = OVERSIZE;

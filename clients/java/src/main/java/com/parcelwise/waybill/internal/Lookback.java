@@ -6,6 +6,7 @@ final class Lookback {
 
     /** What a lane has learnt by a look-up above a floor, which any later record of the stream shows in. */
     static final class Search {
+        /** It is null while the look-up is of the first write's former id. */
         Stream stream;
         long floor;
         String lineage = "";
@@ -45,17 +46,41 @@ final class Lookback {
     Call.Item begin(Lane lane) {
         Pending first = lane.first();
         Search search = new Search();
+        search.lineage = contact.lineage;
+        if (first.former != 0 && !first.absentUnder.equals(contact.lineage)) {
+            lane.search = search;
+            return new Call.Item(first.number, first.stream, first.former, "", 0);
+        }
         search.stream = first.record;
         search.floor = first.floor;
-        search.lineage = contact.lineage;
         search.tooOld = first.floor == 0 || lane.search.tooOld && lane.search.isFor(first);
         lane.search = search;
         long seq = search.tooOld ? Math.max(first.floor + 1, contact.earliest() - reach) : first.floor + 1;
         return new Call.Item(first.number, first.stream, seq, "", 0);
     }
 
+    /** Gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict. */
+    private static boolean formerAnswered(Lane lane, Answer answer) {
+        Pending first = lane.first();
+        if (answer.is("APPLIED") || answer.because("CONDITION_FAILED") || answer.because("CANCELLED")) {
+            first.seq = first.former;
+            first.lineage = "";
+            first.isVoid = false;
+            first.answer = answer;
+        } else if (answer.is("UNKNOWN") && !answer.because("STILL_OPEN")) {
+            return false;
+        } else {
+            first.absentUnder = lane.search.lineage;
+        }
+        return true;
+    }
+
     /** Returns whether the answer has brought the search a step on. */
-    boolean answered(Search search, long seq, Answer answer) {
+    boolean answered(Lane lane, long seq, Answer answer) {
+        Search search = lane.search;
+        if (search.stream == null) {
+            return formerAnswered(lane, answer);
+        }
         if (answer.because("LOST")) {
             search.found = answer.position != 0; // Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
         } else if (answer.is("EXPIRED")) {

@@ -20,6 +20,8 @@ final class Pending extends Queued {
     String listedLineage = "";
     /** The record forbids it any further id. */
     boolean givenUp;
+    /** The lineage under which its former id is known to have no result. */
+    String absentUnder = "";
     /** These are about its present id. The first is the last word, and the second a refusal of the write, which a cancel must bear out. */
     Answer answer, invalid;
     boolean expired;

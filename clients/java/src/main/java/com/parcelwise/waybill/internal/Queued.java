@@ -18,6 +18,8 @@ public class Queued {
     public String lineage = "";
     /** At or above each record that the file can account for, of this stream in this shard. */
     public long floor;
+    /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
+    public long former;
     /** If set, it settles the write, and the machine has forgotten it. */
     public Answer result;
 
@@ -33,6 +35,7 @@ public class Queued {
         isVoid = other.isVoid;
         lineage = other.lineage;
         floor = other.floor;
+        former = other.former;
         result = other.result;
     }
 

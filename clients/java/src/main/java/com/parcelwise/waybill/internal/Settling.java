@@ -150,6 +150,9 @@ final class Settling {
     }
 
     private void makeVoid(Pending write, long floor, boolean search) {
+        if (write.former == 0 && !write.lineage.isEmpty() && !write.lineage.equals(machine.contact.lineage)) {
+            write.former = write.seq;
+        }
         write.isVoid = true;
         write.lineage = search ? "" : write.lineage;
         write.client = "";
