@@ -20,7 +20,7 @@ export function newLookup(): LookupFunction {
     names.set(host, name);
     name.asking ??= dns.promises.lookup(host, { all: true }).then((found) => (name.last = found)).finally(() => (name.asking = undefined));
     const { last, asking } = name;
-    const late = (): Promise<LookupAddress[]> => new Promise((resolve) => setTimeout(() => resolve(last!), patience).unref());
+    const late = (): Promise<LookupAddress[]> => new Promise((resolve) => setTimeout(() => resolve(last!), patience));
     const answer = last ? Promise.race([asking.catch(() => last), late()]) : asking;
     answer.then((addresses) => callback(null, addresses), (error) => callback(error, []));
   };
