@@ -120,7 +120,7 @@ func (c *Call) IsCopy(other *Call) bool {
 	a, b := c.Brief(), other.Brief()
 	sameID := a.Seq != 0 && a.Seq == b.Seq && a.keyAt == b.keyAt
 	return sameID && c.Forwarded == other.Forwarded && a.Kind == b.Kind && a.After == b.After && a.Strict == b.Strict &&
-		a.Lineage == b.Lineage && bytes.Equal(a.text, b.text)
+		a.Lineage == b.Lineage && bytes.Equal(a.text, b.text) && c.request.GetOutcome().GetTrace() == other.request.GetOutcome().GetTrace()
 }
 
 // Copies counts the calls that have joined c.
