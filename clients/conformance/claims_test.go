@@ -2,8 +2,8 @@ package conformance
 
 import (
 	"fmt"
+	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,6 +26,7 @@ var claimCases = []testCase{
 	{"outbox-batch-expires", window, outboxBatchExpires},
 	{"outbox-garbled", time.Hour, outboxGarbled},
 	{"outbox-garbled-then-recovered", time.Minute, outboxGarbledThenRecovered},
+	{"outbox-recovery-undone", 30 * time.Second, outboxRecoveryUndone},
 	{"outbox-cancelled-by-a-person", time.Hour, outboxCancelledByAPerson},
 	{"outbox-cancelled-in-the-middle", time.Hour, outboxCancelledInTheMiddle},
 	{"outbox-answers-lost", time.Hour, outboxAnswersLost},
@@ -201,22 +202,7 @@ func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	d.wait(d.put(keyBeside(parcel), "shows that the survivor knows of those commits"))
 	d.kill()
 	time.Sleep(time.Second)
-	for _, node := range nodes[1:] {
-		node.Kill()
-		require.NoError(t, os.RemoveAll(node.Dir))
-	}
-	for _, node := range nodes[1:] {
-		require.NoError(t, node.Restart())
-	}
-	admin, err := r.cluster.Token("depot", token.Admin, 100)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		recover := exec.Command(binary, "shard", "recover", "--accept-loss", "--addr", nodes[0].URL(), "--ca", filepath.Join(r.cluster.KeysDir(), "ca.pem"))
-		recover.Env = append(os.Environ(), "WAYBILL_TOKEN="+admin)
-		output, err := recover.CombinedOutput()
-		t.Logf("%s", output)
-		return err == nil
-	}, 3*patience, time.Second)
+	r.recoverFromFirstNode()
 
 	again := r.start(backup).wait(1)
 	requireApplied(t, again, collected(1)...)
@@ -224,6 +210,47 @@ func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	requireApplied(t, r.start(garbled).wait(1), collected(2)...)
 	requireApplied(t, r.start(waiting).wait(1), collected(3)...)
 	r.requireStored(parcel, append(events, "1", "1")...)
+}
+
+// outboxRecoveryUndone has an unanswered write get a new id after a recovery. The cluster is then restored to before the loss.
+func outboxRecoveryUndone(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	events := queueOffline(r, settings, 1)
+	killAsItLeaves := func(above uint64) (write item) {
+		d, leaving := r.start(settings), make(chan item, 1)
+		var once sync.Once
+		r.network.decideFates(func(i item) fate {
+			if !i.isWrite() || i.Seq <= above {
+				return fate{}
+			}
+			once.Do(func() { leaving <- i; d.kill() })
+			return fate{lost: true}
+		})
+		r.network.comeBack()
+		_, replied := d.try("wait", object{"number": 1})
+		require.False(t, replied)
+		require.Len(t, leaving, 1)
+		r.network.setOnline(false)
+		return <-leaving
+	}
+
+	first, nodes, backups := killAsItLeaves(0), r.cluster.Nodes(), t.TempDir()
+	nodes[0].Kill()
+	require.Eventually(t, func() bool {
+		response, err := r.network.send(t.Context(), nodes[1].URL()+"/v1/write", "Bearer "+r.token, first.body(true))
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, patience, 100*time.Millisecond)
+	r.operate(nodes[1], "backup", "--to", backups)
+	r.recoverFromFirstNode()
+	killAsItLeaves(first.Seq)
+
+	r.replaceDisks(nodes)
+	r.operate(nodes[0], "init")
+	r.operate(nodes[0], "restore", "--from", backups)
+	r.network.comeBack()
+	r.network.decideFates(nil)
+	requireApplied(t, r.start(settings).wait(1), collected(1)...)
+	r.requireStored(parcel, events...)
 }
 
 // outboxCancelledByAPerson garbles every copy of a write that a person has cancelled. That cancel shuts out the write before it, which is still wanted.
