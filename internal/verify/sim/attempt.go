@@ -41,6 +41,8 @@ type write struct {
 	expired bool
 	// undone is set if it had applied before a disaster, which lost it.
 	undone bool
+	// traceless is set if a look-up has then been told that it never arrived.
+	traceless bool
 	// inDoubt is how a survivor had decided it, in an entry that may never have committed.
 	inDoubt *api.Answer
 	// recorded is its completion record in the ledger, or nil.
@@ -53,6 +55,7 @@ func (w *world) newWrite(request *api.WriteRequest) *write {
 	if w.shape.lineages && request.Seq%2 == 0 {
 		request.Lineage = w.layout().LineageName().String()
 	}
+	request.Strict = w.shape.strict && request.Seq%5 != 0
 	wr := &write{request: request, stamp: w.stamp(request.Seq)}
 	w.writes[idOf(request)] = wr
 	return wr
@@ -73,7 +76,9 @@ func (wr *write) cancel() *api.Request {
 }
 
 func (wr *write) lookUp() *api.Request {
-	return &api.Request{Request: &api.Request_Outcome{Outcome: wr.id()}}
+	id := wr.id()
+	id.Trace = wr.request.Strict
+	return &api.Request{Request: &api.Request_Outcome{Outcome: id}}
 }
 
 // reuse returns another write under the same id.

@@ -90,7 +90,7 @@ func (w *world) checkAgainstLedger(a *attempt, answer *api.Answer) {
 		w.violate(TrueRefusals, "the %v gets %v, though it has applied", a, answer)
 	case !agree(record.answer, answer) || record.answer.Reason != answer.Reason:
 		w.violate(AnswersAgree, "the %v gets %v, and its record says %v", a, answer, record.answer)
-	case a.reuses() && answer.Cause != api.Cause_CANCELLED:
+	case a.reuses() && !fitsAnyContent(answer):
 		w.violate(AnswersAgree, "the %v gets the answer to other content", a)
 	}
 	l := w.ledgerOf(a.request.Key())

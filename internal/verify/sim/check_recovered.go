@@ -141,6 +141,8 @@ func (w *world) checkLossesListed() {
 	for _, f := range w.allFollowUps() {
 		missing, orphaned := w.gapOf(f, true), w.gapOf(f, false)
 		switch {
+		case f.of.traceless && f.done != nil:
+			w.violate(TrueRefusals, "%v is done, and its write was said to have left no trace", f)
 		case f.doubted:
 		case f.survives() && f.done == nil && f.wasDone && missing == nil:
 			w.violate(LossesListed, "%v was lost by its target, and is not listed", f)

@@ -57,7 +57,7 @@ func (w *world) checkExpired(a *attempt, answer *api.Answer) {
 			w.violate(TrueRefusals, "the %v is told that the original got %v, though a recovery has left that in doubt", a, original)
 		}
 	} else if original != nil {
-		if w.reach(OriginalGiven); wr.recorded == nil || !agree(original, wr.recorded.answer) || a.reuses() && original.Cause != api.Cause_CANCELLED {
+		if w.reach(OriginalGiven); wr.recorded == nil || !agree(original, wr.recorded.answer) || a.reuses() && !fitsAnyContent(original) {
 			w.violate(AnswersAgree, "the %v is told that the original got %v", a, original)
 		}
 	}

@@ -46,7 +46,7 @@ func runDisaster(seed uint64, log io.Writer) Result {
 	shape.nodes, shape.shards = max(shape.nodes, 3), min(shape.shards, 3)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults
 	shape.window, shape.keepOutcomes = pick(dice, 8*time.Second, time.Minute), time.Hour
-	shape.expiry, shape.lineages = pick(dice, 0, 0, 0.2), true
+	shape.expiry, shape.lineages, shape.strict = pick(dice, 0, 0, 0.2), true, isStrict(seed)
 	if seed >= RestoredFollowUpSeeds {
 		shape.followUps, shape.shards = pick(dice, 0.5, 0.9), max(shape.shards, 2)
 	}
@@ -287,6 +287,9 @@ func (w *world) checkFenced(a *attempt, answer *api.Answer) bool {
 		return true
 	case wr.recorded != nil && wr.recorded.lost && answer.GetOutcome() != api.Outcome_UNKNOWN && answer.GetOutcome() != api.Outcome_EXPIRED:
 		w.violate(TrueRefusals, "the %v gets %v, though a recovery has left its answer in doubt", a, answer)
+	case answer.GetCause() == api.Cause_NEVER_ARRIVED && wr.undone && l.recovered && a.request.GetOutcome().GetTrace():
+		w.reach(NoTraceLeft)
+		wr.traceless = true
 	case answer.GetOutcome() == api.Outcome_NOT_APPLIED && wr.undone && l.recovered:
 		w.violate(TrueRefusals, "the %v gets %v, though it had applied and may have had effects elsewhere", a, answer)
 	case answer.GetCause() == api.Cause_NEVER_ARRIVED && a.request.GetOutcome() == nil:

@@ -227,6 +227,9 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if answer.Cause == api.Cause_CANCELLED && wr.cancelled && len(logged.Key) == 0 {
 		return
 	}
+	if w.checkStrict(e, wr, answer) && len(logged.Key) == 0 {
+		return
+	}
 	expected, hasEffect := w.evaluate(l, wr, e)
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != hasEffect {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)

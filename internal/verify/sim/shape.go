@@ -74,6 +74,8 @@ type shape struct {
 	lineages  bool
 	// sidelineAfter is 0 for the usual time, which few runs reach.
 	sidelineAfter time.Duration
+	// strict is for StrictSeeds.
+	strict bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

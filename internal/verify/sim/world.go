@@ -77,6 +77,7 @@ func Run(seed uint64, log io.Writer) Result {
 	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
+	shape.strict = isStrict(seed)
 	if seed%3 == 1 {
 		shape.fewLanes = seed
 	}
