@@ -18,7 +18,7 @@ A recovered shard already learns from each target's mark what that has done for 
 which is just what a restore says of the ids that it drops.
 
 The price: such a look-up waits while any shard is dead, and a reader of the lost history may see the event again under a new id. Its cursor is told `REWOUND`.
-And if the cluster is later restored to a cut that has the lost write, while its new id is unanswered, it can apply again. Two restores of one backup to different times can do the same.
+We also put up with a write applying again if the cluster is later restored to a cut that has it. That was less safe than 1.1.0, and [is mended](bugs/restore-doubles-a-renewed-write.md).
 Plain look-ups still get `LOST`, since a client that had its write acknowledged must not hear that it never arrived.
 
 ## A chain must break whole

@@ -215,26 +215,27 @@ func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 // outboxRecoveryUndone has an unanswered write get a new id after a recovery. The cluster is then restored to before the loss.
 func outboxRecoveryUndone(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)
-	events := queueOffline(r, settings, 1)
-	killAsItLeaves := func(above uint64) (write item) {
-		d, leaving := r.start(settings), make(chan item, 1)
-		var once sync.Once
+	// catch loses each copy with a seq above this one, and gives the first.
+	catch := func(above uint64) (caught func() item) {
+		var first atomic.Pointer[item]
 		r.network.decideFates(func(i item) fate {
-			if !i.isWrite() || i.Seq <= above {
-				return fate{}
+			lost := i.isWrite() && i.Key == parcel && i.Seq > above
+			if lost {
+				first.CompareAndSwap(nil, &i)
 			}
-			once.Do(func() { leaving <- i; d.kill() })
-			return fate{lost: true}
+			return fate{lost: lost}
 		})
-		r.network.comeBack()
-		_, replied := d.try("wait", object{"number": 1})
-		require.False(t, replied)
-		require.Len(t, leaving, 1)
-		r.network.setOnline(false)
-		return <-leaving
+		return func() item {
+			require.Eventually(t, func() bool { return first.Load() != nil }, patience, 10*time.Millisecond)
+			return *first.Load()
+		}
 	}
 
-	first, nodes, backups := killAsItLeaves(0), r.cluster.Nodes(), t.TempDir()
+	caught, d := catch(0), r.start(settings)
+	d.wait(d.put(keyBeside(parcel), "lets the next put have an id that no claim lists"))
+	number := d.put(parcel, "1")
+	first, nodes, backups := caught(), r.cluster.Nodes(), t.TempDir()
+	d.kill()
 	nodes[0].Kill()
 	require.Eventually(t, func() bool {
 		response, err := r.network.send(t.Context(), nodes[1].URL()+"/v1/write", "Bearer "+r.token, first.body(true))
@@ -242,15 +243,16 @@ func outboxRecoveryUndone(t *testing.T, r *rig) {
 	}, patience, 100*time.Millisecond)
 	r.operate(nodes[1], "backup", "--to", backups)
 	r.recoverFromFirstNode()
-	killAsItLeaves(first.Seq)
+	caught, d = catch(first.Seq), r.start(settings)
+	caught()
+	d.kill()
 
 	r.replaceDisks(nodes)
 	r.operate(nodes[0], "init")
 	r.operate(nodes[0], "restore", "--from", backups)
-	r.network.comeBack()
 	r.network.decideFates(nil)
-	requireApplied(t, r.start(settings).wait(1), collected(1)...)
-	r.requireStored(parcel, events...)
+	requireApplied(t, r.start(settings).wait(number), collected(1)...)
+	r.requireStored(parcel, "1")
 }
 
 // outboxCancelledByAPerson garbles every copy of a write that a person has cancelled. That cancel shuts out the write before it, which is still wanted.

@@ -376,6 +376,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
+- [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)

@@ -86,7 +86,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		backups = nil // Each copy would draw a stream of its own.
 	}
 	var cuts []int64
-	var undo func()
+	var restores []func()
 	for range 20 + w.rand.IntN(100) {
 		d := pick(w, w.devices...)
 		switch x := w.rand.IntN(100); {
@@ -135,11 +135,11 @@ func play(t testing.TB, seed uint64, mix string) *world {
 			w.restore(pick(w, cuts...))
 		case x >= 66 && x < 68 && has("recover") && len(cuts) > 0:
 			w.recover(pick(w, w.shards...), pick(w, cuts...))
-		case x >= 68 && x < 74 && has("undo") && undo == nil:
-			undo = w.backUp()
+		case x >= 68 && x < 72 && has("undo"):
+			restores = append(restores, w.backUp())
 			w.recover(pick(w, w.shards...), w.now-pick[int64](w, second, minute))
-		case x >= 68 && x < 72 && has("undo") && w.restores == 0:
-			undo()
+		case x >= 72 && x < 76 && len(restores) > 0:
+			pick(w, restores...)()
 		default:
 			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
 		}
