@@ -12,6 +12,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-outbox-backup](old-outbox-backup.md)
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
