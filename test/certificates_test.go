@@ -145,3 +145,25 @@ func TestOneCertificateIsRevokedAlone(t *testing.T) {
 	require.Eventually(t, func() bool { return c.opens(n2, 1, c.nodeCertificate(c.KeysDir(), "n3")) }, patience, 20*time.Millisecond)
 	require.False(t, c.opens(n2, 1, old))
 }
+
+func TestASilentNodeMayBeUsingItsCertificate(t *testing.T) {
+	c := startSecured(t)
+	n1, file := c.Node("n1"), filepath.Join(c.KeysDir(), "nodes", "n3", pki.NodeFile)
+	c.Node("n3").Kill()
+	c.verb(n1, "certs", "revoke", file).fails("n3 does not answer")
+	c.Node("n2").Kill()
+	c.verb(n1, "certs", "revoke", file).fails("reaches no other")
+	require.NotRegexp(t, `Z +revoked`, c.verb(n1, "certs", "list").succeeds())
+	c.verb(n1, "certs", "revoke", file, "--in-use").fails("only this node")
+	require.Regexp(t, `Z +revoked`, c.verb(n1, "certs", "list").succeeds())
+}
+
+func TestARemovalThatEndedHalfwayIsRunAgain(t *testing.T) {
+	c := startSecured(t)
+	// That leaves a certificate which is known, of a node that is not in the map.
+	n1, left := c.Node("n1"), c.renew("n4")
+	require.Eventually(t, func() bool { return c.opens(n1, 1, left) }, patience, 20*time.Millisecond)
+	c.verb(n1, "node", "remove", "n4").succeeds()
+	c.requireShutOut(left, n1)
+	c.verb(n1, "node", "remove", "n4").fails("no node named")
+}

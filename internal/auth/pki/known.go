@@ -60,6 +60,13 @@ func (cs Certificates) Revoked() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(cs)), func(serial string) bool { return cs[serial].Standing == Good })
 }
 
+// Of returns a copy that has only one node's.
+func (cs Certificates) Of(node string) Certificates {
+	own := maps.Clone(cs)
+	maps.DeleteFunc(own, func(_ string, c Certificate) bool { return c.Node != node })
+	return own
+}
+
 // Known returns the certificates that this node has seen or heard of. The caller must not change them.
 func (c *Credentials) Known() Certificates { return c.trust.Load().known }
 

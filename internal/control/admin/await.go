@@ -142,12 +142,14 @@ func describeDrain(n Node) string {
 
 // Remove drains the named nodes, and then takes them out of the cluster.
 func (c *Client) Remove(ctx context.Context, names ...string) error {
-	if err := c.Drain(ctx, names...); err != nil {
+	if err := c.Drain(ctx, names...); statusOf(err) == http.StatusNotFound {
+		return c.resumeRemoval(ctx, names, err)
+	} else if err != nil {
 		return err
 	}
 	for _, name := range c.askedLast(ctx, names) {
 		err := c.await(ctx, func() (string, bool, error) {
-			err := c.call(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, new(Edited))
+			err := c.forget(ctx, name)
 			if statusOf(err) == http.StatusNotFound { // An earlier try may have got through, and its answer been lost.
 				err = nil
 			}
@@ -158,6 +160,31 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// forget takes a drained node out of the map, and revokes its certificates.
+func (c *Client) forget(ctx context.Context, name string) error {
+	var answer Removed
+	err := c.call(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, &answer)
+	if caveat := answer.caveat(name); caveat != "" && c.Progress != nil {
+		c.Progress(caveat)
+	}
+	return err
+}
+
+// resumeRemoval is for a name that the map lacks. An earlier run may have ended before it revoked that node's certificates.
+func (c *Client) resumeRemoval(ctx context.Context, names []string, refusal error) error {
+	nodes, err := c.Nodes(ctx)
+	gone := slices.IndexFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(nodes, func(n Node) bool { return n.Name == name })
+	})
+	if err != nil || gone < 0 {
+		return refusal
+	}
+	if err := c.forget(ctx, names[gone]); err != nil || len(names) == 1 {
+		return err
+	}
+	return c.Remove(ctx, slices.Delete(slices.Clone(names), gone, gone+1)...)
 }
 
 // askedLast puts the node that answers at the end of names. It stops once it is removed, and may be the only one that we can reach.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
@@ -26,8 +27,28 @@ type RevokeCertificateRequest struct {
 	Serial  string    `json:"serial"`
 	Node    string    `json:"node,omitempty"`
 	Expires time.Time `json:"expires,omitzero"`
-	// InUse accepts that this cuts a running node off.
+	// InUse accepts that this may cut a node off.
 	InUse bool `json:"in_use,omitempty"`
+}
+
+// Removed answers the removal of a node. Without TLS it has only the revision.
+type Removed struct {
+	Edited
+	// Missed lists the nodes that did not confirm the revocation.
+	Missed []string `json:"missed,omitempty"`
+	// NothingRevoked says that the node has shown no certificate, as when it has been dead since 1.1.0.
+	NothingRevoked bool `json:"nothing_revoked,omitempty"`
+}
+
+// caveat says where the node's certificate still works, if anywhere.
+func (r Removed) caveat(name string) string {
+	switch {
+	case r.NothingRevoked:
+		return name + ": its certificate STILL WORKS, as no node knows it: give its node.pem to `waybill certs revoke`"
+	case len(r.Missed) > 0:
+		return name + ": its certificate may work on " + strings.Join(r.Missed, ", ") + ", which will learn of the revocation from the others"
+	}
+	return ""
 }
 
 var (
@@ -40,7 +61,7 @@ func (h *handler) listCertificates(r *http.Request) (any, error) {
 		return nil, errNoCertificates
 	}
 	var list []Certificate
-	inUse := h.certificates.Gather(r.Context())
+	inUse, _ := h.certificates.Gather(r.Context())
 	for serial, c := range h.certificates.Credentials.Known() {
 		list = append(list, Certificate{Serial: serial, Node: c.Node, Expires: c.Expires, InUse: inUse[serial], Revoked: c.Standing != pki.Good})
 	}
@@ -58,15 +79,22 @@ func (h *handler) revokeCertificate(r *http.Request) (any, error) {
 	if err := decode(r, &req); err != nil {
 		return nil, err
 	}
-	inUse := h.certificates.Gather(r.Context())
+	inUse, silent := h.certificates.Gather(r.Context())
 	certificate, known := h.certificates.Credentials.Known()[req.Serial]
 	switch {
 	case !known && (req.Node == "" || !serialPattern.MatchString(req.Serial)):
 		return nil, refuse(http.StatusNotFound, "no node has shown a certificate with the serial number %.80q: see `waybill certs list`, or give its file", req.Serial)
 	case !known:
 		certificate = pki.Certificate{Node: req.Node, Expires: req.Expires}
-	case inUse[req.Serial] && !req.InUse:
+	}
+	switch {
+	case req.InUse:
+	case inUse[req.Serial]:
 		return nil, refuse(http.StatusConflict, "%s is using that certificate: give it a new one first, or cut it off with --in-use", certificate.Node)
+	case len(inUse) == 1 && len(silent) > 0:
+		return nil, refuse(http.StatusServiceUnavailable, "nothing was done, as this node reaches no other: ask another, or give --in-use")
+	case certificate.Standing == pki.Good && slices.Contains(silent, certificate.Node):
+		return nil, refuse(http.StatusConflict, "%s does not answer, and may be using that certificate: wait for it, or give --in-use", certificate.Node)
 	}
 	certificate.Standing = pki.Revoked
 	missed, err := h.certificates.Revoke(context.WithoutCancel(r.Context()), pki.Certificates{req.Serial: certificate})
@@ -84,11 +112,17 @@ func (h *handler) removeAndRevoke(r *http.Request) (any, error) {
 	h.certificates.Gather(r.Context())
 	node, _ := h.catalog.State().NodeNamed(r.PathValue("name"))
 	node.Name = r.PathValue("name")
-	answer, err := h.remove(r)
-	if err == nil || statusOf(err) == http.StatusNotFound {
-		err = cmp.Or(h.certificates.RevokeNode(context.WithoutCancel(r.Context()), node), err)
+	_, err := h.remove(r)
+	if err != nil && statusOf(err) != http.StatusNotFound {
+		return nil, err
 	}
-	return answer, err
+	known := h.certificates.Credentials.Known().Of(node.Name)
+	if len(known.Revoked()) < len(known) {
+		err = nil // There was something left to do.
+	}
+	missed, failure := h.certificates.RevokeNode(context.WithoutCancel(r.Context()), node)
+	missed = slices.DeleteFunc(missed, func(name string) bool { return name == node.Name })
+	return Removed{Edited{h.catalog.State().Revision}, missed, len(known) == 0}, cmp.Or(failure, err)
 }
 
 // Certificates lists the nodes' certificates, present and past.

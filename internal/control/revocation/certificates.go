@@ -160,26 +160,37 @@ func (c *Certificates) Run(ctx context.Context) (removed bool) {
 	return false
 }
 
-// pull merges the lists of some nodes. It returns the serial numbers that they use, and the worst that one said of this node's.
-func (c *Certificates) pull(ctx context.Context, nodes []cluster.Node) (inUse map[string]bool, told pki.Standing) {
+// pull merges the lists of some nodes. It returns the serial number of each that answers, by its name, and the worst that one said of this node's.
+func (c *Certificates) pull(ctx context.Context, nodes []cluster.Node) (inUse map[string]string, told pki.Standing) {
 	var mu sync.Mutex
-	inUse = map[string]bool{}
+	inUse = map[string]string{}
 	callEach(nodes, func(node cluster.Node) error {
 		header, err := c.call(ctx, node, nil)
 		standing, _ := strconv.Atoi(header.Get(standingHeader)) // Without one, it is good.
 		mu.Lock()
 		defer mu.Unlock()
-		inUse[header.Get(serialHeader)], told = true, max(told, pki.Standing(standing))
+		if serial := header.Get(serialHeader); serial != "" {
+			inUse[node.Name] = serial
+		}
+		told = max(told, pki.Standing(standing))
 		return err
 	})
 	return inUse, told
 }
 
-// Gather learns what all other nodes know, and returns the serial numbers that are in use on those that answer, and on this one.
-func (c *Certificates) Gather(ctx context.Context) (inUse map[string]bool) {
-	inUse, _ = c.pull(ctx, c.Others())
-	inUse[c.Credentials.Serial()] = true
-	return inUse
+// Gather learns what all other nodes know. It returns the serial numbers that are in use on this one and on those that answer, and the names of the rest.
+func (c *Certificates) Gather(ctx context.Context) (inUse map[string]bool, silent []string) {
+	others := c.Others()
+	serials, _ := c.pull(ctx, others)
+	inUse = map[string]bool{c.Credentials.Serial(): true}
+	for _, node := range others {
+		if serial, answered := serials[node.Name]; answered {
+			inUse[serial] = true
+		} else {
+			silent = append(silent, node.Name)
+		}
+	}
+	return inUse, silent
 }
 
 // Revoke gives certificates their new standing on every node, and returns those that did not confirm that it is on their disk.
@@ -198,26 +209,23 @@ func (c *Certificates) Revoke(ctx context.Context, news pki.Certificates) (misse
 	if err := c.save(); err != nil || len(missed) == 0 || len(missed) < len(others) {
 		return missed, err
 	}
-	return missed, errors.New("no other node has confirmed that the certificate is revoked")
+	return missed, errors.New("only this node has revoked the certificate: the others take it until they reach this one")
 }
 
 // RevokeNode revokes every certificate that is known of a node that has been removed.
-func (c *Certificates) RevokeNode(ctx context.Context, node cluster.Node) error {
-	news := pki.Certificates{}
-	for serial, certificate := range c.Credentials.Known() {
-		if certificate.Node == node.Name {
-			certificate.Standing = pki.Removed
-			news[serial] = certificate
-		}
+func (c *Certificates) RevokeNode(ctx context.Context, node cluster.Node) (missed []string, _ error) {
+	news := c.Credentials.Known().Of(node.Name)
+	for serial, certificate := range news {
+		certificate.Standing = pki.Removed
+		news[serial] = certificate
 	}
 	if len(news) == 0 {
-		return nil
+		return nil, nil
 	}
 	if _, own := news[c.Credentials.Serial()]; node.PeerAddr != "" && !own {
 		c.seeOff(ctx, node, sealed.Encode(news))
 	}
-	_, err := c.Revoke(ctx, news)
-	return err
+	return c.Revoke(ctx, news)
 }
 
 // seeOff tells a node of its removal until it has stopped, as it forwards its last clients' calls meanwhile.
