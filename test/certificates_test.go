@@ -163,7 +163,8 @@ func TestARemovalThatEndedHalfwayIsRunAgain(t *testing.T) {
 	// That leaves a certificate which is known, of a node that is not in the map.
 	n1, left := c.Node("n1"), c.renew("n4")
 	require.Eventually(t, func() bool { return c.opens(n1, 1, left) }, patience, 20*time.Millisecond)
-	c.verb(n1, "node", "remove", "n4").succeeds()
+	c.Node("n3").Kill()
+	require.Contains(t, c.verb(n1, "node", "remove", "n4").succeeds(), "may work on n3")
 	c.requireShutOut(left, n1)
 	c.verb(n1, "node", "remove", "n4").fails("no node named")
 }

@@ -25,6 +25,7 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 			fmt.Fprintln(cmd.ErrOrStderr(), text)
 		}
 	}}
+	client.Warn = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
 	cmd.Flags().StringVar(&client.Addr, "addr", defaultAddr, "any node, or several with commas between")
 	var access access
 	access.register(cmd.Flags())

@@ -166,8 +166,8 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 func (c *Client) forget(ctx context.Context, name string) error {
 	var answer Removed
 	err := c.call(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, &answer)
-	if caveat := answer.caveat(name); caveat != "" && c.Progress != nil {
-		c.Progress(caveat)
+	if caveat := answer.caveat(name); caveat != "" && c.Warn != nil {
+		c.Warn(caveat)
 	}
 	return err
 }
@@ -181,7 +181,8 @@ func (c *Client) resumeRemoval(ctx context.Context, names []string, refusal erro
 	if err != nil || gone < 0 {
 		return refusal
 	}
-	if err := c.forget(ctx, names[gone]); err != nil || len(names) == 1 {
+	err = c.await(ctx, func() (string, bool, error) { return "", true, c.forget(ctx, names[gone]) })
+	if err != nil || len(names) == 1 {
 		return err
 	}
 	return c.Remove(ctx, slices.Delete(slices.Clone(names), gone, gone+1)...)

@@ -28,6 +28,8 @@ type Client struct {
 	Token string
 	// Progress, if set, is told how a long operation stands whenever that changes.
 	Progress func(string)
+	// Warn, if set, is told what an operation that succeeds has left undone.
+	Warn func(string)
 }
 
 // Status sums up the cluster.
