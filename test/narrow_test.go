@@ -51,6 +51,11 @@ func TestNarrowToken(t *testing.T) {
 	n.stream = c.dial(client.Config{Name: "scanner", Token: n.token})
 	n.rpc.ctx = metadata.NewOutgoingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+n.token))
 
+	// The wide token comes first on the same HTTP/2 connection.
+	beside := n.rpc
+	beside.ctx = metadata.NewOutgoingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+c.issue("scanner", token.Write)))
+	require.NoError(t, beside.read("GetRecord", &api.KeyRequest{Key: cash}, &api.Record{}))
+
 	n.triesWrites()
 	n.triesReads()
 	n.triesIDs(&api.WriteID{Client: old.ID.Client, Seq: old.ID.Seq, Key: cash, Lineage: old.ID.Lineage})

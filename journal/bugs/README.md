@@ -15,6 +15,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [refused-writes-hold-up-an-outbox](refused-writes-hold-up-an-outbox.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
@@ -360,6 +361,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
+- [removal-spares-a-certificate](removal-spares-a-certificate.md)
 - [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
@@ -398,6 +400,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
+- [revocation-cuts-a-silent-node-off](revocation-cuts-a-silent-node-off.md)
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
