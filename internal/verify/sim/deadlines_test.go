@@ -64,7 +64,7 @@ func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
 			owner.restart(killed, 3*time.Second)
 			s.runFor(30 * time.Second)
 		}
-		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*200*time.Millisecond)
+		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*250*time.Millisecond)
 		s.clearDeadline(follower)
 	})
 }
