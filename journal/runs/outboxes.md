@@ -21,6 +21,8 @@ Each row ran once before the first fix below, and once after.
 ## Also found
 
 - [A restore doubled a write that had got a new id](../bugs/restore-doubles-a-renewed-write.md), in all four libraries. It is fixed.
+- A cancel in a busy outbox's batch stopped that shard's writes for a whole window, which it did not before chains were strict. A write that was put meanwhile had an id, and was only looked up until that expired.
+  It is now sent behind the refused one, and so is refused at once. The story `put-behind-a-broken-chain` has it.
 - By reading: a plain look-up and a traced one of the same id could be joined in the queue for admission, and share one answer. It is fixed.
 
 ## Replaced tests

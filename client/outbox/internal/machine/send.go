@@ -96,7 +96,7 @@ func (m *Machine) nextCall(l *lane) string {
 		switch {
 		case e.answer != nil:
 			failed = failed || !isDecision(e.answer)
-		case failed || e.expired || e.Seq+m.window < m.latest():
+		case failed && brokenAt(l) == 0 || e.expired || e.Seq+m.window < m.latest():
 			return Look
 		case e.invalid != nil || e.Size > maxRequest:
 			return Cancel
@@ -109,15 +109,35 @@ func (m *Machine) nextCall(l *lane) string {
 	return ""
 }
 
+// brokenAt is for a lane in which an id has failed. It returns the seq before the first unanswered one, if that has the record of a refusal.
+// A write that is sent behind it is refused at once, and need not wait for its window to close.
+func brokenAt(l *lane) (seq int64) {
+	failed := false
+	for _, e := range l.writes {
+		if e.answer == nil {
+			if failed && seq < e.Seq {
+				return seq
+			}
+			break
+		}
+		failed, seq = failed || !isDecision(e.answer), 0
+		if e.Client == "" && (e.answer.Cause == "AFTER_FAILED" || e.answer.Cause == "CANCELLED") {
+			seq = e.Seq
+		}
+	}
+	return 0
+}
+
 // addWrites returns the room that is left. A lane in trouble sends only its first.
 func (m *Machine) addWrites(b *batch, l *lane, room int64) int64 {
-	after := int64(0)
+	broken := brokenAt(l)
+	after := broken
 	for _, e := range l.ids() {
-		if e.answer != nil && isDecision(e.answer) {
+		if e.answer != nil && (isDecision(e.answer) || after == broken) {
 			continue
 		}
 		full := room <= 0 || len(b.items) == maxItems || b.bytes >= batchBytes || len(b.items) > 0 && e.Size >= batchBytes
-		if full || e.answer != nil || e.Seq <= after || e.invalid != nil || e.expired || e.Size > maxRequest || b.apart && after != 0 {
+		if full || e.answer != nil || e.Seq <= after || e.invalid != nil || e.expired || e.Size > maxRequest || b.apart && after != broken {
 			break
 		}
 		b.add(l, e, e.item(after))

@@ -133,6 +133,18 @@ var stories = []story{
 		d.open()
 		w.drain(5 * second)
 	}, "APPLIED CANCELLED APPLIED"},
+	{"put-behind-a-broken-chain", "A write is put while a batch is on its way, whose first a person has cancelled. It is sent to be refused too, and so none waits for the window.", func(w *world, d *device) {
+		w.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind == Send && len(w.scans) == 2 {
+				d.rows[1].scan.cancelled = true
+				w.cancel(call.Items[0], here)
+				d.scan(here)
+			}
+			return nil, false
+		}
+		d.scan(here, here)
+		w.drain(5 * second)
+	}, "CANCELLED APPLIED APPLIED"},
 	{"given-up-by-a-copy", "One file hears that an id never arrived. Its copy asks too late, and gives the write up. Then neither sends it.", func(w *world, d *device) {
 		withIDs(d, here)
 		d.open().scanOffline(here)

@@ -51,7 +51,7 @@ def _next_call(m: State, lane: Lane) -> Kind | None:
     for e in ids:
         if e.answer:
             failed = failed or not e.answer.is_decision()
-        elif failed or e.expired or e.seq + m.window < m.latest():
+        elif failed and not _broken_at(lane) or e.expired or e.seq + m.window < m.latest():
             return "look"
         elif e.invalid or e.size > MAX_REQUEST:
             return "cancel"
@@ -60,14 +60,25 @@ def _next_call(m: State, lane: Lane) -> Kind | None:
     return None
 
 
+def _broken_at(lane: Lane) -> int:
+    """If an id has failed, returns the seq before the first unanswered one, if that has the record of a refusal. A write behind it is refused at once."""
+    failed, seq = False, 0
+    for e in lane.writes:
+        if not e.answer:
+            return seq if failed and seq < e.seq else 0
+        failed = failed or not e.answer.is_decision()
+        seq = e.seq if not e.client and e.answer.cause in ("AFTER_FAILED", "CANCELLED") else 0
+    return 0
+
+
 def _add_writes(batch: Flight, lane: Lane, room: int, size: int) -> tuple[int, int]:
     """Returns the room that is left, and the batch's size. A lane in trouble sends only its first."""
-    after = 0
+    after = broken = _broken_at(lane)
     for e in lane.ids():
-        if e.answer and e.answer.is_decision():
+        if e.answer and (e.answer.is_decision() or after == broken):
             continue
         full = room <= 0 or len(batch.entries) == MAX_ITEMS or size >= _BATCH_BYTES or batch.entries and e.size >= _BATCH_BYTES
-        if full or e.answer or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after:
+        if full or e.answer or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after != broken:
             break
         batch.add(lane, e, e.item(after))
         room, size, after = room - e.weight, size + e.size, e.seq

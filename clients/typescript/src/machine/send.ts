@@ -84,7 +84,7 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
   for (const e of ids) {
     if (e.answer) {
       failed ||= !isDecision(e.answer);
-    } else if (failed || e.expired || e.state.seq + m.window < m.latest()) {
+    } else if ((failed && brokenAt(l) === 0) || e.expired || e.state.seq + m.window < m.latest()) {
       return "look";
     } else if (e.invalid || e.size > maxRequest) {
       return "cancel";
@@ -95,15 +95,29 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
   return undefined;
 }
 
+/** If an id has failed, returns the seq before the first unanswered one, if that has the record of a refusal. A write behind it is refused at once. */
+function brokenAt(l: Lane): number {
+  let [failed, seq] = [false, 0];
+  for (const { answer, state } of l.writes) {
+    if (!answer) {
+      return failed && seq < state.seq ? seq : 0;
+    }
+    failed ||= !isDecision(answer);
+    seq = !state.client && (answer.cause === "AFTER_FAILED" || answer.cause === "CANCELLED") ? state.seq : 0;
+  }
+  return 0;
+}
+
 /** Returns the room that is left. A lane in trouble sends only its first. */
 function addWrites(b: Batch, l: Lane, room: number): number {
-  let after = 0;
+  const broken = brokenAt(l);
+  let after = broken;
   for (const e of l.ids()) {
-    if (e.answer && isDecision(e.answer)) {
+    if (e.answer && (isDecision(e.answer) || after === broken)) {
       continue;
     }
     const full = room <= 0 || b.items.length === maxItems || b.bytes >= batchBytes || (b.items.length > 0 && e.size >= batchBytes);
-    if (full || e.answer || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== 0)) {
+    if (full || e.answer || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== broken)) {
       break;
     }
     b.add(l, e, e.item(after));

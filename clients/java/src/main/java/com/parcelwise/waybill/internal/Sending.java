@@ -81,7 +81,7 @@ final class Sending {
         for (Pending write : lane.ids()) {
             if (write.answer != null) {
                 failed |= !write.answer.isDecision();
-            } else if (failed || write.expired || write.seq + machine.contact.window < machine.contact.latest()) {
+            } else if (failed && brokenAt(lane) == 0 || write.expired || write.seq + machine.contact.window < machine.contact.latest()) {
                 return Kind.LOOK;
             } else if (write.invalid != null || write.size > MAX_REQUEST) {
                 return Kind.CANCEL;
@@ -92,17 +92,32 @@ final class Sending {
         return null;
     }
 
+    /** If an id has failed, returns the seq before the first unanswered one, if that has the record of a refusal. A write behind it is refused at once. */
+    private static long brokenAt(Lane lane) {
+        boolean failed = false;
+        long seq = 0;
+        for (Pending write : lane.writes) {
+            if (write.answer == null) {
+                return failed && seq < write.seq ? seq : 0;
+            }
+            failed |= !write.answer.isDecision();
+            seq = write.client.isEmpty() && (write.answer.because("AFTER_FAILED") || write.answer.because("CANCELLED")) ? write.seq : 0;
+        }
+        return 0;
+    }
+
     /** Returns the room that is left. A lane in trouble sends only its first. */
     private long addWrites(Flight batch, Lane lane, long room) {
-        long after = 0;
+        long broken = brokenAt(lane);
+        long after = broken;
         for (Pending write : lane.ids()) {
-            if (write.answer != null && write.answer.isDecision()) {
+            if (write.answer != null && (write.answer.isDecision() || after == broken)) {
                 continue;
             }
             int count = batch.writes.size();
             boolean full = room <= 0 || count == MAX_ITEMS || batch.bytes >= BATCH_BYTES || count > 0 && write.size >= BATCH_BYTES;
             boolean failed = write.answer != null || write.invalid != null || write.expired;
-            if (full || failed || write.seq <= after || write.size > MAX_REQUEST || batch.apart && after != 0) {
+            if (full || failed || write.seq <= after || write.size > MAX_REQUEST || batch.apart && after != broken) {
                 break;
             }
             batch.add(lane, write, write.item(after));
