@@ -5,7 +5,7 @@ It began at 9274d578, on a crowded machine, so it judges no waits.
 ## What ran
 
 The four outboxes and the three asynchronous writers ran together through proxies that cut connections. Half of the writes had a follow-up. Each result was checked against the histories: 123,000 writes in all.
-Each row ran once before the first fix below, and once after.
+Each row ran once before the first fix below, and once after. After the last fix the first and third ran again, with 148 cancels, and found nothing.
 
 | Faults | Found |
 |---|---|
