@@ -444,6 +444,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [small-leaps-add-up](small-leaps-add-up.md)
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
+- [snapshot-skips-a-bad-block](snapshot-skips-a-bad-block.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -246,5 +248,26 @@ func TestMergesGoOnAroundALostShard(t *testing.T) {
 			}
 		}
 		require.NoError(t, s.Close())
+	}
+}
+
+// A backup or an export may outlast its shard's stay on the node.
+func TestSnapshotOfAShardThatHasLeftPassesNoBadBlock(t *testing.T) {
+	t.Parallel()
+	for kind := range kindsOfTable {
+		disk := newMemDisk()
+		s, _ := mustOpen(t, quietConfig(disk))
+		newWriter(15).write(s, state.NewMemory(), 0, 10)
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		name := tableOf(s, kind)
+		require.NoError(t, s.Close())
+		flipBit(t, disk, name, 80)
+
+		s, _ = mustOpen(t, quietConfig(disk))
+		pinned := s.Export(0)
+		require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 0}}}))
+		_, err := pinned.WriteTo(io.Discard)
+		require.ErrorIs(t, err, state.ErrBadBlock, name)
+		require.NoError(t, errors.Join(pinned.Close(), s.Close()))
 	}
 }
