@@ -92,7 +92,7 @@ An expiry then costs the reading of 128 to 256 heads, and a follower pays nothin
 ## Erasure
 
 A segment is tainted from when it has a cut, an expired outcome or a departed shard. Half of the time allowed is for waiting, so that erasures share rewrites, and half for the work.
-With expiry all over the keys that rewrites the whole store: 4 TB in 15 days is 3 MB/s. A small store goes sooner, as far as 256 KB/s allows.
+With expiry all over the keys that rewrites the whole store: 4 TB in 15 days is 3 MB/s. A small store goes sooner, as far as 256 KB/s allows, or 8 MB/s on [a disk that is filling](bugs/long-history-keeps-its-room.md).
 
 We first let `erase-within` equal `keep-outcomes`. No node could keep that, as an idle shard gives outcomes up late, and their files must then be rewritten.
 With everything kept for 15 s and a bound of 143, `TestAnErasedRecordIsInNoFileAfterEraseWithin` found the text gone from all files after 42 s.

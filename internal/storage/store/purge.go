@@ -10,7 +10,8 @@ import (
 // the earliest such time on, for as long as cuts remain. When that is overdue, the purge takes them to the bottom.
 
 // cheapPurge is how many bytes a second a store may rewrite to purge sooner than it must.
-const cheapPurge = 256 << 10
+// On a disk that is filling it is tightPurge, since no census tells how much a cut would free.
+const cheapPurge, tightPurge = 256 << 10, 8 << 20
 
 // now is in milliseconds, or in epochs for a simulation. It is never 0. The caller holds s.writing.
 func (s *Store) now() uint64 {
@@ -40,8 +41,8 @@ type deadline struct {
 }
 
 // deadline leaves half of the time allowed for the work, which may be to rewrite the whole store.
-func (s *Store) deadline(all []*segment, allowed int64) deadline {
-	d := deadline{now: s.now(), grace: uint64(totalWeight(all)) * 1000 / cheapPurge, allowed: uint64(allowed)}
+func (s *Store) deadline(all []*segment, allowed int64, rate uint64) deadline {
+	d := deadline{now: s.now(), grace: uint64(totalWeight(all)) * 1000 / rate, allowed: uint64(allowed)}
 	if s.simulation != nil {
 		d.grace = uint64(s.simulation.FanIn - 2)
 	} else if allowed > 0 {
@@ -91,7 +92,11 @@ func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
 
 // planPurge adds the chores for overdue taints. When there are none, it clears the manifest of what they replaced.
 func (s *Store) planPurge(v *survey, all []*segment) error {
-	rows, records := s.deadline(all, s.purgeRows.Load()), s.deadline(all, s.purgeRecords.Load())
+	rate := uint64(cheapPurge)
+	if s.tight.Load() {
+		rate = tightPurge
+	}
+	rows, records := s.deadline(all, s.purgeRows.Load(), rate), s.deadline(all, s.purgeRecords.Load(), rate)
 	var due []*segment
 	var late uint64
 	for _, in := range all {

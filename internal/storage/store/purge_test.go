@@ -100,3 +100,26 @@ func TestTheScrubGoesOnFromWhereItWas(t *testing.T) {
 	require.NoError(t, s.Scrub())
 	require.GreaterOrEqual(t, slices.Index(read, first), len(read)-3)
 }
+
+// Erasures are counted, not weighed, so nothing else would hurry for one long history.
+func TestADiskThatIsFillingGetsItsRoomBackSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, soon = 100 << 30, 5 * time.Second
+		var used atomic.Uint64
+		disk := newMemDisk()
+		config := testConfig(disk)
+		config.Usage = func() (vfs.DiskUsage, error) {
+			return vfs.DiskUsage{TotalBytes: size, UsedBytes: used.Load(), AvailBytes: size - used.Load()}, nil
+		}
+		config.sizes = nil
+		s, _ := mustOpen(t, config)
+		defer s.Close()
+		used.Store(size * 85 / 100)
+		secret := withASecret(t, s)
+		time.Sleep(soon)
+		require.True(t, onDisk(t, disk, secret))
+		used.Store(size * 91 / 100)
+		time.Sleep(soon)
+		require.False(t, onDisk(t, disk, secret))
+	})
+}

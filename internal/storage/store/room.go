@@ -35,6 +35,15 @@ func (s *Store) space() (free, reserve uint64) {
 	return math.MaxUint64, 0
 }
 
+// isFilling reports whether the disk is over 90% full, which is more than the balancer allows.
+func (s *Store) isFilling() bool {
+	if s.usage == nil {
+		return false
+	}
+	disk, err := s.usage()
+	return err == nil && disk.UsedBytes > 9*disk.AvailBytes
+}
+
 // fits reports whether so many more bytes may be written for the snapshot.
 func (s *staged) fits(size int) bool {
 	free, reserve := s.store.space()

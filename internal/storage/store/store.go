@@ -80,6 +80,8 @@ type Store struct {
 	// These are the limits of PurgeWithin in milliseconds, or 0 if there are none.
 	purgeRows, purgeRecords atomic.Int64
 	purgeLate               atomic.Uint64
+	// tight is set while the disk is filling.
+	tight atomic.Bool
 	// urgency is that of the last survey, and debt the weight of its chores.
 	urgency atomic.Int32
 	debt    atomic.Uint64

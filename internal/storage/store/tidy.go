@@ -28,6 +28,7 @@ func (s *Store) keepTidy(ctx context.Context) {
 			return
 		case <-s.wake:
 		case <-ticker.C:
+			s.tight.Store(s.isFilling())
 		}
 		c, err := s.takeChore()
 		if err != nil {
