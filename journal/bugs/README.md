@@ -475,6 +475,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [token-end-drops-answers](token-end-drops-answers.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
+- [trimmed-events-outlive-conversion](trimmed-events-outlive-conversion.md)
 - [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // longestStretch is how many events fit in a pack, if they have neither a client nor a text.
@@ -114,6 +115,8 @@ type window struct {
 	// cuts are read for the first stretch, when newest is still nil.
 	cuts  []cut
 	field []byte
+	// keptFrom is the field's first position. Only the head knows of a trim into a stretch, as a cut covers whole ones.
+	keptFrom uint64
 	// newest has, for each position, the stretch that was written last.
 	newest map[uint64]*stretch
 }
@@ -130,12 +133,13 @@ func (w *window) add(s *stretch) (err error) {
 	}
 	if !bytes.Equal(s.field, w.field) {
 		err = w.flush(math.MaxUint64)
+		w.keptFrom = record.HistoryOf(w.record.Head, string(s.field), 0).First
 	} else if len(w.newest) > 2*longestStretch {
 		err = w.flush(s.last() - longestStretch)
 	}
 	w.field = s.field
 	for position := s.first; position-s.first < s.count; position++ {
-		if old := w.newest[position]; position >= w.from && (old == nil || s.follows(old)) {
+		if old := w.newest[position]; position >= max(w.from, w.keptFrom) && (old == nil || s.follows(old)) {
 			w.newest[position] = s
 		}
 	}
