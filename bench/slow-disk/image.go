@@ -17,21 +17,32 @@ import (
 // maxOpen is how many requests the kernel may have with the image at once.
 const maxOpen = 4096
 
-// image is a file whose reads are late.
+// image is a file whose reads and writes are late.
+//
+// The loop device has one worker, which passes nothing on while it waits for a flush or a discard.
+// No real disk stops reading for those, so both return at once, and a sync pays for its writes instead.
 type image struct {
 	fs.Inode
 	fd      int
 	size    int64
 	delay   time.Duration
-	waiting chan read
+	waiting chan request
+	holes   *holes
 }
 
-type read struct {
+type request struct {
 	due  time.Time
 	done chan struct{}
 }
 
-// release lets the reads go as they fall due. Go's own timers may be a whole millisecond late.
+// begin returns a channel that is closed once the delay has passed.
+func (f *image) begin() <-chan struct{} {
+	done := make(chan struct{})
+	f.waiting <- request{time.Now().Add(f.delay), done}
+	return done
+}
+
+// release lets the requests go as they fall due. Go's own timers may be a whole millisecond late.
 func (f *image) release() {
 	for r := range f.waiting {
 		for wait := time.Until(r.due); wait > 0; wait = time.Until(r.due) {
@@ -61,7 +72,8 @@ func serveImage(dir string, size int64, delay time.Duration) (path string, stop 
 	if err := errors.Join(backing.Truncate(size), os.Remove(backing.Name())); err != nil {
 		return "", nil, err
 	}
-	root, file := &fs.Inode{}, &image{fd: int(backing.Fd()), size: size, delay: delay, waiting: make(chan read, maxOpen)}
+	root, file := &fs.Inode{}, &image{fd: int(backing.Fd()), size: size, delay: delay, waiting: make(chan request, maxOpen)}
+	file.holes = newHoles(file.fd)
 	go file.release()
 	forever := 24 * time.Hour
 	server, err := fs.Mount(home, root, &fs.Options{
@@ -87,6 +99,7 @@ func serveImage(dir string, size int64, delay time.Duration) (path string, stop 
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
+		file.holes.await(0, size)
 		return errors.Join(backing.Close(), os.RemoveAll(home))
 	}, nil
 }
@@ -101,8 +114,8 @@ func (f *image) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Er
 }
 
 func (f *image) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	done := make(chan struct{})
-	f.waiting <- read{time.Now().Add(f.delay), done}
+	done := f.begin()
+	f.holes.await(offset, int64(len(into)))
 	n, err := syscall.Pread(f.fd, into, offset)
 	if err != nil {
 		return nil, fs.ToErrno(err)
@@ -112,15 +125,18 @@ func (f *image) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int
 }
 
 func (f *image) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
+	done := f.begin()
+	f.holes.await(offset, int64(len(data)))
 	n, err := syscall.Pwrite(f.fd, data, offset)
+	<-done
 	return uint32(max(0, n)), fs.ToErrno(err)
 }
 
-func (f *image) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
-	return fs.ToErrno(syscall.Fdatasync(f.fd))
-}
+// Fsync tells the kernel not to ask again. The image does not outlive this process.
+func (f *image) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return syscall.ENOSYS }
 
 // Allocate gives the room of deleted files back.
 func (f *image) Allocate(_ context.Context, _ fs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
-	return fs.ToErrno(syscall.Fallocate(f.fd, mode, int64(offset), int64(size)))
+	f.holes.punch(mode, int64(offset), int64(size))
+	return 0
 }
