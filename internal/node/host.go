@@ -2,12 +2,12 @@ package node
 
 import (
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/transport/pace"
 )
@@ -26,17 +26,18 @@ type host struct {
 	loads   chan func()
 	working sync.WaitGroup
 	workers *workers
+	cold    coldSpells
 
 	snapshots snapshotLimits
 	copies    copies
 }
 
 func (h *host) init(n *Node) {
-	h.node, h.lanes = n, lanesFor(runtime.GOMAXPROCS(0))
+	h.node, h.lanes = n, lanesFor(cores.Count())
 	h.syncWanted = make(chan struct{}, 1)
 	h.snapshots = newSnapshotLimits(n.config.Memory)
 	h.initCopies()
-	h.loads, h.workers = make(chan func()), newWorkers(min(runtime.GOMAXPROCS(0), h.lanes)-1)
+	h.loads, h.workers = make(chan func()), newWorkers(min(cores.Count(), h.lanes)-1)
 	for range loaders {
 		go runAll(h.loads)
 	}
@@ -95,6 +96,7 @@ func (h *host) Load(read func() error, done func()) {
 	h.working.Add(1)
 	job := func() {
 		defer h.working.Done()
+		defer h.cold.noteLoad(time.Now())
 		h.do(read, done)
 	}
 	select {

@@ -3,9 +3,10 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cores"
 )
 
 // surveyPeriod is how soon the tidier sees what only the passing of time has made due.
@@ -79,7 +80,7 @@ func (s *Store) takeChore() (taken *chore, err error) {
 func (s *Store) mayStart(c *chore) bool {
 	places := 2
 	if s.simulation == nil {
-		places = min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+		places = min(max(cores.Count()/2, 1), 4)
 	}
 	if level := c.inputs[0].level; level == topLevel || level == recordsLevel {
 		places++

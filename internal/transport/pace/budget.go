@@ -2,10 +2,10 @@ package pace
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
 
@@ -33,7 +33,7 @@ func (b *Budget) Spend(ctx context.Context, busy time.Duration) error {
 	if b.Overloaded() {
 		share = overloadedShare
 	}
-	if rest := b.charge(time.Now(), busy, share*float64(runtime.GOMAXPROCS(0))); rest >= minRest {
+	if rest := b.charge(time.Now(), busy, share*float64(cores.Count())); rest >= minRest {
 		return sleep.For(ctx, rest)
 	}
 	return ctx.Err()

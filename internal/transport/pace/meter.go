@@ -1,9 +1,10 @@
 package pace
 
 import (
-	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cores"
 )
 
 // use is the use of the processors over one period.
@@ -31,9 +32,9 @@ func newMeter() *meter { return &meter{at: time.Now(), own: ownTime()} }
 func (m *meter) read() use {
 	was := *m
 	*m = meter{at: time.Now(), own: ownTime()}
-	cores := (m.own - was.own).Seconds() / m.at.Sub(was.at).Seconds()
-	u := use{cores: cores, share: cores / float64(runtime.GOMAXPROCS(0))}
-	if cores < idleCores {
+	used := (m.own - was.own).Seconds() / m.at.Sub(was.at).Seconds()
+	u := use{cores: used, share: used / float64(cores.Count())}
+	if used < idleCores {
 		return u
 	}
 	m.machine = readMachine()

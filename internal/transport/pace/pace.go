@@ -7,9 +7,10 @@ package pace
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cores"
 )
 
 const (
@@ -84,7 +85,7 @@ func (p *Pacer) observe(use use) {
 	if p.thrifty && use.cores >= idleCores {
 		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
 		// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
-		pacing.Round = time.Duration((1 + p.pressure/2) * float64(shortestRound(runtime.GOMAXPROCS(0))))
+		pacing.Round = time.Duration((1 + p.pressure/2) * float64(shortestRound(cores.Count())))
 	}
 	p.pacing.Store(&pacing)
 }

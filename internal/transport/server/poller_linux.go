@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
@@ -41,7 +42,7 @@ func (ps *pollers) start(s *Server) error {
 			ps.only.Store(ps.all[0])
 		}
 	}()
-	for range pollersFor(runtime.GOMAXPROCS(0)) {
+	for range pollersFor(cores.Count()) {
 		epoll, err := newEpoll()
 		if err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -177,7 +177,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		config := handshake.Config{
 			TLS:                 s.tls,
 			Size:                int(min(maxStrangers, s.maxConnections/4)),
-			HandshakesPerSecond: handshakesPerCore * runtime.GOMAXPROCS(0),
+			HandshakesPerSecond: handshakesPerCore * cores.Count(),
 			OnDrop:              func() { s.metrics.dropped(droppedStranger) },
 		}
 		if s.tokens != nil {
