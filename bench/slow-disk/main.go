@@ -1,11 +1,11 @@
 //go:build linux
 
-// Slow-disk runs a command beside disks whose reads take 1 ms each, up to 128 at once on each.
+// Slow-disk runs a command beside disks whose reads and writes take 1 ms each, up to 128 at once on each.
 //
 //	slow-disk [-size GIB] [-delay D] DIR[,DIR...] COMMAND...
 //
 // Each DIR is made, and is an ordinary ext4 file system on a block device, so the delay holds for every way to read:
-// pread, mmap, AIO or io_uring, direct or not. What the kernel has cached is not delayed, nor are writes.
+// pread, mmap, AIO or io_uring, direct or not. What the kernel has cached is not delayed. A flush is free, as on a disk with no cache.
 // It needs root, FUSE and loop devices. docs/contributors/aged-load.md says how to use it.
 package main
 
@@ -24,7 +24,7 @@ import (
 
 func main() {
 	size := flag.Int64("size", 50, "the disk's size in GiB; it takes only as much room as it holds")
-	delay := flag.Duration("delay", time.Millisecond, "the least time that a read takes")
+	delay := flag.Duration("delay", time.Millisecond, "the least time that a read or a write takes")
 	flag.Parse()
 	if flag.NArg() < 2 || *size < 1 || *delay < 0 {
 		fmt.Fprintln(os.Stderr, "usage: slow-disk [-size GIB] [-delay D] DIR[,DIR...] COMMAND...")
