@@ -14,8 +14,6 @@ type queue struct{}
 
 func (*queue) add(int, *fetched) bool { return false }
 
-func (*queue) announce(int, *fetched) bool { return false }
-
 func (*queue) read(*Set, []fetched) {}
 
 func (*queue) close() {}

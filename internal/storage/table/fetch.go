@@ -47,8 +47,6 @@ type fetcher struct {
 	wanted, last []fetched
 	pages        []byte
 	queue        queue
-	// announced is room for the places in a batch that are read through the kernel's cache.
-	announced []int
 }
 
 // want adds to the next batch, and returns where in it the places are.
@@ -70,15 +68,9 @@ func (f *fetcher) fetch() []fetched {
 		case cache == cached:
 		case cache == uncached && !f.set.asked.again(p.Place) && f.queue.add(i, p):
 		case len(batch) > 1:
-			f.announced = append(f.announced, i)
-		}
-	}
-	for _, i := range f.announced {
-		if p := &batch[i]; !f.queue.announce(i, p) {
 			p.table.announce(p.offset, p.size)
 		}
 	}
-	f.announced = f.announced[:0]
 	f.queue.read(f.set, batch)
 	// What is left goes through the file system's interface. So does what has failed, and all errors come from there.
 	// The last is likely the last to come, so this order waits least often.

@@ -16,8 +16,6 @@ type queue struct {
 	// context is 0 until the first cold read.
 	context  uintptr
 	requests []iocb
-	// ahead are reads into the kernel's cache, which start with the requests. Nothing waits for them here.
-	ahead    []iocb
 	pointers [queueDepth]*iocb
 	events   [queueDepth]ioEvent
 }
@@ -54,19 +52,6 @@ func (q *queue) add(i int, p *fetched) bool {
 	return true
 }
 
-// announce reports whether the queue will start that pack's read through the cache, which
-// sleeps while the disk is full. It does if it must wait anyway, so this follows all adds.
-func (q *queue) announce(i int, p *fetched) bool {
-	if len(q.requests) == 0 {
-		return false
-	}
-	file, err := p.table.acquire()
-	if err == nil {
-		q.ahead = append(q.ahead, iocb{data: uint64(i), fd: uint32(file.Fd()), bytes: uint64(p.size), offset: uint64(p.offset)})
-	}
-	return err == nil
-}
-
 // read empties the queue.
 func (q *queue) read(s *Set, batch []fetched) {
 	for requests := range slices.Chunk(q.requests, queueDepth) {
@@ -83,18 +68,21 @@ func (q *queue) run(requests []iocb, batch []fetched) {
 	for i := range requests {
 		q.pointers[i] = &requests[i]
 	}
-	ended, errno := q.exchange(uintptr(len(requests)))
-	if errno != 0 {
-		q.close()
+	left, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&q.pointers)))
+	for errno == 0 && left > 0 {
+		count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, left, left, uintptr(unsafe.Pointer(&q.events)), 0, 0)
+		if errno == unix.EINTR {
+			continue
+		} else if errno != 0 {
+			q.close()
+			return
+		}
+		for _, e := range q.events[:count] {
+			p := &batch[e.data]
+			p.arrived = p.isCoveredBy(e.result)
+		}
+		left -= count
 	}
-	for _, e := range q.events[:ended] {
-		p := &batch[e.data]
-		p.arrived = p.isCoveredBy(e.result)
-	}
-	for _, a := range q.ahead {
-		batch[a.data].table.release()
-	}
-	q.ahead = q.ahead[:0]
 }
 
 // close waits for what is in flight.
