@@ -58,6 +58,8 @@ With a sleeping thread for each read it gave 33,000 at most; now one goroutine r
 with its sync takes 2.6 ms. So one such disk is not enough for three nodes, and each gets its own. On five nearly idle cores, of which it took three, it gave
 45,000 a second at 1.4 ms with 64 in flight, and 72,000 at 1.8 ms with 128. That is above the 39,000 and the 57,000 that are needed, the second not by much.
 
+Those figures are of reads alone. Beside a node's syncs the disk gave far less, [until we mended it](idle-cores.md#the-slow-disk-stopped-for-each-sync).
+
 ## A first baseline
 
 These are single runs of format 5 with the store of 1.1.0. The nodes, the generator and the disks shared six cores of a

@@ -2,7 +2,7 @@
 //
 // A goroutine that sleeps in a system call keeps its place among those, until Go's monitor notices. With thousands
 // of waits for the disk a second, cores then stand idle while work queues. Spare places make up for that.
-// They cost a node that seldom waits 2 to 4% more CPU, so they are added only on request: journal/cold-reads.md.
+// They cost a node that seldom waits 2 to 4% more CPU, so they are added only on request: journal/idle-cores.md.
 package cores
 
 import (
