@@ -185,8 +185,11 @@ func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
 	merged := map[cluster.NodeID]cluster.Wait{}
 	for _, report := range seen.Reports {
 		for _, w := range report.Waits {
-			m := merged[w.For]
-			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness)}
+			m, others := merged[w.For]
+			merged[w.For] = cluster.Wait{
+				For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness),
+				Sidelining: w.Sidelining && (m.Sidelining || !others),
+			}
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(merged)) {
