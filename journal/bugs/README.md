@@ -10,7 +10,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [left-out-disk-vouches](left-out-disk-vouches.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
+- [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md)
 - [old-outbox-backup](old-outbox-backup.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [overload-loses-goodput](overload-loses-goodput.md)

@@ -1,0 +1,19 @@
+# left-out-disk-vouches
+
+**State.** Open. It is a price of [sidelining](../sidelining.md), which no release has.
+
+**Found by** argument, when sidelining was designed. An independent test showed it on real processes, and found that it needs no `do-without`.
+
+**How it shows.** n3 is sidelined, and n1's volume is snapshotted. n2 goes down, n3 returns, and the operator does without n2. n1 and n3 acknowledge a write.
+While n3 is down again, n2 starts on its own disk, and n1 reboots on the snapshot. They serve a total of 40, where 80 was acknowledged.
+
+The same happens if n2 runs on an empty disk in place of the `do-without`, and later gets its old one back. Two of three nodes' disks have then gone back, and nobody has accepted a loss. 1.1.0 waits for n3 there.
+
+**Cause.** A sidelined voter stands in for one that is given up or has lost its replica (`shard/sideline.go`). The disk that was left out can't know that, and still vouches that n3 was sent nothing.
+
+**Why it stays.** n1 and n2 have the same disks, and no marks in memory, after a loss of power at the moment of the snapshot. Sidelining exists so that they serve then.
+The only other way is never to let n3 stand in, and one lost disk would then take a forced recovery.
+
+**What to do.** Wipe a disk that its shards have gone on without.
+
+**Test.** `test/known/left-out-disk-vouches` is expected to fail.
