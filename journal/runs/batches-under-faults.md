@@ -47,7 +47,7 @@ Each had 60 to 90 s of load, and 40,000 to 141,000 applied writes. Two ran at a 
 
 - **A.** [records-mix-two-histories](../bugs/records-mix-two-histories.md), in about 1% of pages. After the fix, no page was wrong in six runs.
 - **B.** With no outage, deadlines were put off by 0.03 to 1.8 s, and reads showed that. A checker that allows 2 s finds only A and C in those records. `once.Advance` skips what cluster time has gained on the stopwatch, once that passes a second.
-  The simulator later showed the same with no starved core: eight to ten restarts of an owner add up to 1.1 s. That is within the rules, and [retention](../../docs/clients/retention.md#how-late-a-record-can-expire) now says so.
+  The simulator later showed the same with no starved core: the failover costs nothing, but each return to the restarted node up to 0.3 s. A new test's bound was first guessed from three timings, and raised twice before that was measured. That is within the rules, and [retention](../../docs/clients/retention.md#how-late-a-record-can-expire) now says so.
 - **C.** Up to 1.2 s after an outage, a read gave a live record with a deadline that had passed, by as much as the outage. Reads go by the time that the log has skipped, and the owner's entry
   with the skip had not committed. Such a read now waits for that entry, as a look-up does.
 - **D.** The checker was wrong: it held records to their first deadline, which outages now put off on purpose. It now allows each outage's length and 3 s, and nothing for a minority's fault.

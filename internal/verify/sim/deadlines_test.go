@@ -54,7 +54,7 @@ func TestAFailoverPutsOffNoDeadline(t *testing.T) {
 	}
 }
 
-// What the changes of owner cost is added up unseen, until it passes a second.
+// Each return to a node that has just started costs a few heartbeats. That is added up unseen, until it passes a second.
 func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, follower, _ := s.cast()
@@ -64,7 +64,7 @@ func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
 			owner.restart(killed, 3*time.Second)
 			s.runFor(30 * time.Second)
 		}
-		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*250*time.Millisecond)
+		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*time.Second/2)
 		s.clearDeadline(follower)
 	})
 }
