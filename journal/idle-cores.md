@@ -40,14 +40,15 @@ We built two mends.
 
 A build that is not kept changed between them every 3 s. Each cell has the medians of the seconds' p50 and p99, in ms, without the first second of each spell.
 
-| | 50,000 a second, 18 seconds each | 42,000 on 10 million parcels, 12 each |
-|---|--:|--:|
-| Neither | 84, 218 | 27, 69 |
-| The hand-over | 123, 220 | 29, 79 |
-| **Spare processors** | 48, 132 | 25, 51 |
-| Both | 110, 189 | 24, 60 |
+| | 50,000 a second, 18 seconds each | 42,000 on 10 million parcels, 12 each | 48,000, a quieter machine, 18 each |
+|---|--:|--:|--:|
+| Neither | 84, 218 | 27, 69 | 25, 72 |
+| The hand-over | 123, 220 | 29, 79 | 24, 57 |
+| **Spare processors** | 48, 132 | 25, 51 | 24, 50 |
+| Both | 110, 189 | 24, 60 | 24, 52 |
 
 Queues outlasted the spells in the first column, so it is weak. A whole run with `GOMAXPROCS=7` gave 19 and 65 ms, for 52 µs a write as before, but that also adds pollers and merges.
+One of the final code gave 32 and 167 ms, which is no better than the best without it. So only the table shows a gain, and no run shows a higher rate.
 We kept the spare processors, which need no private function of the runtime. The hand-over is in the history, as "a wait for cold packs gives its processor up at once".
 A young store at 130,000 writes a second added none in ten looks.
 
@@ -65,4 +66,5 @@ A young store at 130,000 writes a second added none in ten looks.
   that three nodes made, and that is about all that the slow disk gives at half the size.
 - **Filters are tried twice** for a cold head, by `Lacks` in the round and again by the look-up. Together that is 9% of the CPU.
 - **A node gave its shards away** in a fill of 8 million parcels, and then could not catch up. Both faults above lengthen syncs and rounds, which are what a node judges itself by, but we have not shown that they were the cause.
+  With both mends, three nodes of two cores filled 2 million parcels without it.
   At a fill's speed, `--retained-log 256MiB` held only 6 s, so a node that falls behind soon needs snapshots.
