@@ -147,6 +147,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [follow-stuck-after-an-undone-recovery](follow-stuck-after-an-undone-recovery.md)
 - [follow-up-id-looks-unapplied](follow-up-id-looks-unapplied.md)
 - [follow-up-look-up-raises-alert](follow-up-look-up-raises-alert.md)
+- [follow-up-outlives-erasure](follow-up-outlives-erasure.md)
 - [follow-up-write-overtaken](follow-up-write-overtaken.md)
 - [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)

@@ -169,6 +169,8 @@ func (b *batch) addRow(h *head, erased bool) {
 		if !b.view.mayHaveBelow(h.point, topLevel, nil) {
 			cuts = nil
 		}
+	} else if entry.IsPrivate(h.key) && b.view.mayHaveBelow(h.point, topLevel, nil) {
+		cuts = overwriting
 	}
 	if len(h.value) > 0 || len(cuts) > 0 {
 		b.rows.addHead(h, cuts)

@@ -123,3 +123,22 @@ func TestADiskThatIsFillingGetsItsRoomBackSoon(t *testing.T) {
 		require.False(t, onDisk(t, disk, secret))
 	})
 }
+
+// A follow-up waits in one, with the key and the events of its target.
+func TestThePastOfAPrivateRecordLeavesTheDisk(t *testing.T) {
+	disk, secret := newMemDisk(), rand.Text()
+	s, _ := mustOpen(t, stepwise(testConfig(disk)))
+	defer s.Close()
+	key := []byte{entry.PrivateMark, 'q'}
+	for _, head := range []string{secret, "blank"} {
+		s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{Key: key, Head: []byte(head)}))
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		require.True(t, onDisk(t, disk, secret))
+	}
+	s.simulation.FanIn = 2 // That leaves the purge no grace.
+	tidyFully(t, s)
+	require.False(t, onDisk(t, disk, secret))
+	head, err := s.Head(0, string(key))
+	require.NoError(t, err)
+	require.Equal(t, "blank", string(head))
+}

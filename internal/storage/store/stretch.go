@@ -81,6 +81,10 @@ type cuts []cut
 
 var erasure = cuts{{before: entry.All}}
 
+// overwriting hides no event, but has the purge remove a private record's older heads.
+// Those may hold a follow-up, with the key and the text of a record that is erased later.
+var overwriting = cuts{{field: "-", before: 1}}
+
 func (cs cuts) erase() bool { return len(cs) > 0 && cs[0].field == "" }
 
 // before returns the lowest position of a history that the cuts leave.
