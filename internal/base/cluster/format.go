@@ -48,6 +48,8 @@ var revisions = [...]string{
 	"a backup's objects have their size in their name",
 	"a run of changes says where its replica's log begins",
 	"a voter may be sidelined, and a word says how long each member has been away",
+	"a shard's times have the sum of their later gaps",
+	"a series of the long log says when its first entry was made",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -62,15 +62,21 @@ func (p Policy) Advance(t *entry.Times, s *Step) {
 	t.Time, t.Skipped, t.Excess = t.Time+step, t.Skipped+skip+owed, uint32(excess-skip)
 
 	t.Horizon = trail(t.Horizon, &t.HorizonGap, t.Time, minus(step, s.Jumped), window)
-	counted := holdBack(t, step, minus(step, skip+owed), kept)
-	t.KeptFrom = min(trail(t.KeptFrom, &t.KeptGap, t.Time, counted, kept), t.Horizon)
+	gap, counted := t.KeptGap, minus(step, skip+owed)
+	moved := holdBack(t, step, counted, kept)
+	t.KeptFrom = min(trail(t.KeptFrom, &t.KeptGap, t.Time, moved, kept), t.Horizon)
+	if t.LaterGaps += step - counted; gap.To == 0 || t.KeptGap != gap {
+		t.LaterGaps = 0 // A new gap takes in all that has not counted.
+	}
 	if t.Fence <= t.KeptFrom {
 		t.Fence, t.Lost = 0, 0
 	}
 }
 
-// keptFor returns the most time that may have counted since KeptFrom.
-func keptFor(t *entry.Times) uint64 { return minus(t.Time, t.KeptFrom+t.KeptGap.To-t.KeptGap.From) }
+// keptFor returns the time that has counted since KeptFrom.
+func keptFor(t *entry.Times) uint64 {
+	return minus(t.Time, t.KeptFrom+t.KeptGap.To-t.KeptGap.From+t.LaterGaps)
+}
 
 // holdBack returns how much of a step's counted time moves KeptFrom. Once outcomes are to be kept for longer, it stands still until
 // the difference has counted. To wait for the time alone would let a wrong clock end the wait. Meanwhile all gaps join the latest.
@@ -104,7 +110,9 @@ func Resume(t *entry.Times, now uint64) {
 	outage := minus(now, t.Time)
 	if t.Time += outage; t.Horizon != 0 {
 		t.Horizon, t.Skipped = t.Horizon+outage, t.Skipped+outage
-		if t.KeptGap.To == 0 && outage > 0 && !t.Unmetered {
+		if t.KeptGap.To != 0 {
+			t.LaterGaps += outage
+		} else if outage > 0 && !t.Unmetered {
 			t.KeptGap = entry.Gap{From: t.Time - outage, To: t.Time}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -133,4 +134,29 @@ func TestKeepingLessGivesEveryIDTheNewTimeOrItsOld(t *testing.T) {
 	require.Equal(t, keptFrom+hour, s.KeptFrom)
 	s.run(20 * minute)
 	s.requireUsual(t)
+}
+
+func TestKeepingMoreAfterTwoGapsCountsNeither(t *testing.T) {
+	for _, gap := range []uint64{5 * hour, day} {
+		for _, restored := range []bool{false, true} {
+			s := newTimed()
+			s.step(minute, 0, 0)
+			s.run(20 * minute)
+			keptFrom, id := s.KeptFrom, s.Time
+			if restored {
+				Resume(&s.Times, s.Time+gap)
+			} else {
+				s.step(gap, 0, 0)
+			}
+			s.KeepOutcomes = 10 * time.Hour
+			s.run(minute)
+			assert.True(t, s.IsYoung(id, &s.Times))
+			s.run(17 * minute)
+			assert.False(t, s.IsYoung(id, &s.Times))
+			s.run(8 * hour)
+			assert.Equal(t, keptFrom, s.KeptFrom)
+			s.run(14 * hour)
+			s.requireUsual(t)
+		}
+	}
 }

@@ -26,6 +26,8 @@ type Times struct {
 	Fence, Lost uint64
 	// These are the stretches that Horizon and KeptFrom have not counted, and leap on arrival.
 	HorizonGap, KeptGap Gap
+	// LaterGaps is all the time after KeptGap that has not counted either. It is 0 without one.
+	LaterGaps uint64
 	// Excess may not have passed either, but is too little to skip.
 	Excess uint32
 	// Unmetered is set on times from below format 5, which had no odometer.
@@ -68,7 +70,7 @@ func AppendTimes(buf []byte, t Times) []byte {
 		buf = codec.AppendUints(buf, t.Time-t.Horizon, t.Horizon-t.KeptFrom, t.Skipped, uint64(t.Excess))
 	}
 	if parts&gapped != 0 {
-		buf = t.KeptGap.append(t.HorizonGap.append(buf, t.Time), t.Time)
+		buf = codec.AppendUint(t.KeptGap.append(t.HorizonGap.append(buf, t.Time), t.Time), t.LaterGaps)
 	}
 	return buf
 }
@@ -108,5 +110,6 @@ func (t *Times) Read(r *codec.Reader) {
 	if parts&gapped != 0 {
 		t.HorizonGap.read(r, t.Time)
 		t.KeptGap.read(r, t.Time)
+		t.LaterGaps = r.Uint()
 	}
 }

@@ -114,7 +114,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "outcomes-go-by-cluster-time", breaks: FullWindow,
 		file: "engine/once/times.go",
-		old:  "minus(step, skip+owed), kept)", new: "step, kept)",
+		old:  "minus(step, skip+owed)", new: "step",
 	},
 	{
 		name: "owners-keep-the-first-setting", breaks: FullWindow, seeds: SettingSeeds,
