@@ -171,7 +171,7 @@ func (t *transfer) sendLog() error {
 	}
 	from := make([]longlog.Cursor, len(cursors))
 	for i, c := range cursors {
-		from[i] = longlog.Cursor(c)
+		from[i] = longlog.Cursor{Shard: c.Shard, Generation: c.Generation, Next: c.Next, Follows: c.Follows}
 	}
 	found, err := n.ReadLog(t.ctx(), from, extractSize(n.config.Memory))
 	if err != nil {

@@ -15,6 +15,7 @@
 //   - Nothing is skipped unasked. A place that the replicas no longer have is TRIMMED. A cursor of another lineage is REWOUND,
 //     and so is one that the logs contradict, as after all disks were put back.
 //   - The oldest changes are those of any replica that answers. So if the owner's log is cut short, the others are asked too.
+//     Those that are about to be deleted are left out, or a consumer would lose its place as soon as it had one.
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
 //     So each change is in its key's record or follows it, and never both.

@@ -158,7 +158,7 @@ func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
 	for _, i := range runs {
 		at := s.cursor(i)
 		if cursors = append(cursors, at); s.runs[i].mode == oldest {
-			at.Next = firstEntry - 1
+			at.Next, at.Lasting = firstEntry-1, true
 			sought = append(sought, at)
 		}
 	}

@@ -187,7 +187,10 @@ func (s *Staged) makeRoom() error {
 
 func (s *Staged) endVolume() (err error) {
 	if s.writer != nil {
-		s.series, err = s.writer.finish(s.ended)
+		first := s.series.empty()
+		if s.series, err = s.writer.finish(s.ended); first {
+			s.series.began = s.began
+		}
 		s.writer = nil
 	}
 	return err

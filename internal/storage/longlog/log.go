@@ -55,6 +55,8 @@ type Log struct {
 	clock, keep, frozenAt atomic.Int64
 	savedAt               time.Duration
 	lastSeries            atomic.Uint64
+	// crowdedOut is when the last volume that went for room was made, if any has in this run.
+	crowdedOut atomic.Pointer[time.Duration]
 
 	size, oldest       atomic.Int64
 	bytesRead, damaged atomic.Uint64

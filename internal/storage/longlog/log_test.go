@@ -312,3 +312,39 @@ func TestReadersRunBesideAppendsAndCheckpoints(t *testing.T) {
 	job.Wait()
 	readers.Wait()
 }
+
+func TestAReaderOfTheOldestStartsAheadOfTheTrimming(t *testing.T) {
+	for _, limit := range []struct {
+		keep  time.Duration
+		bytes uint64
+	}{{20 * time.Minute, 1 << 30}, {keep, 130_000}} {
+		r := newRig(t, 1)
+		r.maxBytes = limit.bytes
+		r.restart(false)
+		run := func(span time.Duration) {
+			for range span / (10 * time.Second) {
+				r.Advance(10*time.Second, limit.keep)
+				r.apply(0, 1, 1000)
+				r.NoError(r.checkpoint(func() {}))
+			}
+		}
+		oldest := func(lasting bool) uint64 { return r.Read([]Cursor{{Next: 1, Lasting: lasting}}, 1)[0].First }
+		run(10 * time.Minute)
+		r.EqualValues(2, oldest(true), "a young log is read whole")
+		run(30 * time.Minute)
+		start := oldest(true)
+		run(40 * time.Second)
+		r.Empty(r.missing(0, start, 100))
+		run(40 * time.Second)
+		r.Greater(oldest(false), start, "no more than a minute was left out")
+	}
+}
+
+func TestACopyReachesAsFarBackAsItsOriginal(t *testing.T) {
+	r, other := newRig(t, 1), newRig(t, 1)
+	r.fill(90, 0)
+	other.NoError(other.copyFrom(r, 0))
+	other.restart(false)
+	r.Equal(89*time.Minute, r.Stats().Age)
+	r.Equal(89*time.Minute, other.Stats().Age)
+}

@@ -115,9 +115,9 @@ func decodeManifest(sealed []byte) (m manifest, err error) {
 }
 
 func appendSeries(buf []byte, s *series) []byte {
-	return codec.AppendUints(buf, s.id, s.first, s.next, s.start, s.end, uint64(s.made))
+	return codec.AppendUints(buf, s.id, s.first, s.next, s.start, s.end, uint64(s.made), uint64(s.began))
 }
 
 func readSeries(r *codec.Reader) series {
-	return series{id: r.Uint(), first: r.Uint(), next: r.Uint(), start: r.Uint(), end: r.Uint(), made: time.Duration(r.Uint())}
+	return series{id: r.Uint(), first: r.Uint(), next: r.Uint(), start: r.Uint(), end: r.Uint(), made: time.Duration(r.Uint()), began: time.Duration(r.Uint())}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -47,6 +48,8 @@ type reader struct {
 	volumes map[volumeID]*volume
 	// latest has, by shard, the volume that gave the last block. A reader's indexes only rise.
 	latest map[uint32]volumeID
+	// lasting is that of the cursor whose turn it is.
+	lasting bool
 }
 
 func (r *reader) open(id volumeID) *volume {
@@ -71,6 +74,7 @@ func (r *reader) close() {
 // extend adds a block's entries to a run, and returns their size. What ends a run that has some is left for the next read to find.
 func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 	index := at.Next + uint64(len(run.Entries))
+	r.lasting = at.Lasting
 	b, last, ok := r.next(at.Shard, at.Generation, index, room)
 	if len(run.Entries) == 0 {
 		*run = Run{Generation: b.generation, Last: last}
@@ -81,7 +85,7 @@ func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 			run.Status = Rewound
 		case ok && b.before.Index >= index:
 			run.Status, run.First = Gone, b.before.Index+1
-			run.Aging = r.log.now()-b.made > time.Duration(r.log.keep.Load())-ageSlack
+			run.Aging = r.log.now()-b.made > time.Duration(r.log.keep.Load())-ageSlack-headStart
 			r.log.suspect(b.gapBefore(index))
 		case ok:
 			run.Before = b.markOf(index - 1)
@@ -166,11 +170,26 @@ func (r *reader) seekAll(s *shardLog, shard uint32, index uint64) (best block, f
 		if in.id == 0 {
 			in.first = max(in.first, s.since)
 		}
+		if r.lasting {
+			in.first = r.firstLasting(in)
+		}
 		if b, ok := r.seek(in, shard, s.generation, index); ok && (!found || b.before.Index < best.before.Index) {
 			best, found = b, true
 		}
 	}
 	return best, found
+}
+
+// firstLasting returns the number of a series' first volume that will not soon be deleted. One that can't be read rules nothing out.
+func (r *reader) firstLasting(in series) uint64 {
+	from := r.log.lastingFrom()
+	if in.made >= from || in.first >= in.next {
+		return in.first
+	}
+	return in.first + uint64(sort.Search(int(in.next-in.first), func(i int) bool {
+		v := r.open(volumeID{in.id, in.first + uint64(i)})
+		return v.err != nil || v.made >= from
+	}))
 }
 
 // seek returns the shard's first sound block in a series that reaches an index.

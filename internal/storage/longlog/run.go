@@ -42,6 +42,8 @@ type Cursor struct {
 	Next uint64
 	// Follows, unless 0, is the checksum of the entry before. It shows if all disks were put back, and an index was used again.
 	Follows uint32
+	// Lasting takes the entries that will soon be deleted for Gone. A reader that began with those would race the trimming.
+	Lasting bool
 }
 
 // Status says whether a node could read from a cursor.

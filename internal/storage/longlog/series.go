@@ -22,8 +22,8 @@ type series struct {
 	first, next uint64
 	// start and end count the bytes of all volumes before first, and before next.
 	start, end uint64
-	// made is when the first was.
-	made time.Duration
+	// made is when the first was. In a copy that goes by its newest entry, and began by its oldest.
+	made, began time.Duration
 }
 
 func newSeries(id uint64) series { return series{id: id, first: 1, next: 1} }
@@ -34,7 +34,7 @@ func span(number uint64) uint64 { return number & -number }
 
 func (s *series) add(size uint64, made time.Duration) {
 	if s.empty() {
-		s.start, s.made = s.end, made
+		s.start, s.made, s.began = s.end, made, made
 	}
 	s.next, s.end = s.next+1, s.end+size
 }

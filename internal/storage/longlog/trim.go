@@ -15,6 +15,8 @@ const (
 	minReserve, maxReserve = 32 << 20, 4 << 30
 	// An idle log saves its clock this many times in the time that it keeps. A crash loses what was not saved.
 	clockSaves = 64
+	// A reader of the oldest entries starts so far ahead of the trimming, but by no more than this share of the log.
+	headStart, headStartShare = time.Minute, 8
 )
 
 // Trim deletes what is too old or too much. A checkpoint does that too.
@@ -56,6 +58,10 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 		if room >= 0 && l.now()-s.made < time.Duration(l.keep.Load()) {
 			break
 		}
+		if room < 0 {
+			made := s.made
+			l.crowdedOut.Store(&made)
+		}
 		start := s.start
 		if err := l.dropFirst(s); err != nil {
 			return false, err
@@ -64,6 +70,16 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 		all = slices.DeleteFunc(all, (*series).empty)
 	}
 	return room >= 0, nil
+}
+
+// lastingFrom returns the time before which volumes will soon be deleted, for their age or for room.
+func (l *Log) lastingFrom() time.Duration {
+	now := l.now()
+	edge := now - time.Duration(l.keep.Load())
+	if made := l.crowdedOut.Load(); made != nil {
+		edge = max(edge, *made)
+	}
+	return edge + min((now-edge)/headStartShare, headStart)
 }
 
 // GiveWay frees the disk's reserve from a log that is not open. A node whose disk is full would never get as far as Trim.
@@ -115,7 +131,7 @@ func (l *Log) allSeries() []*series {
 func (l *Log) measure() {
 	size, oldest := uint64(0), l.now()
 	for _, s := range l.allSeries() {
-		size, oldest = size+s.end-s.start, min(oldest, s.made)
+		size, oldest = size+s.end-s.start, min(oldest, s.began)
 	}
 	l.size.Store(int64(size))
 	l.oldest.Store(int64(oldest))
@@ -132,6 +148,9 @@ func (l *Log) dropFirst(s *series) error {
 		if next.close(); next.err == nil {
 			shorter.start, shorter.made = next.start, next.made
 		}
+	}
+	if shorter.began = shorter.made; s.id != 0 {
+		shorter.began = s.made // All that was made after that is still there.
 	}
 	l.update(s, shorter)
 	return l.remove(l.path(id))
