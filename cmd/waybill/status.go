@@ -57,6 +57,11 @@ func printStatus(w io.Writer, s admin.Status) {
 	if s.ShardsLent > 0 {
 		fmt.Fprintf(w, "owners\t%d shards are not with their preferred owners\n", s.ShardsLent)
 	}
+	for _, zone := range slices.Sorted(maps.Keys(s.OnOneZone)) {
+		const named = 10
+		shards := s.OnOneZone[zone]
+		fmt.Fprintf(w, "at risk\tthe loss of zone %s would stop %d shards, such as %v\n", zone, len(shards), shards[:min(len(shards), named)])
+	}
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
 	if l := s.LongLog; l.Bytes > 0 {
 		fmt.Fprintf(w, "long log\treaches back %v of %s, and takes up to %s a node\n", time.Duration(l.Reach)*time.Second, s.KeepLog, humanize.Bytes(l.Bytes))

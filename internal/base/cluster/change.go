@@ -88,3 +88,25 @@ func (m *Map) ReplicasToOpen(generation uint64) int {
 	}
 	return fewest
 }
+
+// ShardsOnOneZone returns, by zone, the shards whose placements leave no majority without it. It has none if no placement could do better.
+func (m *Map) ShardsOnOneZone() map[string][]int {
+	if !m.outlivesAZone(m.Replicas) {
+		return nil
+	}
+	shards := map[string][]int{}
+	for shard, p := range m.Placements {
+		inZone := map[string]int{}
+		for _, id := range p.Nodes {
+			if n, listed := m.Node(id); listed {
+				inZone[n.Zone]++
+			}
+		}
+		for zone, replicas := range inZone {
+			if 2*replicas >= len(p.Nodes) {
+				shards[zone] = append(shards[zone], shard)
+			}
+		}
+	}
+	return shards
+}

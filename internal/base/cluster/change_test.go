@@ -72,3 +72,11 @@ func TestMoreReplicasAskMoreOnlyOfLaterGenerations(t *testing.T) {
 	require.NoError(t, m.Configure("replicas", "5", false))
 	require.Equal(t, []int{3, 3, 5}, []int{m.ReplicasToOpen(1), m.ReplicasToOpen(2), m.ReplicasToOpen(3)})
 }
+
+func TestShardsThatNeedOneZoneAreNamedIfTheyCouldDoBetter(t *testing.T) {
+	m := sixNodes()
+	m.Placements = []Placement{{Nodes: []NodeID{1, 2, 3}}, {Nodes: []NodeID{1, 2, 4}}, {Nodes: []NodeID{5, 3, 2}}}
+	require.Equal(t, map[string][]int{"a": {1}, "b": {2}}, m.ShardsOnOneZone())
+	m.Nodes[2].Zone = "a"
+	require.Empty(t, m.ShardsOnOneZone())
+}

@@ -36,6 +36,8 @@ type Status struct {
 	Slow map[string]string `json:"slow,omitempty"`
 	// WantMemory has the nodes whose filters and indexes do not fit, with a budget that would do. That too leaves it Healthy, as the cure is a restart.
 	WantMemory map[string]uint64 `json:"want_memory,omitempty"`
+	// OnOneZone has, by zone, the shards that its loss would stop, though they could be placed better. Nothing is down, so it is still Healthy.
+	OnOneZone map[string][]int `json:"on_one_zone,omitempty"`
 
 	Cluster      string        `json:"cluster"`
 	Revision     uint64        `json:"revision"`
@@ -121,7 +123,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
-	status.Copies = copies(state, seen)
+	status.Copies, status.OnOneZone = copies(state, seen), state.ShardsOnOneZone()
 	status.Slow, status.WantMemory = slowNodes(state, seen), wantedMemory(state, seen)
 	status.LongLog, status.KeepLog = sumUpLongLogs(seen), state.KeepLog.String()
 	for _, report := range seen.Reports {
