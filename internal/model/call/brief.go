@@ -136,8 +136,9 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 func (b *Brief) takeOps(ops []*api.Op) {
 	for _, op := range ops {
 		at := len(b.text)
-		b.text = operation.Pack(b.text, op)
-		b.Kinds.Add(operation.Kind(b.text[at]))
+		if b.text = operation.Pack(b.text, op); len(b.text) > at {
+			b.Kinds.Add(operation.Kind(b.text[at]))
+		}
 	}
 }
 
