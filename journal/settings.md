@@ -15,7 +15,7 @@ After a raise from 1 h to 10 h, a clock that leapt a day ended the wait, and new
 | Option | |
 |---|---|
 | Log the span with each entry | Exact, but every entry pays for it |
-| **Work it out from the times** | Chosen. The time, less `KeptFrom` and the remembered gap, is what has been kept. While that is short of the span, `KeptFrom` stands still, and each new gap joins the last. |
+| **Work it out from the times** | Chosen. The time, less `KeptFrom` and [all gaps](bugs/raise-counts-a-second-gap.md), is what has been kept. While that is short of the span, `KeptFrom` stands still, and each new gap joins the last. |
 
 Keeping less needed no code. The surplus looks like time that did not count, so it is leapt one new span later. We kept that, as it lets an operator undo a slip.
 

@@ -5,6 +5,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
@@ -21,6 +22,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -277,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
 - [old-tie-revives-ids](old-tie-revives-ids.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
+- [oldest-races-the-trimming](oldest-races-the-trimming.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
@@ -321,6 +324,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-enum-reads-another-name](python-enum-reads-another-name.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
+- [raise-counts-a-second-gap](raise-counts-a-second-gap.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [ready-before-a-moved-catalog-has-grown](ready-before-a-moved-catalog-has-grown.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)

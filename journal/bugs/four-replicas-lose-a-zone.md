@@ -8,6 +8,6 @@
 
 **Cause.** More replicas were always taken for more safety.
 
-**Fix.** Such a change needs `--keep-less`. So do 5 replicas if three would share a zone. `status` still does not tell of shards that depend on one zone, as after a drain or a `shard move`.
+**Fix.** Such a change needs `--keep-less`. So do 5 replicas if three would share a zone. `status` names the shards that depend on one zone, as after a `shard move`. It does not if no placement could do better, as after the drain of a whole zone.
 
-**Test.** `TestABadSettingChangesNothing`.
+**Tests.** `TestABadSettingChangesNothing` and `TestShardsThatNeedOneZoneAreNamedIfTheyCouldDoBetter`.

@@ -28,7 +28,7 @@ No run lost an acknowledged write, or doubled a change.
 | A disk that filled between two checkpoints kept its node failing at each start, and the log gave nothing back. | A start trims the log first. | `TestLongLogGivesWayOnADiskThatIsTooFullToStartOn` |
 | After `rm -r long-log/*`, a running node could take no copy of a shard. | It makes the folder again. | `TestALogWhoseFilesWereDeletedTakesCopies` |
 
-Left as they are:
+Left as they were. The first two [were fixed later](../bugs/oldest-races-the-trimming.md), and the last proved to be [no fault of the check](../bugs/consumer-trails-an-empty-log.md):
 
 - On a cluster older than `keep-log`, 3 of 25 starts from `oldest` got `TRIMMED` within 3 s, as they race the log's end. To start a minute in would need a search by age, and would not help a log that is bounded by bytes.
 - A copy's volume counts as old as its newest entry. So `status` showed a log of 90 s as one of 4 s, after a disk was replaced. It can be short by a sixteenth of `keep-log`.

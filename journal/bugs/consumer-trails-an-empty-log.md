@@ -1,0 +1,16 @@
+# consumer-trails-an-empty-log
+
+**State.** Open. No answer is wrong, and every loss is told.
+
+**Found by** the simulator's seed 3000000000777004522: "a consumer of changes can't catch up".
+
+**How it shows.** The long logs have no room at all, and checkpoints come several times a second. Pages then list shards as `stuck`, though all nodes are well. In that seed one stayed so for 9 s.
+
+**Cause.** The owner drops an entry before its followers hear that it is committed, which on a quiet shard takes a second. A follower says that it has no more, so the consumer waits for it, and is not told `TRIMMED`.
+If the shard logs its time each second, the news of one commit comes with the next entry, and the consumer is always one behind.
+
+We first blamed the check, for wanting all shards caught up at once. But one shard was stuck at each of its looks for 9 s, so the check is unchanged.
+
+**A fix** would have an owner tell its followers of a commit at once if its log has dropped that entry. To call the place trimmed would lose changes that a follower is about to have.
+
+**Test.** `test/known/consumer-trails-an-empty-log`.
