@@ -9,7 +9,8 @@ Outcomes from before the second gap also went early by up to its length, though 
 
 **Cause.** A shard's times remembered one gap. The next looked like outcomes that were already being kept for longer.
 
-**Fix.** They have the sum of the later gaps too. That costs an entry a byte while it has a gap, and a few more after a second one.
+**Fix.** They have the sum of the later gaps too. That costs an entry a few bytes, only after a second gap.
+A first version cost a byte after any gap. With it, the load's seed 1359, which keeps its limit of 10 s narrowly, waited 10.7 s.
 No rule could work it out from the old fields: a second gap and a raise of the same length leave just what one gap under the longer setting does.
 
 **Test.** `TestKeepingMoreAfterTwoGapsCountsNeither` in `engine/once`.

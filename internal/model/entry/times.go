@@ -46,6 +46,7 @@ const (
 	fenced
 	metered
 	gapped
+	gappedAgain
 )
 
 // AppendTimes starts an entry.
@@ -60,6 +61,9 @@ func AppendTimes(buf []byte, t Times) []byte {
 	if t.HorizonGap.To|t.KeptGap.To != 0 {
 		parts |= gapped
 	}
+	if t.LaterGaps != 0 {
+		parts |= gappedAgain
+	}
 	if buf = append(buf, parts); t.Fence != 0 {
 		buf = codec.AppendUint(codec.AppendFixed(buf, t.Fence), t.Lost)
 	}
@@ -70,7 +74,10 @@ func AppendTimes(buf []byte, t Times) []byte {
 		buf = codec.AppendUints(buf, t.Time-t.Horizon, t.Horizon-t.KeptFrom, t.Skipped, uint64(t.Excess))
 	}
 	if parts&gapped != 0 {
-		buf = codec.AppendUint(t.KeptGap.append(t.HorizonGap.append(buf, t.Time), t.Time), t.LaterGaps)
+		buf = t.KeptGap.append(t.HorizonGap.append(buf, t.Time), t.Time)
+	}
+	if parts&gappedAgain != 0 {
+		buf = codec.AppendUint(buf, t.LaterGaps)
 	}
 	return buf
 }
@@ -92,7 +99,7 @@ func (g *Gap) read(r *codec.Reader, time uint64) {
 // Read fills zero times with what AppendTimes wrote.
 func (t *Times) Read(r *codec.Reader) {
 	parts := r.Uint()
-	switch parts &^ (metered | gapped) {
+	switch parts &^ (metered | gapped | gappedAgain) {
 	case plain:
 	case fenced:
 		t.Fence, t.Lost = r.Fixed(), r.Uint()
@@ -110,6 +117,8 @@ func (t *Times) Read(r *codec.Reader) {
 	if parts&gapped != 0 {
 		t.HorizonGap.read(r, t.Time)
 		t.KeptGap.read(r, t.Time)
+	}
+	if parts&gappedAgain != 0 {
 		t.LaterGaps = r.Uint()
 	}
 }
