@@ -50,6 +50,7 @@ var revisions = [...]string{
 	"a voter may be sidelined, and a word says how long each member has been away",
 	"a shard's times have the sum of their later gaps",
 	"a series of the long log says when its first entry was made",
+	"a disk notes the sidelined nodes that its catalog member has yet to hear from",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -64,6 +64,12 @@ func (s *sideline) voters(coming []raftlog.Entry) (players, sidelined []membersh
 // MaySideline is a cheap test, which is false unless the log sidelines a voter or has a change of members under way.
 func (r *Replica) MaySideline() bool { return r.sideline.mayHaveAny() }
 
+// Sidelines reports whether the log, applied or not, sidelines that node's voter.
+func (r *Replica) Sidelines(node cluster.NodeID) bool {
+	_, sidelined := r.sideline.voters(nil)
+	return slices.ContainsFunc(sidelined, func(m membership.Member) bool { return m.ID.Node() == node })
+}
+
 func (s *sideline) mayHaveAny() bool {
 	return slices.ContainsFunc(s.state.Group.Members, isSidelined) || s.changing(nil)
 }
