@@ -262,6 +262,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-applies-replaced-entries](old-disk-applies-replaced-entries.md)
+- [sidelining-splits-the-map](sidelining-splits-the-map.md)
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
