@@ -108,7 +108,8 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	}, patience, 100*time.Millisecond)
 	require.Eventually(t, func() bool {
 		c.verb(n1, "node", "do-without", "n1", "n2", "n3", "--accept-loss", "--anyway")
-		return !strings.Contains(readiness(n1)+readiness(n2), "do-without")
+		// A node names no wait for a moment between its wait for a word and that for entries, and leave given then is not kept.
+		return !strings.Contains(readiness(n1)+readiness(n2), "do-without") && try(n1, "/v1/route?key="+parcel, nil).Status == http.StatusOK
 	}, patience, 100*time.Millisecond)
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
 

@@ -60,9 +60,16 @@ func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
 		owner, follower, _ := s.cast()
 		s.applyFor(owner, time.Hour)
 		first := s.read(follower).GetRecord().ExpiresAt
+		lost := func() time.Duration {
+			times := follower.process.core.Replica(0).Summary().Times
+			return time.Duration(times.Skipped+uint64(times.Excess)) * time.Microsecond
+		}
 		for range 12 {
+			before := lost()
 			owner.restart(killed, 3*time.Second)
-			s.runFor(30 * time.Second)
+			s.runFor(3 * time.Second)
+			s.Less(lost()-before, 100*time.Millisecond, "the failover itself")
+			s.runFor(27 * time.Second)
 		}
 		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*time.Second/2)
 		s.clearDeadline(follower)
