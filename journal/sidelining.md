@@ -60,7 +60,7 @@ A spared voter is not noted as skipped, so its return costs no election. It gets
 Adding 50,000,000,000,000,000 to a seed of any family sidelines voters within 0.3 to 2 s. Most families then also take a minority away, let it return to one victim alone, and harm that one's disk.
 Of 8,250 such seeds, 1,900 had forks or rehearsals, 1,150 disasters, and 1,150 changes of settings. None lost or doubled a write.
 Two failed for other reasons. In 6050000000000100217 a copy's replica served changes once it had heard the heartbeats of a newer member. It no longer does.
-In 7550000000000200132, which sidelines nobody, a retry lost its result early amid wrong clocks and changes of `keep-outcomes`. That one is not explained.
+In 7550000000000200132, which sidelines nobody, a retry lost its result early amid wrong clocks and changes of `keep-outcomes`. A raise had counted a gap as time that had passed, which is mended.
 
 On real processes, six nodes in three regions shared three cores of a crowded machine. A region was cut off for 90 s. Another node restarted without its run folder, and then had its disk put back. Each audit was clean:
 
