@@ -9,8 +9,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 2. [Completion records](completion-records.md). Why every answer is kept for the whole window.
 3. [Effects or commands](effects-or-commands.md). What a log entry holds. Both were built.
 4. [The shared log](shared-log.md). One sync for 2,000 shards.
-5. [The store](store.md). From 24 µs a write to 3, by not giving Pebble a key for each thing.
-- [A store that has grown old](old-store.md): cells and levels, erasure, and conversion.
+5. [The store](store.md). From 24 µs a write to 3, by not giving Pebble a key for each thing. [A store that has grown old](old-store.md) replaced Pebble by cells and levels.
 6. [Raft's fast path](steady-replicas.md). The ordinary case without the library, and the library for all else.
 7. [Failover](failover.md). Heartbeats between nodes, and elections that do not collide.
 8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy. [Sidelining](sidelining.md) lets a machine reboot while another is long away.
@@ -109,7 +108,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 ## Diaries of runs
 
 Every figure and failure, with its commit and command: [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [batches under faults](runs/batches-under-faults.md), [the fleet](runs/fleet.md) and [audits](runs/audits.md), with those of [version 1.0](runs/audit-1.0.md) and [1.1](runs/audit-1.1.md). An independent test tried [time and the upgrade](runs/time.md). Another tried [the rules of trust](runs/trust.md).
-They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [sidelining](runs/sidelining.md), [backups](runs/backups.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md).
+They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [sidelining](runs/sidelining.md), [backups](runs/backups.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). The latest figures are from [three regions](runs/three-regions.md) and [a quiet machine](runs/quiet-machine.md).
 
 ## Bugs
 

@@ -39,6 +39,13 @@ Each row ran once before the first fix below, and once after. After the last fix
 | The simulator's `noteFork` | Right: what was logged before the copy is in both histories. It is blind only to those indexes, and still sees any later entry. |
 | Reads after `bench --then restart` | No check is lost, as the reads before the restart check deadlines. After it they could still check that none has come nearer. |
 
+A second reader judged this test's own changes, by reading alone:
+
+- The simulator allows `AFTER_FAILED`: as strict. `checkStrict` rejects it for a write that is not strict, or whose predecessor was evaluated and is still kept, and demands it behind one that was not evaluated.
+- It allows `NEVER_ARRIVED` for an undone write: as strict. That is only for a traced look-up, which no older family sends, and a new check demands that none of its follow-ups is done.
+- `outbox-garbled-then-recovered`: as strict. Its steps, time limit and assertions are the same. Only the removal of a directory is now retried.
+- The planted bug `id-not-saved-before-the-send`: as strict. It still saves no state, and the same case must catch it.
+
 ## The four proofs
 
 | [Proof](../outbox-gaps.md#what-stays) | Verdict |

@@ -22,3 +22,8 @@ In the shards' code we read of no other unsafe use of [an acknowledgement from b
 - Reads after `bench --then restart`: nothing is weakened, but a deadline that came too early would pass.
 - `TestManyFailoversPutOffADeadlineByLittleEach`: not as strict. Its limit went from 200 to 500 ms a restart after failures. That is inside the documented 2 s, but no longer tests the tenth or two that a failover is said to cost.
 - The wait, and both new cases of what no store survives: the histories look the same. But they do so only because of sidelining, so they are its price, and no law.
+
+A second reader judged two later changes, by reading alone:
+
+- `TestCopyOfAStoppedNodeCondemnsNobody`, changed after one failure: as strict on data, with the same time limit, and its loop of `do-without` now also needs a route to the shard. It no longer fails if a node names no wait for a moment and then needs leave again. The nodes still do that, and no test bounds the moment.
+- `TestManyFailoversPutOffADeadlineByLittleEach`: stricter than at 500 ms alone, as the 3 s after each kill must now cost under 100 ms. It does not check that a new owner has logged the time by then. The whole restart's limit is still looser than the first 200 ms.
