@@ -119,10 +119,10 @@ func (l *loader) wanted(ctx context.Context) (claims []desk.Claim, over bool, _ 
 	rounds, taken := l.crew.tally()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	begun := l.begun(view)
-	if !begun && l.issued != 0 && view.Restore != nil && view.Restore.First > l.issued {
-		return nil, false, errors.New("another restore, of another cut, has taken the cluster over. Let that one end, or stop it and run this again")
+	if err := l.checkNotTakenOver(view); err != nil {
+		return nil, false, err
 	}
+	begun := l.begun(view)
 	if begun {
 		l.issued = max(l.issued, view.Restore.First)
 	}
@@ -159,8 +159,26 @@ func (l *loader) wanted(ctx context.Context) (claims []desk.Claim, over bool, _ 
 	return claims, begun && (view.Restore.Fence != 0 || l.whole == len(l.heldAt)), nil
 }
 
+// checkNotTakenOver needs the lock.
+func (l *loader) checkNotTakenOver(view *admin.Whereabouts) error {
+	if !l.begun(view) && l.issued != 0 && view.Restore != nil && view.Restore.First > l.issued {
+		return errors.New("another restore, of another cut, has taken the cluster over. Let that one end, or stop it and run this again")
+	}
+	return nil
+}
+
 // issue gets a generation that no other worker has, and that is offered only once. A node that seemed to fail may have founded the last after all.
 func (l *loader) issue(ctx context.Context, claims []desk.Claim) error {
+	// A generation would take the cluster back from a later restore, which the view that chose the pieces may not show yet.
+	if err := l.cluster.persist(ctx, func() error { return l.cluster.look(ctx) }); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	err := l.checkNotTakenOver(l.cluster.view())
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	var all []uint32
 	missing := map[uint32][]uint32{}
 	for _, claim := range claims {
