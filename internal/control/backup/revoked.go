@@ -18,8 +18,8 @@ import (
 // A restored cluster often has the old one's keys, and would take the tokens that the old one had revoked. So each manifest has that list, and the keys that it is for.
 
 // revocations returns the cluster's list, or nil if it has no tokens.
-func (r *remote) revocations(ctx context.Context) (entries revocation.Entries, _ error) {
-	_, err := r.callAny(ctx, "GET", "revocations", timeout.Longest, nil, &entries)
+func (r *remote) revocations(ctx context.Context, patience time.Duration) (entries revocation.Entries, _ error) {
+	_, err := r.callAny(ctx, "GET", "revocations", patience, nil, &entries)
 	if refusedWith(err, http.StatusConflict) {
 		return nil, nil
 	}
@@ -46,7 +46,7 @@ func (t *taker) readRevoked(ctx context.Context) error {
 	if t.tokenless {
 		return nil
 	}
-	entries, err := t.cluster.revocations(ctx)
+	entries, err := t.cluster.revocations(ctx, timeout.Longest)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (r *restorer) revokeAgain(ctx context.Context) error {
 	var has revocation.Entries
 	var keys []string
 	err := r.cluster.persist(ctx, func() (err error) {
-		if has, err = r.cluster.revocations(ctx); has != nil && err == nil {
+		if has, err = r.cluster.revocations(ctx, timeout.Stuck); has != nil && err == nil {
 			keys, err = r.cluster.tokenKeys(ctx)
 		}
 		return err
