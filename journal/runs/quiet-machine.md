@@ -23,6 +23,9 @@ Each node had a slow disk, `--memory 640MiB --machine-memory 750MiB` and `--reta
 
 The last two are from before [the slow disk was mended](../idle-cores.md). In the last, one node had given its shards away.
 
+One node on four cores and 1,700 MiB, with 12 million bare parcels, carried 50,000 a second at a p99 of 29 ms and 49 µs, though with only 0.08 reads a write (570e75eb).
+Its restart took **10.7 s**, until plain `/readyz` said yes. A fill of 120 million took all of its run's 460 s.
+
 Two more runs gave no figure. In a fill of 8 million a node fell behind after ten seconds, and was still taking copies three minutes later. The other ran out of time on a crowded host.
 
 PostgreSQL had one trial, on 30 million parcels at 10,000 a second. A write waited 3 s, so the trial gave up. Its settings for this load have not been tuned, so that is no comparison yet.

@@ -65,11 +65,13 @@ func TestManyFailoversPutOffADeadlineByLittleEach(t *testing.T) {
 			return time.Duration(times.Skipped+uint64(times.Excess)) * time.Microsecond
 		}
 		for range 12 {
-			before := lost()
+			before, term := lost(), follower.process.core.Replica(0).Summary().Applied.Term
 			owner.restart(killed, 3*time.Second)
-			s.runFor(3 * time.Second)
+			s.runFor(2 * time.Second)
+			s.apply(follower) // The new owner logs the time with it.
+			s.Greater(follower.process.core.Replica(0).Summary().Applied.Term, term)
 			s.Less(lost()-before, 100*time.Millisecond, "the failover itself")
-			s.runFor(27 * time.Second)
+			s.runFor(28 * time.Second)
 		}
 		s.Less(time.Duration(s.read(follower).GetRecord().ExpiresAt-first)*time.Microsecond, 12*time.Second/2)
 		s.clearDeadline(follower)
