@@ -6,7 +6,7 @@ It ran on commit 643564b2, with three real nodes on six cores of a crowded machi
 |---|---|
 | 329,000 writes while a node was cut off: flapping, a kill at its return, a full or empty disk, and disks put back to before and amid the sidelining and the return | No wrong answer. |
 | 2,000 shards at 10,000 writes a second | No wrong answer. As all sidelined, p99 stayed under 21 ms. The median went from 4 to 8.5 ms and stayed there, and a node's CPU halved. That, and waits of 240 ms 11 s later, are not explained. A reboot then cost 3.6 s, and the return 59 ms. |
-| A recorded load under cuts, stalls and losses of power | Its checker failed 394 times, all on keys with a time to live. It knows nothing of deadlines that an outage puts off, which is the likely cause. No control was run. |
+| A recorded load under cuts, stalls and losses of power | Its checker failed 394 times, all on keys with a time to live. It knows nothing of deadlines that an outage puts off, which is the likely cause. Two later runs passed [the checker that does](recorder-batches.patch). The old one failed the second of those records in the same way. |
 | The catalog after a put-back disk | [The map split](../bugs/sidelining-splits-the-map.md). Fixed. |
 | `status`, while a node can't be reinstated | It blamed a reboot, and warned of a loss. Fixed. |
 | The two losses that the design admits | Both show: [after a recovery](../bugs/old-disks-spare-the-survivor.md), and [after `do-without`](../bugs/left-out-disk-vouches.md). The second also follows a start on an empty disk. |
