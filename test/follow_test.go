@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -81,10 +82,17 @@ func startSeaweed(t *testing.T, weed string) (host string) {
 func awaitCut(t *testing.T, env []string, archive string, after time.Time) (cut time.Time) {
 	t.Helper()
 	latest := regexp.MustCompile(`follow: sound; .* (\S+) \(read`)
+	var said atomic.Value
+	defer func() {
+		if t.Failed() {
+			t.Logf("wanted a cut after %v, and verify last said: %v", after, said.Load())
+		}
+	}()
 	require.Eventually(t, func() bool {
 		verify := exec.Command(binary, "backup", "verify", "--from", archive)
 		verify.Env = append(os.Environ(), env...)
-		output, _ := verify.Output()
+		output, _ := verify.CombinedOutput()
+		said.Store(string(output))
 		match := latest.FindSubmatch(output)
 		if match == nil {
 			return false

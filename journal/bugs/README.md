@@ -61,6 +61,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
+- [adopted-image-skips-the-log](adopted-image-skips-the-log.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
 - [all-suspended-then-restarted](all-suspended-then-restarted.md)

@@ -148,7 +148,8 @@ func (t *taker) adopt(o offer) {
 		s.following, s.reached, s.cursor = true, image.Time, cursorAfter(image)
 		image.LogStamp, image.Skip = t.stamp, len(t.next.Log)
 	} else {
-		s.renewal = &image.ImageHead
+		// An earlier leader counted objects that it never put into a manifest.
+		s.renewal, image.Skip = &image.ImageHead, 0
 	}
 	t.takeImage(image, o.name)
 }
