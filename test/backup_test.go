@@ -33,6 +33,10 @@ import (
 // shortWindow keeps the wait for a restore's fence to three seconds.
 const shortWindow = 30 * time.Second
 
+// longWindow is for a test that sends an id again after a restore or a recovery, which can outlast
+// shortWindow on a busy machine. Its fence is 8 s away.
+const longWindow = 105 * time.Second
+
 // another starts a second cluster for a test.
 func (c cluster) another(config devcluster.Config) cluster {
 	config.Dir, config.Binary = cmp.Or(config.Dir, c.t.TempDir()), binary

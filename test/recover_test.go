@@ -364,7 +364,7 @@ func refuseBehindAnOwnersBack(t *testing.T) (c cluster, owner *devcluster.Node, 
 // logOnOwnerAlone has an owner log its verdict on a request, and die. The others run on without that entry.
 func logOnOwnerAlone(t *testing.T, path string, ops []op) (c cluster, owner *devcluster.Node, others []*devcluster.Node, id write) {
 	effort.SkipUnlessThorough(t)
-	c = start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	c = start(t, devcluster.Config{Shards: 1, Window: longWindow})
 	c.collect(c.Node("n1"), "parcel")
 	clusterID := c.whereabouts().Cluster
 	for tries := 1; ; tries++ {

@@ -164,8 +164,7 @@ func TestKilledBackupsAndRestoresRunAgain(t *testing.T) {
 
 func TestAnInterruptedRestoreLeavesTheClusterClosed(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	// This window's fence is 8 s away.
-	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 105 * time.Second})
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: longWindow})
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
 	archive := t.TempDir()
 	old.fill(5)

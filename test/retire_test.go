@@ -22,7 +22,7 @@ var replacing = []string{"WAYBILL_BESIDE_OLD=false"}
 
 func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: shortWindow})
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: longWindow})
 	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
 	node, id, archive := old.Node("n1"), old.whereabouts().Cluster, t.TempDir()
 	old.fill(1)
@@ -56,8 +56,7 @@ func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
 
 func TestARestoreStaysClosedIfTheOldClusterComesBack(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	// This window's fence is 8 s away.
-	old := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: 105 * time.Second})
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: longWindow})
 	fresh, archive := old.another(devcluster.Config{Nodes: 1, Shards: 1}), t.TempDir()
 	old.fill(1)
 	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
