@@ -84,7 +84,11 @@ func (c *Core) startLoadJob(effort effort, job []load) {
 	read := func() error {
 		return c.config.Store.Together(len(job), func(i int, store state.Reader) error { return job[i].read(store) })
 	}
+	began := c.now.Mono
 	c.host.Load(read, func() {
+		if effort != scan {
+			c.observer.Read(len(job), began)
+		}
 		c.loads.jobs[effort]--
 		for _, load := range job {
 			l := load.slot.lane

@@ -58,6 +58,7 @@ type round struct {
 func (c *Core) Round(in *Input) error {
 	// A process that is kept from running between its rounds has short ones, but misses its beats.
 	late := max(in.Took, in.Mono-max(c.round.beats.next, c.now.Mono))
+	c.observe(in, late)
 	c.noteGap(in.Mono)
 	c.clock.Tick(in.Mono, in.Wall)
 	c.proofClock.Tick(in.Mono, in.Boot, in.Wall)
