@@ -39,6 +39,8 @@ func All() []*System {
 			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
 		{Name: "postgres", Rate: 220_000, Run: peer(startPostgres), Install: installPostgres,
 			Settings: Settings{"conns": "24", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--commit_delay": "1000"}},
+		{Name: "valkey", Rate: 300_000, Run: peer(startValkey), Install: findValkey,
+			Settings: Settings{"primaries": "6", "conns": "2", "batch": "500"}},
 	}
 }
 
@@ -97,7 +99,7 @@ func peer(start starter) func(context.Context, Trial) (Result, error) {
 type Settings map[string]string
 
 var (
-	countSettings = []string{"streams", "conns", "window", "batch", "gogc"}
+	countSettings = []string{"streams", "primaries", "conns", "window", "batch", "gogc"}
 	wordSettings  = map[string][]string{"subjects": {"stream", "key"}, "mode": {"set", "pipeline"}}
 )
 
@@ -125,6 +127,14 @@ func (s Settings) count(name string) int {
 
 func (s Settings) serverFlags() []string {
 	return slices.DeleteFunc(s.list(), func(pair string) bool { return !strings.HasPrefix(pair, "--") })
+}
+
+// serverWords is serverFlags for a server that takes each value as a word of its own.
+func (s Settings) serverWords() (words []string) {
+	for _, flag := range s.serverFlags() {
+		words = append(words, strings.SplitN(flag, "=", 2)...)
+	}
+	return words
 }
 
 func (s Settings) list() (pairs []string) {
