@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 
@@ -50,15 +52,33 @@ func showAs[T any](cmd *cobra.Command, get func(*admin.Client, context.Context) 
 			return err
 		}
 		if *asJSON {
-			encoder := json.NewEncoder(cmd.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return encoder.Encode(value)
+			return printHarmlessJSON(cmd.OutOrStdout(), value)
 		}
 		columns := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		table(columns, value)
 		return columns.Flush()
 	}
 	return cmd
+}
+
+// printHarmlessJSON also escapes what JSON allows, but a terminal would act on or hide. That is only ever within strings.
+func printHarmlessJSON(w io.Writer, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, r := range string(encoded) {
+		if r == '\n' || strconv.IsPrint(r) {
+			text.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&text, `\u%04x`, unit)
+		}
+	}
+	_, err = fmt.Fprintln(w, text.String())
+	return err
 }
 
 // noun groups verbs under one word, and refuses a verb that it doesn't have.

@@ -1,14 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/spool"
+	"github.com/parcelwise/waybill/internal/control/catalog"
 )
 
 // logFlags say how a node logs.
@@ -16,6 +22,8 @@ type logFlags struct {
 	format string
 	level  slog.Level
 	out    *spool.Writer
+	// catalog has the nodes' names, once there is a node.
+	catalog atomic.Pointer[catalog.Catalog]
 }
 
 func (l *logFlags) register(cmd *cobra.Command) {
@@ -36,18 +44,36 @@ func (l *logFlags) logger() (*slog.Logger, error) {
 }
 
 func (l *logFlags) loggerTo(out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: l.level, ReplaceAttr: l.spell}
 	if l.format == "json" {
-		return slog.New(slog.NewJSONHandler(out, &slog.HandlerOptions{Level: l.level, ReplaceAttr: spellDurations}))
+		return slog.New(slog.NewJSONHandler(out, options))
 	}
-	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: l.level}))
+	return slog.New(slog.NewTextHandler(out, options))
 }
 
-// spellDurations writes "5m0s" where JSON would have a count of nanoseconds.
-func spellDurations(_ []string, attr slog.Attr) slog.Attr {
-	if attr.Value.Kind() == slog.KindDuration {
-		return slog.String(attr.Key, attr.Value.Duration().String())
+// spell calls nodes by name, as operators never see their numbers. It writes "5m0s" where JSON would have a count of nanoseconds.
+func (l *logFlags) spell(_ []string, attr slog.Attr) slog.Attr {
+	switch value := attr.Value.Any().(type) {
+	case time.Duration:
+		return slog.String(attr.Key, value.String())
+	case cluster.NodeID:
+		return slog.String(attr.Key, l.names(value))
+	case []cluster.NodeID:
+		return slog.String(attr.Key, l.names(value...))
 	}
 	return attr
+}
+
+func (l *logFlags) names(ids ...cluster.NodeID) string {
+	layout := new(cluster.Map)
+	if c := l.catalog.Load(); c != nil {
+		layout = cmp.Or(c.Map(), layout)
+	}
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = layout.NameOf(id)
+	}
+	return strings.Join(names, ",")
 }
 
 // lastWords ends the log. The error that ends a node goes into a JSON log, where a plain line would be lost.

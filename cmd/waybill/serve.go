@@ -185,6 +185,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.log.catalog.Store(n.Catalog())
 	clients, peers, err := ports()
 	if err != nil {
 		return err

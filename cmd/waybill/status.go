@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,19 +17,20 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/diagnosis"
 )
 
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say how the cluster is doing",
-		Long: "Say how the cluster is doing.\n\n" +
+		Long: "Say how the cluster is doing: its health, its busiest keys and clients, where writes wait, and how full the disks are.\n\n" +
 			"The exit status is 0 if it is healthy, 2 if every shard serves but something is down or not ready,\n" +
 			"3 if some shard does not serve, and 1 if the node could not say.",
 	}
 	var health admin.Health
-	showAs(cmd, func(client *admin.Client, ctx context.Context) (admin.Status, error) {
-		status, err := client.Status(ctx)
+	showAs(cmd, func(client *admin.Client, ctx context.Context) (diagnosedStatus, error) {
+		status, err := getStatus(ctx, client)
 		health = status.Health
 		return status, err
 	}, printStatus)
@@ -43,7 +45,28 @@ func newStatusCommand() *cobra.Command {
 
 var exitStatuses = map[admin.Health]int{admin.Degraded: 2, admin.Unavailable: 3}
 
-func printStatus(w io.Writer, s admin.Status) {
+type diagnosedStatus struct {
+	admin.Status
+	Diagnosis      diagnosis.Diagnosis `json:"diagnosis,omitzero"`
+	DiagnosisError string              `json:"diagnosis_error,omitempty"`
+}
+
+// getStatus asks for both at once, as each waits for a silent node. The cluster's health does not depend on the diagnosis.
+func getStatus(ctx context.Context, client *admin.Client) (s diagnosedStatus, err error) {
+	var diagnosing sync.WaitGroup
+	second := *client
+	diagnosing.Go(func() {
+		var err error
+		if s.Diagnosis, err = second.Diagnosis(ctx); err != nil {
+			s.DiagnosisError = err.Error()
+		}
+	})
+	s.Status, err = client.Status(ctx)
+	diagnosing.Wait()
+	return s, err
+}
+
+func printStatus(w io.Writer, s diagnosedStatus) {
 	fmt.Fprintf(w, "cluster\t%s, map revision %d\n", s.Cluster, s.Revision)
 	fmt.Fprintf(w, "settings\t%d replicas, window %s, outcomes kept %s\n", s.Replicas, s.Window, s.KeepOutcomes)
 	if s.OwnerZones != "" {
@@ -63,6 +86,9 @@ func printStatus(w io.Writer, s admin.Status) {
 		fmt.Fprintf(w, "at risk\tthe loss of zone %s would stop %d shards, such as %v\n", zone, len(shards), shards[:min(len(shards), named)])
 	}
 	fmt.Fprintf(w, "load\t%.0f requests/s\n", s.Load)
+	if printDiagnosis(w, s.Diagnosis); s.DiagnosisError != "" {
+		fmt.Fprintf(w, "unknown\tthe load, waits and disks: %s\n", s.DiagnosisError)
+	}
 	if l := s.LongLog; l.Bytes > 0 {
 		fmt.Fprintf(w, "long log\treaches back %v of %s, and takes up to %s a node\n", time.Duration(l.Reach)*time.Second, s.KeepLog, humanize.Bytes(l.Bytes))
 	}

@@ -38,6 +38,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.collectQueues(m)
 	n.collectClock(m)
 	n.collectChanges(m)
+	n.collectFullness(m)
 
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()

@@ -55,6 +55,7 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 	mux.HandleFunc("POST "+Prefix+"init", h.serveInit)
 	route("GET", "status", h.status)
 	route("GET", "overview", h.overview)
+	route("GET", "diagnosis", h.diagnosis)
 	route("GET", "nodes", h.nodes)
 	route("GET", "shards", h.shards)
 	route("GET", "shards/{shard}", h.shard)

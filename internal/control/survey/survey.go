@@ -55,25 +55,32 @@ func New(m *cluster.Map) *Survey {
 func Take(ctx context.Context, reporter Reporter, m *cluster.Map) *Survey {
 	s := New(m)
 	var mu sync.Mutex
+	Ask(ctx, m, func(ctx context.Context, node cluster.Node) {
+		report, err := reporter.Report(ctx, node)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			s.Add(report)
+		} else if why, ok := errors.AsType[cluster.DiskError](err); ok {
+			s.Failed[node.ID] = why
+		}
+	})
+	return s
+}
+
+// Ask calls ask for all the nodes of m side by side, each with its time to answer.
+func Ask(ctx context.Context, m *cluster.Map, ask func(context.Context, cluster.Node)) {
 	var calls errgroup.Group
 	calls.SetLimit(128)
 	for _, node := range m.Nodes {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			report, err := reporter.Report(ctx, node)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				s.Add(report)
-			} else if why, ok := errors.AsType[cluster.DiskError](err); ok {
-				s.Failed[node.ID] = why
-			}
+			ask(ctx, node)
 			return nil
 		})
 	}
 	_ = calls.Wait()
-	return s
 }
 
 // Add believes, of two nodes that claim a shard, the one with the later term.

@@ -16,7 +16,7 @@ import (
 var files embed.FS
 
 // scripts are joined in this order, into one scope.
-var scripts = []string{"dom.js", "api.js", "traffic.js", "chart.js", "nodes.js", "shards.js", "dispute.js", "main.js"}
+var scripts = []string{"dom.js", "api.js", "traffic.js", "chart.js", "nodes.js", "shards.js", "diagnosis.js", "dispute.js", "main.js"}
 
 // Handler serves the console as one document, so that no other path need be open to strangers.
 func Handler() http.Handler {

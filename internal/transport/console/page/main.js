@@ -135,4 +135,5 @@ $("sign-out").onclick = () => {
 };
 
 poll(refresh, 1000);
+poll(refreshDiagnosis, 2000);
 poll(refreshStatus, 5000);
