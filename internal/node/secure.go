@@ -147,7 +147,7 @@ func (n *Node) peerTLS() *tls.Config {
 func (n *Node) vouch(id cluster.NodeID, state tls.ConnectionState) error {
 	name := pki.NodeName(state)
 	if node, ok := n.catalog.Map().Node(id); !ok || node.Name != name {
-		return fmt.Errorf("the certificate is that of %q, which is not node %d here", name, id)
+		return fmt.Errorf("the certificate is that of %q, not of %s", name, n.catalog.Map().NameOf(id))
 	}
 	// It is noted first, so that either this check or followTrust sees a revocation.
 	n.vouched.Store(vouchee{id, string(state.PeerCertificates[0].Signature)}, state)

@@ -210,7 +210,7 @@ func (c *Catalog) Report(ctx context.Context, node cluster.Node) (cluster.Report
 		return cluster.Report{}, err
 	}
 	if report.Node != node.ID {
-		return cluster.Report{}, fmt.Errorf("%w: %s answered as node %d, not %d", errStranger, node.PeerAddr, report.Node, node.ID)
+		return cluster.Report{}, fmt.Errorf("%w: %s answered as %s, not %s", errStranger, node.PeerAddr, c.Map().NameOf(report.Node), node.Name)
 	}
 	if report.Cluster != c.State().ID {
 		return cluster.Report{}, fmt.Errorf("%w: %s answered for another cluster", errStranger, node.PeerAddr)

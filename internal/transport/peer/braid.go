@@ -181,7 +181,7 @@ func (b *braid) widen() {
 		started := l.spawn(func() {
 			conn, err := l.dial(k.ctx, k.node, strandPath, k.id, timeout.Dial, timeout.Stuck)
 			if err != nil && k.ctx.Err() == nil {
-				l.warn("can't add a connection to a link", "error", fmt.Errorf("it loses packets, and is full: %w", err))
+				l.warn("can't add a connection to a link", "peer", k.node, "error", fmt.Errorf("it loses packets, and is full: %w", err))
 			}
 			select {
 			case b.dialed <- conn:

@@ -22,11 +22,11 @@ var errSlowHandshake = errors.New("it took too long")
 func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, link uint64, patience, idle time.Duration) (*idleConn, error) {
 	address, known := l.config.Address(to)
 	if !known {
-		return nil, fmt.Errorf("node %d has no known address", to)
+		return nil, errors.New("the peer has no known address")
 	}
 	conn, err := l.connect(ctx, address)
 	if err != nil {
-		return nil, fmt.Errorf("node %d: %w", to, err)
+		return nil, err
 	}
 	if l.config.TLS != nil {
 		conn = tls.Client(conn, l.tlsFor(address))
@@ -44,7 +44,7 @@ func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, link u
 	}
 	if err != nil {
 		abort(conn)
-		return nil, fmt.Errorf("node %d at %s: handshake: %w", to, address, err)
+		return nil, fmt.Errorf("%s: handshake: %w", address, err)
 	}
 	return &idleConn{Conn: conn, in: in, limit: idle}, nil
 }

@@ -108,11 +108,11 @@ func (l *Links) identify(r *http.Request) (cluster.NodeID, error) {
 	case recoveriesIn(r.Header) != l.recoveries():
 		return 0, errors.New("this node's map has other recoveries")
 	case query.Get("to") != strconv.Itoa(int(l.config.Self)):
-		return 0, fmt.Errorf("this is node %d, not node %.10q", l.config.Self, query.Get("to"))
+		return 0, errors.New("this is not the node that was dialed")
 	case err != nil || from == 0:
 		return 0, fmt.Errorf("%.10q is not a node id", query.Get("from"))
 	case known && query.Get("at") != "" && query.Get("at") != listed:
-		return 0, fmt.Errorf("node %d runs at %s, not at %.80q", from, listed, query.Get("at"))
+		return 0, fmt.Errorf("the node that calls runs at %s, not at %.80q", listed, query.Get("at"))
 	case l.config.TLS != nil:
 		return cluster.NodeID(from), l.config.Vouch(cluster.NodeID(from), *r.TLS)
 	}

@@ -35,7 +35,7 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 	_, err = twin.OpenStream(context.Background(), 2)
 	require.ErrorContains(t, err, `not at "elsewhere:7401"`)
 	_, err = a.OpenStream(context.Background(), 9)
-	require.ErrorContains(t, err, "node 9 has no known address")
+	require.ErrorContains(t, err, "the peer has no known address")
 
 	request, err := http.NewRequest("GET", b.server.URL+packetsPath+"?cluster=test&from=1&to=2", nil)
 	require.NoError(t, err)
@@ -50,10 +50,10 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 	const tries = 200
 	for range tries {
 		_, err = a.OpenStream(context.Background(), 3)
-		require.ErrorContains(t, err, `this is node 2, not node "3"`)
+		require.ErrorContains(t, err, "this is not the node that was dialed")
 	}
 	b.stop()
-	require.Contains(t, log.String(), "this is node 2")
+	require.Contains(t, log.String(), "this is not the node that was dialed")
 	require.Less(t, strings.Count(log.String(), "\n"), tries/4)
 }
 

@@ -49,7 +49,7 @@ func (l *Links) receive(k *link) {
 	switch {
 	case errors.Is(err, errBadFrame):
 		l.counters.badPackets.Add(1)
-		l.warn("broke a link that carried a bad packet", "node", k.node, "error", err)
+		l.warn("broke a link that carried a bad packet", "peer", k.node, "error", err)
 	case err == errGoodbye:
 		l.retire(k)
 	case !k.dialed && !k.leaving.Load() && k.ctx.Err() == nil:

@@ -129,7 +129,7 @@ func (l *Links) Register(mux *http.ServeMux) {
 func (l *Links) Send(to cluster.NodeID, packet []byte) {
 	if len(packet) > MaxPacket {
 		l.counters.droppedFull.Add(1)
-		l.warn("dropped a packet that is too large", "node", to, "bytes", len(packet))
+		l.warn("dropped a packet that is too large", "peer", to, "bytes", len(packet))
 		return
 	}
 	l.outboundTo(to).enqueue(packet)

@@ -196,7 +196,7 @@ func (o *outbound) failed(err error) {
 	starting := !o.reached && time.Since(o.firstDial) < startGrace
 	if !starting && time.Since(o.complained) > complaintGap {
 		o.complained = time.Now()
-		l.warn("can't reach a peer", "error", err)
+		l.warn("can't reach a peer", "peer", o.node, "error", err)
 	}
 }
 
