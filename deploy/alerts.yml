@@ -78,6 +78,20 @@ groups:
         annotations:
           summary: "The p99 of fsync on {{ $labels.instance }} is over 50 ms."
 
+      - alert: WaybillDiskFillsSoon
+        expr: predict_linear(waybill_disk_free_bytes[6h], 3 * 86400) < 0 and waybill_disk_free_bytes < 0.5 * waybill_disk_size_bytes
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within three days. Make room, or add nodes."
+
+      - alert: WaybillDiskAlmostFull
+        expr: predict_linear(waybill_disk_free_bytes[1h], 4 * 3600) < 0 or waybill_disk_free_bytes < 0.05 * waybill_disk_size_bytes
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has under 5% free, or will be full within four hours. The node then stops."
+
       - alert: WaybillLateToErase
         expr: waybill_store_late_to_erase_bytes > 0
         for: 10m
