@@ -75,13 +75,8 @@ func (c *Core) checkpoint() {
 	summaries := make([][]state.Summary, len(c.lanes))
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
-	finishLog, finishStore := c.long.BeginCheckpoint(), c.config.Store.BeginCheckpoint(checkpoint)
-	finish := func() error {
-		if err := finishLog(); err != nil {
-			return err
-		}
-		return finishStore()
-	}
+	checkpoint.Beside = c.long.BeginCheckpoint()
+	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
 	jobs.restatedSize = c.log.End() - jobs.restatedAt

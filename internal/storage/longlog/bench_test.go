@@ -52,7 +52,7 @@ func BenchmarkVolumes(b *testing.B) {
 	timeCold(b, "write", dir, func() int {
 		for n := 1; n <= benchEntries; n++ {
 			if l.Append(rand.Uint32N(benchShards), 1, pb.EntryNormal, data); n%benchCheckpoint == 0 {
-				require.NoError(b, l.BeginCheckpoint()())
+				require.NoError(b, l.BeginCheckpoint()(func(float64) {}))
 			}
 		}
 		return benchEntries

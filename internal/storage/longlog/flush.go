@@ -2,19 +2,24 @@ package longlog
 
 import (
 	"slices"
+	"sync"
 	"time"
 )
 
+// spareSpaces are where a track's entries are grouped by shard.
+var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
+
 // BeginCheckpoint marks the present end, while no Append runs. The returned
 // function makes the log durable up to there, and must end before the store's checkpoint does.
-func (l *Log) BeginCheckpoint() (finish func() error) {
+// It calls pause after each shard, with the share of its work that is done.
+func (l *Log) BeginCheckpoint() (finish func(pause func(done float64)) error) {
 	l.thaw()
 	for i := range l.tracks {
 		l.tracks[i].freeze()
 	}
 	made := l.now()
 	l.frozenAt.Store(int64(made))
-	return func() error { return l.flush(made) }
+	return func(pause func(float64)) error { return l.flush(made, pause) }
 }
 
 func (k *track) freeze() {
@@ -29,7 +34,7 @@ func (k *track) freeze() {
 	}
 }
 
-func (l *Log) flush(made time.Duration) error {
+func (l *Log) flush(made time.Duration, pause func(float64)) error {
 	l.job.Lock()
 	defer l.job.Unlock()
 	size := 0
@@ -39,7 +44,7 @@ func (l *Log) flush(made time.Duration) error {
 	// If the tape does not fit, all before it has gone. So it leaves no gap.
 	fits, err := l.makeRoom(uint64(size))
 	if err == nil && fits && size > 0 {
-		err = l.writeTape(made)
+		err = l.writeTape(made, func(written uint64) { pause(float64(written) / float64(size)) })
 	}
 	if err != nil {
 		return err
@@ -49,19 +54,21 @@ func (l *Log) flush(made time.Duration) error {
 }
 
 // writeTape takes no track's lock to read. Only other jobs change what it reads.
-func (l *Log) writeTape(made time.Duration) error {
+func (l *Log) writeTape(made time.Duration, pause func(written uint64)) error {
 	w, err := l.newWriter(l.own)
 	if err != nil {
 		return err
 	}
-	var space []byte
+	space := spareSpaces.Get().(*[]byte)
+	defer spareSpaces.Put(space)
 	for i := range l.tracks {
 		k := &l.tracks[i]
 		size := k.frozen.size()
-		space = slices.Grow(space[:0], size)
-		for slot, body := range k.frozen.deal(space[:size]) {
+		*space = slices.Grow((*space)[:0], size)
+		for slot, body := range k.frozen.deal((*space)[:size]) {
 			s := &k.shards[slot]
 			w.addAll(block{shard: uint32(slot*tracks + i), generation: s.generation, before: s.filed}, body, s.cut.Index)
+			pause(w.written)
 		}
 	}
 	number := l.own.next

@@ -306,7 +306,7 @@ func TestReadersRunBesideAppendsAndCheckpoints(t *testing.T) {
 			job.Wait()
 			require.NoError(t, err)
 			finish := l.BeginCheckpoint()
-			job.Go(func() { err = finish() })
+			job.Go(func() { err = finish(func(float64) {}) })
 		}
 	}
 	job.Wait()

@@ -95,7 +95,7 @@ func (r *rig) checkpoint(meanwhile func()) error {
 		stored = append(stored, r.replica(uint32(shard)))
 	}
 	meanwhile()
-	err := errors.Join(finish(), r.meet(errorfs.Op{Kind: errorfs.OpFileSync}))
+	err := errors.Join(finish(func(float64) {}), r.meet(errorfs.Op{Kind: errorfs.OpFileSync}))
 	if err == nil {
 		r.stored = stored
 	}

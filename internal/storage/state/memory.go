@@ -156,6 +156,9 @@ func (m *Memory) BeginCheckpoint(c Checkpoint) func() error {
 	}
 
 	return func() error {
+		if err := c.RunBeside(); err != nil {
+			return err
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		maps.Copy(m.durable, marked)

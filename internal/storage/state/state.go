@@ -107,6 +107,17 @@ type Checkpoint struct {
 	// ReplayFrom is where in the node's log recovery starts.
 	ReplayFrom uint64
 	Summaries  []Summary
+	// Beside, if set, makes durable whatever must be so before the checkpoint is. It may run on another goroutine.
+	// It calls pause every so often with the share of its work that is done, and so keeps the checkpoint's pace.
+	Beside func(pause func(done float64)) error
+}
+
+// RunBeside runs c.Beside, if there is one, without any pause.
+func (c Checkpoint) RunBeside() error {
+	if c.Beside == nil {
+		return nil
+	}
+	return c.Beside(func(float64) {})
 }
 
 // Store holds the applied state of all the shards on a node.

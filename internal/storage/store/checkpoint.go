@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -23,24 +23,38 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 	}
 	return func() error {
 		if s.failure.check() == nil {
-			s.failure.report(s.checkpoint(frozen, c.ReplayFrom, summaries))
+			s.failure.report(s.checkpoint(frozen, c, summaries))
 		}
 		return s.failure.check()
 	}
 }
 
-func (s *Store) checkpoint(frozen *tape, replayFrom uint64, summaries map[uint32]state.Summary) error {
+// startBeside returns a function that waits for the end of c.Beside.
+func (s *Store) startBeside(c state.Checkpoint, plan schedule) (await func() error) {
+	if c.Beside == nil || s.simulation != nil {
+		return c.RunBeside
+	}
+	await = sync.OnceValue(func() error { return c.Beside(plan.follower()) })
+	go await()
+	return await
+}
+
+func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint32]state.Summary) error {
+	plan := s.newSchedule(frozen)
+	awaitBeside := s.startBeside(c, plan)
 	shards, b := frozen.shards(), s.newBatch()
 	tenancies := s.tenancies(b.view, shards, summaries)
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(tenancies[a].slot, tenancies[b].slot) })
-	s.addTape(b, frozen, shards, tenancies)
+	pause := plan.follower()
+	b.pause = func(done int) { pause(float64(done) / plan.size) }
+	b.addTape(frozen, shards, tenancies)
 	added, err := b.end()
-	if err := cmp.Or(err, s.interleave()); err != nil {
+	if err := cmp.Or(err, awaitBeside(), s.interleave()); err != nil {
 		return err
 	}
 	maps.DeleteFunc(tenancies, func(shard uint32, t tenancy) bool { return t == b.view.shards[shard] })
 	err = s.exclusively(func() error {
-		return s.confirm(&edit{added: s.asNewest(added), shards: tenancies, replayFrom: &replayFrom, dropBuffers: func() { s.frozen = newTape() }})
+		return s.confirm(&edit{added: s.asNewest(added), shards: tenancies, replayFrom: &c.ReplayFrom, dropBuffers: func() { s.frozen = newTape() }})
 	})
 	if err != nil {
 		return err
@@ -70,14 +84,7 @@ func (s *Store) tenancies(v *view, written []uint32, summaries map[uint32]state.
 	return tenancies
 }
 
-// addTape rests now and then, if it is well ahead of the next checkpoint and no snapshot waits for it to end.
-func (s *Store) addTape(b *batch, frozen *tape, shards []uint32, tenancies map[uint32]tenancy) {
-	pace := pacer{time.Now()}
-	b.pause = func(done int) {
-		if pace.due() && s.Buffered() < int64(done)*2/3 && !s.slots.anyStaged() {
-			pace.rest(0)
-		}
-	}
+func (b *batch) addTape(frozen *tape, shards []uint32, tenancies map[uint32]tenancy) {
 	var chunks, upcoming []chunk
 	for i, shard := range shards {
 		if i == 0 {

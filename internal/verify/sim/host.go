@@ -229,8 +229,12 @@ func (s watchedStore) Lacks(shard uint32, key string) bool {
 }
 
 func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
-	finish := s.Store.BeginCheckpoint(c)
+	finish := s.Store.BeginCheckpoint(state.Checkpoint{ReplayFrom: c.ReplayFrom, Summaries: c.Summaries})
 	return func() error {
+		// The power may fail between the two.
+		if err := c.RunBeside(); err != nil {
+			return err
+		}
 		if err := s.process.machine.disk.change(); err != nil {
 			return err
 		}

@@ -10,7 +10,9 @@ func init() {
 		{
 			name: "long-log-follows-the-store", breaks: WholeLog,
 			file: "engine/core/checkpoint.go",
-			old:  "finishLog, finishStore :=", new: "finishStore, finishLog :=",
+			old:  "checkpoint.Beside = c.long.BeginCheckpoint()\n\tfinish := c.config.Store.BeginCheckpoint(checkpoint)",
+			new: "inLog, inStore := state.Checkpoint{Beside: c.long.BeginCheckpoint()}, c.config.Store.BeginCheckpoint(checkpoint)\n" +
+				"finish := func() error { if err := inStore(); err != nil { return err }; return inLog.RunBeside() }",
 		},
 		{
 			name: "long-log-forgets-a-copy-in-a-crash", breaks: WholeLog,

@@ -1,0 +1,43 @@
+package store
+
+import "time"
+
+const (
+	// A checkpoint aims to end when the next tape has this share of its own tape's size.
+	aimedShare = 0.8
+	// If writes are too few for that, it aims at slowestSpeed, in bytes a second, and at longestCheckpoint.
+	slowestSpeed      = 32 << 20
+	longestCheckpoint = time.Second
+)
+
+// A schedule spreads a checkpoint over the time until the next, so that it takes a level share of the processors and the disk.
+// It goes by the writes that have come meanwhile. So the checkpoint rests only while it is ahead of them: journal/long-run.md.
+type schedule struct {
+	store *Store
+	size  float64
+	began time.Time
+}
+
+func (s *Store) newSchedule(frozen *tape) schedule {
+	return schedule{s, float64(max(frozen.size.Load(), 1)), time.Now()}
+}
+
+// due returns the share of the work that should be done by now.
+func (p schedule) due() float64 {
+	byWrites := float64(p.store.Buffered()) / (aimedShare * p.size)
+	byTime := time.Since(p.began).Seconds() / min(p.size/slowestSpeed, longestCheckpoint.Seconds())
+	return max(byWrites, byTime)
+}
+
+// follower returns the pause for one goroutine. That does not rest while a snapshot waits for the checkpoint to end.
+func (p schedule) follower() (pause func(done float64)) {
+	pace := pacer{time.Now()}
+	return func(done float64) {
+		if !pace.due() {
+			return
+		}
+		for done > p.due() && !p.store.slots.anyStaged() {
+			pace.rest(0)
+		}
+	}
+}
