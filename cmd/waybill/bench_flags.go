@@ -16,8 +16,14 @@ import (
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
 var ownClusterFlags = []string{
 	"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions",
-	"machine-memory", "node-dirs", "then",
+	"machine-memory", "node-dirs", "then", "small-disk",
 }
+
+// With --small-disk, the window and a parcel's journey are those of a run of 60 s.
+const (
+	smallDiskTime = 30 * time.Second
+	smallDiskLog  = "2GiB"
+)
 
 const followUpsHelp = "give every cash write a follow-up, which adds the cash to a driver's record"
 
@@ -75,6 +81,9 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	flags.StringVar(&own.Dir, "dir", ".", "own cluster: where to make its directory, which is removed after a good run")
 	flags.IntVar(&own.Port, "port", 0, "own cluster: first port (default: free ones)")
 	flags.StringVar(&own.CPUs, "server-cpus", "", "own cluster: pin the nodes to these `CPUs`: 0-11, which are dealt out if they divide evenly, or 0-3/4-7/8-11 for each")
+	// This lets a long run fit on the disk. It is off because expiry is a burden that the standard load lacks.
+	// Turn it on for minutes at full speed: journal/long-run.md.
+	smallDisk := flags.Bool("small-disk", false, fmt.Sprintf("own cluster: keep delivered parcels for one window, %v unless given, and %s of log", smallDiskTime, smallDiskLog))
 	routes := addRegionFlags(flags)
 
 	return func() (err error) {
@@ -93,6 +102,10 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 		}
 		if b.loadCPUs != "" && own.CPUs == "" {
 			return errors.New("--load-cpus needs --server-cpus, or the nodes would share the load's CPUs")
+		}
+		if *smallDisk {
+			own.Window = cmp.Or(own.Window, smallDiskTime)
+			b.load.KeepParcels, own.Flags = own.Window, append([]string{"--retained-log", smallDiskLog}, own.Flags...)
 		}
 		own.Window = cmp.Or(own.Window, min(b.load.Duration/2, 15*time.Minute))
 		own.KeepOutcomes = cmp.Or(own.KeepOutcomes, own.Window*3/2)

@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/trace"
 )
 
-// pacerRate is the most arrivals a second that one goroutine takes up. It
+// pacerRate is the most arrivals a second that one goroutine takes up, unless one seat has more. It
 // leaves a pacer mostly idle, so that it soon catches up after a delay.
 const pacerRate = 25_000
 
@@ -28,21 +28,29 @@ const exactWithin = 50 * time.Millisecond
 func (r *run) startArrivals(ctx context.Context, wg *sync.WaitGroup) {
 	started := 0
 	for _, c := range r.crowds {
-		pacers := 1 + int(c.rate/pacerRate)
-		for range pacers {
+		for _, seats := range c.sections() {
 			random := r.random(streamArrivals, started)
 			started++
 			r.pacers.Add(1)
 			wg.Go(func() {
 				defer r.pacers.Add(-1)
-				r.pace(ctx, c, c.rate/float64(pacers), random)
+				r.pace(ctx, seats, c.rate*float64(len(seats))/float64(len(c.seats)), random)
 			})
 		}
 	}
 }
 
+// sections shares the seats out among pacers. Pacers that met at a few busy seats would mostly wait for their locks.
+func (c *crowd) sections() (sections [][]*seat) {
+	count := min(1+int(c.rate/pacerRate), len(c.seats))
+	for i := range count {
+		sections = append(sections, c.seats[len(c.seats)*i/count:len(c.seats)*(i+1)/count])
+	}
+	return sections
+}
+
 // pace never waits for an answer, and never skips an arrival because it is late.
-func (r *run) pace(ctx context.Context, c *crowd, rate float64, random *rand.Rand) {
+func (r *run) pace(ctx context.Context, seats []*seat, rate float64, random *rand.Rand) {
 	var nap time.Duration
 	if rate*pacerNap.Seconds() > 2 {
 		nap = pacerNap
@@ -70,7 +78,8 @@ func (r *run) pace(ctx context.Context, c *crowd, rate float64, random *rand.Ran
 			}
 		}
 		r.meter.Record(meter.Lateness, due, now-due, false)
-		c.seats[random.IntN(len(c.seats))].arrive(newArrival(due, random.Float64() < c.readShare))
+		s := seats[random.IntN(len(seats))]
+		s.arrive(newArrival(due, random.Float64() < s.crowd.readShare))
 	}
 }
 

@@ -102,6 +102,8 @@ type Shape struct {
 	// Skew is the exponent of the counters' Zipf distribution. 0 is uniform.
 	Skew      float64 `json:"skew"`
 	EventSize int     `json:"event_size"`
+	// KeepParcels, if set, is how long after its delivery a parcel expires. Its scans then take no longer than that.
+	KeepParcels time.Duration `json:"keep_parcels_ns,omitempty"`
 
 	Hot Hot `json:"hot,omitzero"`
 	// Aged, if set, makes the load the aged one.
@@ -164,8 +166,12 @@ func (s Shape) liveParcels() int {
 	if stock := s.stock(); stock.Parcels > 0 {
 		return stock.Parcels - stock.Leaving
 	}
-	writes := s.Rate * max(s.Mix.Scans, s.Mix.Cash) / s.Mix.sum() * (s.Warmup + s.Duration).Seconds()
-	return max(1, int(writes/2)/ledger.ScansPerParcel/s.Parts)
+	journey := (s.Warmup + s.Duration) / 2
+	if s.KeepParcels > 0 {
+		journey = min(journey, s.KeepParcels)
+	}
+	writes := s.Rate * max(s.Mix.Scans, s.Mix.Cash) / s.Mix.sum() * journey.Seconds()
+	return max(1, int(writes)/ledger.ScansPerParcel/s.Parts)
 }
 
 func (m Mix) sum() float64 { return m.Scans + m.Counts + m.Cash }
@@ -186,7 +192,7 @@ func (c Config) Check() error {
 	amounts := []float64{
 		c.Rate, c.BadLinks, c.Crude, c.Churn, c.Reads, c.Skew, c.RetryRate, c.Hot.Rate, c.Mix.Scans, c.Mix.Counts, c.Mix.Cash,
 		float64(c.Scanners), float64(c.Hubs), float64(c.Hot.Writers), float64(c.Hot.Counters), float64(c.EventSize),
-		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime), float64(c.ReconnectAt), float64(c.MaxStale),
+		float64(c.Warmup), float64(c.Drain), float64(c.CheckTime), float64(c.ReconnectAt), float64(c.MaxStale), float64(c.KeepParcels),
 	}
 	switch {
 	case slices.ContainsFunc(amounts, func(x float64) bool { return !(x >= 0 && x < 1e18) }):
@@ -209,6 +215,8 @@ func (c Config) Check() error {
 		return errors.New("the mix has no writes in it")
 	case c.Counters < 1:
 		return errors.New("the load needs at least one counter")
+	case c.KeepParcels > 0 && c.Aged.Parcels > 0:
+		return errors.New("the aged load sets times to live of its own")
 	case c.EventSize > api.MaxEventSize:
 		return fmt.Errorf("an event can have at most %d bytes", api.MaxEventSize)
 	}

@@ -93,7 +93,7 @@ func (r *run) prepare() (err error) {
 	r.ledger = ledger.New(ledger.Config{
 		Prefix: r.name(), Part: r.Part, Parts: r.Parts,
 		LiveParcels: r.liveParcels(), EventSize: r.EventSize, Counters: r.Counters, Skew: r.Skew,
-		HotCounters: r.Hot.Counters, Shards: r.cluster.shards, FollowUps: r.FollowUps, Stock: r.stock(),
+		HotCounters: r.Hot.Counters, Shards: r.cluster.shards, FollowUps: r.FollowUps, Stock: r.stock(), KeepParcels: r.KeepParcels,
 	}, r.findings)
 	r.retries = newRetries(r)
 	r.crowds = r.newCrowds()

@@ -121,15 +121,16 @@ func (l *Ledger) filled(f Fill, id client.ID, results []*api.Result) (err error)
 	return errors.Join(err, l.renewed(f.Target, results[len(results)-1], f.began, f.life))
 }
 
-// checkParcelWrite checks the results of a write of the load, and in an aged run notes its deadline.
+// checkParcelWrite checks the results of a write of the load, and notes any deadline that it has set.
 func (l *Ledger) checkParcelWrite(w Write, results []*api.Result) error {
-	if !l.aged() {
+	life := l.life(w)
+	if life == 0 {
 		return w.checkParcelResults(results)
 	}
 	if len(results) != 3 {
 		return fmt.Errorf("%d results for 3 operations", len(results))
 	}
-	return errors.Join(w.checkParcelResults(results[:2]), l.renewed(w.Target, results[2], time.Unix(w.floor, 0), Life))
+	return errors.Join(w.checkParcelResults(results[:2]), l.renewed(w.Target, results[2], time.Unix(w.floor, 0), life))
 }
 
 // renewed checks and notes the deadline that a write has set. The write began no earlier than began.
@@ -161,7 +162,8 @@ func (l *Ledger) deadline(t Target) int64 {
 
 // checkDeadline compares a record's deadline with the one that was acknowledged when the read began.
 func (l *Ledger) checkDeadline(r Read, record *api.Record) error {
-	if !l.aged() || record == nil {
+	underWay := !l.aged() && record.GetExpiresAt() == 0 && record.GetStates()[FieldState] != route[ScansPerParcel]
+	if !l.hasDeadlines() || record == nil || underWay {
 		return nil
 	}
 	// In this order, a write that ends in between is still seen.
@@ -185,7 +187,7 @@ func (l *Ledger) StoredDeadline(r Read, record *api.Record) {
 
 // mayHaveExpired reports whether t is right to be missing.
 func (l *Ledger) mayHaveExpired(t Target) bool {
-	return l.leaves(t) && time.Until(time.Unix(l.deadline(t), 0)) < clockSlack
+	return l.isDue(t) && time.Until(time.Unix(l.deadline(t), 0)) < clockSlack
 }
 
 // Expiring counts the parcels whose acknowledged deadlines lie in the given time.

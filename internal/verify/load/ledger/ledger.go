@@ -57,6 +57,8 @@ type Config struct {
 	FollowUps bool
 	// Stock, if set, makes the run an aged one.
 	Stock Stock
+	// KeepParcels, if set, is how long after its delivery a parcel expires.
+	KeepParcels time.Duration
 }
 
 // Ledger is safe for concurrent use.
@@ -66,6 +68,8 @@ type Ledger struct {
 	counters *counters
 	drivers  drivers
 	findings *Findings
+	// farewell sets Config.KeepParcels.
+	farewell client.Op
 }
 
 // New returns an empty ledger that reports wrong answers to findings.
@@ -76,7 +80,9 @@ func New(config Config, findings *Findings) *Ledger {
 		counters: newCounters(config),
 		drivers:  newDrivers(config),
 		findings: findings,
+		farewell: client.ExpireAfter(config.KeepParcels),
 	}
+	l.parcels.endAtDelivery = config.KeepParcels > 0
 	l.parcels.stock(config.Stock)
 	return l
 }
@@ -103,7 +109,7 @@ type Write struct {
 	before progress
 	amount int64
 	// floor is a total that the counter had reached before this write began.
-	// For a parcel of an aged run it is when the write began, in seconds since 1970.
+	// For a write that sets a time to live it is when that began, in seconds since 1970.
 	floor     int64
 	eventSeed uint64
 }
@@ -114,7 +120,7 @@ func (l *Ledger) Begin(kind Kind, random *rand.Rand) Write {
 		return l.counters.begin(kind, random)
 	}
 	w := l.parcels.begin(kind, random)
-	if l.aged() {
+	if l.life(w) > 0 {
 		w.floor = time.Now().Unix()
 	}
 	if d := l.DriverOf(w); d != nil {
@@ -141,6 +147,8 @@ func (l *Ledger) OpsIn(list *api.OpList, w Write) []client.Op {
 		list.Append(FieldHistory, string(l.event(make([]byte, 0, usualEvent), w)))
 		if l.aged() {
 			list.Copy(renewal)
+		} else if l.life(w) > 0 {
+			list.Copy(l.farewell)
 		}
 	}
 	return list.Ops()
@@ -192,7 +200,7 @@ type Read struct {
 	before progress
 	digest uint32
 	floor  int64
-	// These are seconds since 1970, for a parcel of an aged run.
+	// These are seconds since 1970, if parcels have deadlines.
 	began, deadline int64
 }
 
@@ -201,7 +209,7 @@ func (l *Ledger) BeginRead(t Target) Read {
 	if t.parcel {
 		p := l.parcels.get(t.index)
 		r := Read{target: t, before: p.acked, digest: p.digest}
-		if l.aged() {
+		if l.hasDeadlines() {
 			r.began, r.deadline = time.Now().Unix(), l.deadline(t)
 		}
 		return r
@@ -225,6 +233,9 @@ func (r Read) Unbounded() Read { return Read{target: r.target}.Stale() }
 func (l *Ledger) EndRead(r Read, record *api.Record) {
 	var err error
 	if r.target.parcel {
+		if record == nil && l.deadline(r.target) != 0 && l.mayHaveExpired(r.target) {
+			return
+		}
 		_, err = checkParcel(r.target.index, record, r.before, l.parcels.get(r.target.index).issued())
 		err = cmp.Or(err, l.checkDeadline(r, record))
 	} else {

@@ -25,6 +25,8 @@ type parcels struct {
 	bins        []bin
 	// scattered keys are in no order of age, as with many shippers. A store has less to merge if they are.
 	scattered bool
+	// endAtDelivery keeps cash from parcels that are delivered.
+	endAtDelivery bool
 }
 
 type bin struct {
@@ -56,7 +58,7 @@ func (ps *parcels) begin(kind Kind, random *rand.Rand) Write {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 
-	place := b.choose(kind, ps.slotsPerBin, random)
+	place := ps.choose(b, kind, random)
 	p := &b.all[place]
 	p.open, p.openKind = true, kind
 
@@ -69,7 +71,8 @@ func (ps *parcels) begin(kind Kind, random *rand.Rand) Write {
 }
 
 // choose returns the place of a parcel that can take a write of the given kind.
-func (b *bin) choose(kind Kind, slots int, random *rand.Rand) uint32 {
+func (ps *parcels) choose(b *bin, kind Kind, random *rand.Rand) uint32 {
+	slots := ps.slotsPerBin
 	if kind == Cash {
 		// Cash is nearly always paid for a parcel that exists.
 		slots = min(slots, len(b.live)+1)
@@ -82,7 +85,7 @@ func (b *bin) choose(kind Kind, slots int, random *rand.Rand) uint32 {
 			return b.arrive(len(b.live) - 1)
 		}
 		p := b.all[b.live[slot]]
-		if kind == Scan && int(p.issued().scans) == ScansPerParcel || p.acked.payments == maxPayments {
+		if (kind == Scan || ps.endAtDelivery) && p.issued().delivered() || p.acked.payments == maxPayments {
 			break
 		}
 		if !p.open {
