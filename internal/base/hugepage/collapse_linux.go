@@ -29,6 +29,8 @@ const (
 	overloadedRest = 20
 	// The kernel joins some freed pages to their neighbours, and then hands out others first. So more are freed than are needed.
 	sparePages, collapsedAtOnce = 8, 2
+	// Near its limit, Go keeps giving parts of the heap back, which splits their huge pages. To join each again at once would never end.
+	againAfter = time.Minute
 )
 
 // Collapse works until ctx ends. It returns at once where the system gives
@@ -68,6 +70,8 @@ type collapser struct {
 	faults int64
 	// tried is what that scan found. The kernel refuses a place that is not all in one mapping, and would again until it changes.
 	tried map[uintptr]uint64
+	// lately has when places were collapsed, until againAfter has passed.
+	lately map[uintptr]time.Time
 }
 
 func newCollapser() (*collapser, error) {
@@ -79,7 +83,7 @@ func newCollapser() (*collapser, error) {
 	if err != nil {
 		return nil, errors.Join(err, pages.file.Close())
 	}
-	return &collapser{pages: pages, spare: spare}, nil
+	return &collapser{pages: pages, spare: spare, lately: map[uintptr]time.Time{}}, nil
 }
 
 func (c *collapser) close() {
@@ -96,6 +100,8 @@ func (c *collapser) due() ([]uintptr, error) {
 	}
 	c.faults = int64(usage.Minflt)
 	used, err := c.pages.mostlySmall()
+	maps.DeleteFunc(c.lately, func(_ uintptr, at time.Time) bool { return time.Since(at) >= againAfter })
+	maps.DeleteFunc(used, func(place uintptr, _ uint64) bool { return !c.lately[place].IsZero() })
 	places := slices.DeleteFunc(slices.Sorted(maps.Keys(used)), func(place uintptr) bool { return used[place] == c.tried[place] })
 	c.tried = used
 	return places, err
@@ -134,6 +140,7 @@ func (c *collapser) collapse(places []uintptr) bool {
 		// The first is for a place that is still empty, which the kernel would pass over.
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, place, smallSize, unix.MADV_POPULATE_WRITE)
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, place, hugeSize, unix.MADV_COLLAPSE)
+		c.lately[place] = time.Now()
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -61,6 +62,27 @@ func TestOnlyMemoryInUseIsCollapsed(t *testing.T) {
 	require.NoError(t, unix.Madvise(memory[0], unix.MADV_DONTNEED))
 	memory[0][0] = 1
 	require.False(t, c.pages.isHuge(addressOf(memory[0])))
+}
+
+func TestAHugePageThatWasSplitIsLeftAloneForAWhile(t *testing.T) {
+	c, memory := mustCollapser(t), places(t, 1)[0]
+	isDueOnceUsed := func() bool {
+		require.NoError(t, unix.Madvise(memory, unix.MADV_DONTNEED))
+		for at := 0; at < hugeSize; at += smallSize {
+			memory[at] = 1
+		}
+		clear(c.tried)
+		due, err := c.due()
+		require.NoError(t, err)
+		return slices.Contains(due, addressOf(memory))
+	}
+	require.True(t, isDueOnceUsed())
+	if !c.collapse([]uintptr{addressOf(memory)}) {
+		t.Skip("this system has no huge pages to spare")
+	}
+	require.False(t, isDueOnceUsed())
+	c.lately[addressOf(memory)] = time.Now().Add(-againAfter)
+	require.True(t, isDueOnceUsed())
 }
 
 func TestCollapseLosesNoWrite(t *testing.T) {
