@@ -76,5 +76,5 @@ func (s reader) headIn(in *segment, record point, take func(value []byte)) error
 func (s *Store) Lacks(shard uint32, key string) bool {
 	v := s.current()
 	tenancy := v.shards[shard]
-	return !tenancy.lost && s.failure.check() == nil && !v.anyAdmits(point{tenancy.slot, codec.View(key)}, func(*segment) bool { return true })
+	return !tenancy.lost && s.failure.check() == nil && !v.mayHaveBelow(point{tenancy.slot, codec.View(key)}, topLevel, nil)
 }

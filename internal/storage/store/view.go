@@ -90,26 +90,20 @@ func (v *view) all() []*segment {
 
 // mayHave returns the segments whose filters admit a record, newest first.
 func (v *view) mayHave(p point) (segments []*segment) {
-	v.anyAdmits(p, func(s *segment) bool {
-		segments = append(segments, s)
-		return false
-	})
-	return segments
-}
-
-// anyAdmits goes through those segments, until one is enough.
-func (v *view) anyAdmits(p point, enough func(*segment) bool) bool {
 	hash := p.hash()
 	for _, l := range v.levels {
 		if at := l.from(p); at < len(l) {
 			for _, s := range slices.Backward(l[at].segments) {
-				if s.mayHave(p, hash) && enough(s) {
-					return true
+				if s.mayHave(p, hash) {
+					segments = append(segments, s)
 				}
 			}
 		}
 	}
-	return v.old != nil && v.old.mayHave(p, hash) && enough(v.old)
+	if v.old != nil && v.old.mayHave(p, hash) {
+		segments = append(segments, v.old)
+	}
+	return segments
 }
 
 func (v *view) anyLost() bool {
