@@ -23,6 +23,20 @@ const (
 	uncached
 )
 
+// likelyInCache seldom asks the kernel about a table that it has not had of late, since that costs a fifth as much as the read.
+func (p Place) likelyInCache() cacheState {
+	const trustedAfter, askedEvery = 8, 16
+	misses := &p.table.misses
+	if count := misses.Add(1); count > trustedAfter && count%askedEvery != 0 {
+		return uncached
+	}
+	state := p.table.inCache(p.offset, p.size)
+	if state != uncached {
+		misses.Store(0)
+	}
+	return state
+}
+
 // fetched is a pack, or a run of them, on its way from the disk.
 type fetched struct {
 	Place
@@ -64,7 +78,7 @@ func (f *fetcher) fetch() []fetched {
 	f.makeRoom(batch)
 	for i := range batch {
 		p := &batch[i]
-		switch cache := p.table.inCache(p.offset, p.size); {
+		switch cache := p.likelyInCache(); {
 		case cache == cached:
 		case cache == uncached && !f.set.asked.again(p.Place) && f.queue.add(i, p):
 		case len(batch) > 1:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -63,6 +64,8 @@ type Table struct {
 	// loading is held while the filter or the index is read.
 	loading sync.Mutex
 	handle  handle
+	// misses counts the packs that were wanted since one was found in the kernel's cache.
+	misses atomic.Uint32
 
 	filterHolding, indexHolding holding
 }
@@ -147,6 +150,28 @@ func (t *Table) Span(places []Place, first, last []byte, most int) (_ []Place, m
 		}
 	}
 	return places, false, nil
+}
+
+// Samples has a bit for each of 64 bytes that are evenly spaced through a table's packs.
+type Samples uint64
+
+// Share returns about how much of the table the samples stand for.
+func (s Samples) Share() float64 { return float64(bits.OnesCount64(uint64(s))) / 64 }
+
+// SamplesBetween returns those from the pack of one key up to, but without, that of another. It never waits, so it has none until the index is loaded.
+func (t *Table) SamplesBetween(start, end []byte) Samples {
+	x := t.index.Load()
+	if x == nil {
+		return 0
+	}
+	before := func(key []byte) Samples {
+		offset := t.indexAt
+		if bytes.Compare(key, t.Last) <= 0 {
+			offset, _ = x.locate(key)
+		}
+		return 1<<((64*offset+t.indexAt/2)/t.indexAt) - 1
+	}
+	return before(end) &^ before(start)
 }
 
 // Find is Locate for a key that the filter admits, by its hash.
