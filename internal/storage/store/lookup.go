@@ -14,62 +14,75 @@ func (s *Store) readRecord(shard uint32, key string) (reading, error) {
 }
 
 // Head implements state.Reader.
-func (s reader) Head(shard uint32, key string) (value []byte, err error) {
+func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
 	r, err := s.readRecord(shard, key)
 	if err != nil {
 		return nil, err
 	}
 	defer r.finish(&err)
-	// add takes values from new to old, until they are whole.
-	whole := false
-	add := func(older []byte) {
-		if value == nil {
-			value = append([]byte(nil), older...)
-		} else {
-			value = fields.Under(value, older)
-		}
-		whole = !fields.IsPatch(value)
-	}
-	for i := 0; !whole && i < len(r.backlogs); i++ {
+	h := &headSearch{point: point{r.slot, codec.View(key)}}
+	for i := 0; !h.whole && i < len(r.backlogs); i++ {
 		if older := r.backlogs[i].head(key); older != nil {
-			add(older)
+			h.add(older)
 		}
 	}
-	for i := 0; !whole && i < len(r.segments); i++ {
-		if err := s.headIn(r.segments[i], point{r.slot, codec.View(key)}, add); err != nil {
+	for i := 0; !h.whole && i < len(r.segments); i++ {
+		if err := h.lookIn(r.segments[i], s.packs); err != nil {
 			return nil, err
 		}
 	}
-	if !whole && value != nil {
+	if !h.whole && h.value != nil {
 		return nil, damaged("shard %d has a patch for %q, and no head", shard, key)
 	}
-	return value, nil
+	return h.value, nil
 }
 
-// headIn calls take if a segment has a head of the record.
-func (s reader) headIn(in *segment, record point, take func(value []byte)) error {
+// A headSearch takes a record's values from new to old, until they are whole.
+type headSearch struct {
+	point
+	value []byte
+	whole bool
+	place [1]table.Place
+}
+
+func (h *headSearch) add(older []byte) {
+	if h.value == nil {
+		h.value = append([]byte(nil), older...)
+	} else {
+		h.value = fields.Under(h.value, older)
+	}
+	h.whole = !fields.IsPatch(h.value)
+}
+
+func (h *headSearch) lookIn(in *segment, packs table.Reader) error {
 	if in.old != nil {
-		old, err := in.old.Record(uint32(record.slot), record.key)
+		old, err := in.old.Record(uint32(h.slot), h.key)
 		if old != nil {
-			take(old.Head)
+			h.add(old.Head)
 		}
 		return err
 	}
 	var key [64]byte
-	place, ok, err := in.main.Find(record.hash(), headsKey(key[:0], record))
+	place, ok, err := in.main.Find(h.hash(), headsKey(key[:0], h.point))
 	if !ok {
 		return err
 	}
-	return s.packs.Read([]table.Place{place}, func(_ int, last, pack []byte) error {
-		var h head
-		for r := codec.NewReader(pack); keySlot(last) == record.slot && r.More(); {
-			if h.read(&r); bytes.Equal(h.key, record.key) {
-				take(h.value)
-				break
-			}
-		}
+	h.place[0] = place
+	return packs.Read(h.place[:], h.lookInPack)
+}
+
+func (h *headSearch) lookInPack(_ int, last, pack []byte) error {
+	if keySlot(last) != h.slot {
 		return nil
-	})
+	}
+	var next head
+	for r := codec.NewReader(pack); r.More(); {
+		if next.read(&r); bytes.Equal(next.key, h.key) {
+			h.add(next.value)
+			break
+		}
+	}
+	return nil
 }
 
 // Lacks implements state.Store.

@@ -2,7 +2,7 @@ package store
 
 // sizes are in bytes, but for the counts. None is part of the disk format, and tests shrink them.
 type sizes struct {
-	// pack is when a pack of heads ends, and widePack one of completion records. One of events ends between the two.
+	// widePack is when a pack of completion records ends. One of events ends between pack and that.
 	pack, widePack int
 	// segment is the weight that a merge aims to give each cell below it.
 	segment int
@@ -47,6 +47,9 @@ func sizesFor(stageMemory int64) *sizes {
 	fitted.segment = min(int(stageMemory/2), 2*defaultSizes.segment)
 	return &fitted
 }
+
+// headsPack is when a pack of heads ends. A cold write checks, expands and searches one, and most of this size lie in one page.
+func (s *sizes) headsPack() int { return (s.pack + 1) / 2 }
 
 // bottomSegment is the weight of the segments that a cell on the bottom level is split into.
 func (s *sizes) bottomSegment() int { return max(s.fullCell()/3, s.segment) }

@@ -51,7 +51,7 @@ func (w *rowWriter) addHead(h *head, cuts cuts) {
 		w.endEventsPack()
 	}
 	p := &w.heads
-	if h.slot != w.slot || len(p.pack) >= w.store.sizes.pack {
+	if h.slot != w.slot || len(p.pack) >= w.store.sizes.headsPack() {
 		w.endHeadsPack()
 		p.first = headsKey(p.first[:0], h.point)
 	}
