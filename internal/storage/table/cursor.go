@@ -162,6 +162,10 @@ func (t *Table) Check(offset int64, size int) (next int64, err error) {
 		if _, err = t.readIndex(); err == nil && t.filterSize() > 0 {
 			_, err = t.readFilter()
 		}
+		if err == nil {
+			// Both are in the kernel's cache now. Otherwise a follower would load them only once it had become an owner.
+			err = t.Load()
+		}
 		return t.Size, err
 	}
 	c := t.Cursor(nil, nil)
