@@ -1,6 +1,6 @@
 # long-history-keeps-its-room
 
-**State.** Fixed in part. No release has it.
+**State.** Fixed, but for a remnant. No release has it.
 
 **Found by** [an independent test of the store](../runs/store.md), after 1.1.0.
 
@@ -11,8 +11,13 @@ Their merges were then put off for lack of room, and half of the shards stayed c
 
 **Cause.** The tidier counts erased records, and does not know what they weigh. Trims it does not count at all. So those bytes wait for their cell to fill, or for the purge, which is held to 256 KB/s of the whole store: 68 minutes for each GiB.
 
-**Fix.** On a disk that is over 90% full, the purge may take 8 MB/s. We have not measured what that costs the writes.
+**Fix.** A checkpoint asks the older tables' indexes, which are in memory, which packs each of its cuts hides. Each table has 64 samples, which are marked, so trims that cover each other count once.
+Once a quarter of the store is hidden, the purge begins at once. That copies at most three bytes for each that it frees, and each level. An erasure costs one more pass over the filters.
+We first thought of a count of bytes in each cut, but a feed that is trimmed at every checkpoint would count its oldest events each time.
 
-**What is left.** With more room the wait is as long as before. To end it, a cut would have to say about how many bytes it frees. A large flood on a small disk can still outrun the merges, which need up to a cell's size in free room.
+On a disk that is over 90% full, the purge may also take 8 MB/s. We have not measured what that costs the writes.
 
-**Tests.** `TestADiskThatIsFillingGetsItsRoomBackSoon` in `storage/store`. `test/known/long-history-keeps-its-room` is expected to fail.
+**What is left.** Only whole packs count, so a cut of under 32 KB may count for nothing. The marks are not stored: a restart forgets them, and so does a merge that the cut has no part in. Those bytes wait as before.
+A large flood on a small disk can still outrun the merges, which need up to a cell's size in free room.
+
+**Tests.** `TestALongHistoryGivesItsRoomBackSoon` and `TestADiskThatIsFillingGetsItsRoomBackSoon` in `storage/store`.

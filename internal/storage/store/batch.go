@@ -14,7 +14,8 @@ type batch struct {
 	rows    *rowWriter
 	records *recordWriter
 	// view has all that the batch's slots held before.
-	view *view
+	view  *view
+	hides hiding
 
 	// pause, if set, is called every so often with about how many bytes of writes are done.
 	pause            func(done int)
@@ -44,6 +45,7 @@ func (s *Store) newBatch() *batch {
 		rows:    s.newRowWriter(topLevel),
 		records: s.newRecordWriter(),
 		view:    s.current(),
+		hides:   hiding{},
 		decoded: s.sizes.decoded,
 		byKey:   sorter{bytewise: true},
 	}
@@ -168,6 +170,8 @@ func (b *batch) addRow(h *head, erased bool) {
 		}
 		if !b.view.mayHaveBelow(h.point, topLevel, nil) {
 			cuts = nil
+		} else {
+			b.hides.add(b.view, h.point, cuts)
 		}
 	} else if entry.IsPrivate(h.key) && b.view.mayHaveBelow(h.point, topLevel, nil) {
 		cuts = overwriting
@@ -230,6 +234,9 @@ func (b *batch) end() ([]*segment, error) {
 	if err != nil {
 		b.records.store.abandon(rows)
 		return nil, err
+	}
+	for _, added := range rows {
+		added.hides = b.hides
 	}
 	return append(rows, records...), nil
 }

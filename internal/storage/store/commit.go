@@ -42,6 +42,7 @@ func (s *Store) commit(e *edit) error {
 		}
 	}
 	for _, added := range e.added {
+		added.hides.commit()
 		if added.cuts > 0 && added.taintedAt == 0 {
 			added.taintedAt = s.now()
 		}

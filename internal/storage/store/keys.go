@@ -90,13 +90,18 @@ func headsKey(buf []byte, p point) []byte { return append(slotKey(buf, p.slot), 
 func keyPoint(key []byte) point { return point{keySlot(key), key[slotSize:]} }
 
 func eventsKey(buf []byte, p point, field []byte, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendName(eventsPrefix(buf, p), field), position)
+}
+
+// eventsPrefix is what the keys of all of a record's events begin with, and no others.
+func eventsPrefix(buf []byte, p point) []byte {
 	buf = slotKey(buf, p.slot)
 	for _, b := range p.key {
 		if buf = append(buf, b); b == 0 {
 			buf = append(buf, 0xff)
 		}
 	}
-	return binary.BigEndian.AppendUint64(appendName(append(buf, 0, 0), field), position)
+	return append(buf, 0, 0)
 }
 
 func recordsKey[T name](buf []byte, slot slot, client T, seq uint64) []byte {

@@ -10,7 +10,7 @@ import (
 // the earliest such time on, for as long as cuts remain. When that is overdue, the purge takes them to the bottom.
 
 // cheapPurge is how many bytes a second a store may rewrite to purge sooner than it must.
-// On a disk that is filling it is tightPurge, since no census tells how much a cut would free.
+// On a disk that is filling it is tightPurge, since hidden.go does not see all that cuts would free.
 const cheapPurge, tightPurge = 256 << 10, 8 << 20
 
 // now is in milliseconds, or in epochs for a simulation. It is never 0. The caller holds s.writing.
@@ -38,6 +38,8 @@ type deadline struct {
 	grace uint64
 	// allowed is when its bytes must be gone, or 0 if there is no limit.
 	allowed uint64
+	// hurried is the last that gets no grace.
+	hurried uint64
 }
 
 // deadline leaves half of the time allowed for the work, which may be to rewrite the whole store.
@@ -52,7 +54,9 @@ func (s *Store) deadline(all []*segment, allowed int64, rate uint64) deadline {
 }
 
 // overdue is true of a taint from the future too. The clock was then set back, and its age is not known.
-func (d deadline) overdue(taintedAt uint64) bool { return taintedAt != 0 && d.now-taintedAt >= d.grace }
+func (d deadline) overdue(taintedAt uint64) bool {
+	return taintedAt != 0 && (d.now-taintedAt >= d.grace || taintedAt <= d.hurried)
+}
 
 // urgency rises from the half of the time allowed to three quarters.
 func (d deadline) urgency(taintedAt uint64) int {
@@ -97,6 +101,10 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 		rate = tightPurge
 	}
 	rows, records := s.deadline(all, s.purgeRows.Load(), rate), s.deadline(all, s.purgeRecords.Load(), rate)
+	if v.takeHidden(all) {
+		s.hurriedAt = rows.now
+	}
+	rows.hurried = s.hurriedAt
 	var due []*segment
 	var late uint64
 	for _, in := range all {

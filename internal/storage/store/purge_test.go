@@ -101,7 +101,6 @@ func TestTheScrubGoesOnFromWhereItWas(t *testing.T) {
 	require.GreaterOrEqual(t, slices.Index(read, first), len(read)-3)
 }
 
-// Erasures are counted, not weighed, so nothing else would hurry for one long history.
 func TestADiskThatIsFillingGetsItsRoomBackSoon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, soon = 100 << 30, 5 * time.Second

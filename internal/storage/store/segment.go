@@ -33,6 +33,9 @@ type segment struct {
 
 	// taintedAt is since when the segment has had cuts, or bytes that must leave the disk. It is 0 if it has neither.
 	taintedAt uint64
+	// hidden are the samples of its events that are known to be under cuts. Until its commit, hides has what its own cuts add to others'.
+	hidden table.Samples
+	hides  hiding
 	// vacated is the share of the segment in slots that have gone.
 	vacated float64
 	// busy is set while a chore replaces the segment, and vacatedMeanwhile if a slot in it goes then.

@@ -66,6 +66,8 @@ type Store struct {
 	manifest manifest
 	mark     *mark
 	running  []*chore
+	// hurriedAt is when cuts were last found to hide much. All taints until then are overdue.
+	hurriedAt uint64
 	// salvaged are the suspects that Open has dealt with, and that are still on the disk.
 	salvaged []string
 

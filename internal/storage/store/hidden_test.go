@@ -1,0 +1,53 @@
+package store
+
+import (
+	"crypto/rand"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+func TestALongHistoryGivesItsRoomBackSoon(t *testing.T) {
+	const events, eventSize = 200, 60_000
+	key, field := []byte("parcel"), []byte("history")
+	drop := func(before uint64) entry.Write {
+		return entry.Write{Key: key, Head: []byte("head"), Events: []entry.Event{entry.Drop(field, before)}}
+	}
+	for name, c := range map[string]struct {
+		writes []entry.Write
+		left   int
+	}{
+		"erased":  {[]entry.Write{{Key: key}}, 0},
+		"deleted": {[]entry.Write{drop(entry.All)}, 0},
+		"trimmed": {[]entry.Write{drop(21), drop(41), drop(61)}, events - 60},
+		// Each of these trims covers those before, and all together are not worth a rewrite.
+		"hardly trimmed": {[]entry.Write{drop(21), drop(22), drop(23), drop(24)}, events},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := testConfig(newMemDisk())
+				config.sizes = nil
+				s, _ := mustOpen(t, config)
+				defer s.Close()
+				apply := func(w entry.Write) { s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w)) }
+				for position := range uint64(events) {
+					text := make([]byte, eventSize)
+					rand.Read(text)
+					apply(entry.Write{Key: key, Head: []byte("head"), Events: []entry.Event{{Field: field, Position: position + 1, Text: text}}})
+				}
+				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+				for _, w := range c.writes {
+					apply(w)
+					require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+					time.Sleep(2 * surveyPeriod)
+				}
+				require.InDelta(t, c.left*eventSize, fileSize(s.current().all()...), eventSize)
+			})
+		})
+	}
+}
