@@ -65,10 +65,12 @@ func sampleDisk(cluster *devcluster.Cluster) (usage.DiskSample, error) {
 // sequel stops all nodes and starts them again or, for a refill, starts the last one on an empty disk.
 func sequel(name string, cluster *devcluster.Cluster) load.Sequel {
 	nodes := cluster.Nodes()
-	prepare := (*devcluster.Node).Stop
+	prepare, wait := (*devcluster.Node).Stop, (*devcluster.Node).WaitServing
 	if name == "refill" {
-		nodes = nodes[len(nodes)-1:]
-		prepare = func(n *devcluster.Node) error { return errors.Join(n.Stop(), n.Wipe()) }
+		nodes, wait = nodes[len(nodes)-1:], (*devcluster.Node).WaitReady
+		prepare = func(n *devcluster.Node) error {
+			return errors.Join(cluster.WaitReady(context.Background()), n.Stop(), n.Wipe())
+		}
 	}
 	all := func(do func(*devcluster.Node) error) error {
 		var group errgroup.Group
@@ -81,7 +83,7 @@ func sequel(name string, cluster *devcluster.Cluster) load.Sequel {
 		if err := all((*devcluster.Node).Restart); err != nil {
 			return err
 		}
-		return cluster.WaitReady(ctx)
+		return all(func(n *devcluster.Node) error { return wait(n, ctx) })
 	}}
 }
 

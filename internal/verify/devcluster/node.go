@@ -154,9 +154,14 @@ func (n *Node) replaceProcess() error {
 }
 
 // WaitReady waits until the node's /readyz gives 200. It fails early if the node dies.
-func (n *Node) WaitReady(ctx context.Context) error {
+func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/readyz") }
+
+// WaitServing is WaitReady as a load balancer sees it, which does not wait for the search for damage.
+func (n *Node) WaitServing(ctx context.Context) error { return n.waitFor(ctx, "/readyz?traffic") }
+
+func (n *Node) waitFor(ctx context.Context, path string) error {
 	return n.await(ctx, "is not ready", func(ctx context.Context) error {
-		return n.ask(ctx, http.MethodGet, "/readyz", "", 2*time.Second)
+		return n.ask(ctx, http.MethodGet, path, "", 2*time.Second)
 	}, n)
 }
 
