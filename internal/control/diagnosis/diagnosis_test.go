@@ -57,6 +57,10 @@ func TestBlame(t *testing.T) {
 		"some cold keys": {n1: observe.Waits{Read: observe.Wait{observe.P99: 60 * ms}}, want: []string{"cold read[n1]"}},
 		"stalls one way": {n2: observe.Waits{Trips: trips{1: {ms, ms, 200 * ms}}}, want: []string{"link[n1 n2]"}},
 		"a silent peer":  {n1: observe.Waits{Trips: trips{3: long}}},
+		"a disk and its queue": {
+			n1:   observe.Waits{Sync: long, Queue: observe.Wait{observe.P99: 2 * time.Second}},
+			want: []string{"sync[n1]", "queue[n1]"},
+		},
 		"a starved node sees everything late": {
 			n1:   observe.Waits{Rounds: always(100 * ms), Queue: long, Read: long, Sync: long, Trips: trips{2: long}},
 			n2:   observe.Waits{Trips: trips{1: long}},

@@ -26,12 +26,7 @@ func (d Disk) Used() float64 { return 1 - float64(d.Free)/float64(d.Size) }
 
 func sortDisks(disks []Disk) {
 	slices.SortStableFunc(disks, func(a, b Disk) int {
-		if a.Urgent && !b.Urgent {
-			return -1
-		} else if b.Urgent && !a.Urgent {
-			return 1
-		}
-		return cmp.Or(cmp.Compare(cmp.Or(a.FullIn, math.Inf(1)), cmp.Or(b.FullIn, math.Inf(1))), cmp.Compare(b.Used(), a.Used()))
+		return cmp.Or(trueFirst(a.Urgent, b.Urgent), cmp.Compare(cmp.Or(a.FullIn, math.Inf(1)), cmp.Or(b.FullIn, math.Inf(1))), cmp.Compare(b.Used(), a.Used()))
 	})
 }
 

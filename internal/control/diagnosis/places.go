@@ -38,8 +38,8 @@ type Place struct {
 	// Slow means that they are long, and not just because the nodes were too busy to notice their ends.
 	Slow bool `json:"slow"`
 
-	// badness is 1 at slowAt.
-	badness float64
+	// mean is roughly what it adds to the mean wait.
+	mean time.Duration
 }
 
 // newPlace takes the rounds of the nodes that measured the wait. It may have begun and ended in one of each.
@@ -49,10 +49,25 @@ func newPlace(kind Kind, nodes []string, wait observe.Wait, rounds ...observe.Wa
 		for _, round := range rounds {
 			own -= 2 * round[i]
 		}
-		p.badness = max(p.badness, float64(own)/float64(slowAt[i]))
+		wait[i], p.Slow = max(own, 0), p.Slow || own >= slowAt[i]
 	}
-	p.Slow = p.badness >= 1
+	p.mean = wait[observe.Median]/2 + wait[observe.P90]/10 + wait[observe.P99]/100
 	return p
+}
+
+// worseFirst goes by the mean, so a disk that holds up every write comes before the queue that it sometimes causes.
+func worseFirst(a, b Place) int {
+	return cmp.Or(trueFirst(a.Slow, b.Slow), cmp.Compare(b.mean, a.mean), cmp.Compare(b.P99, a.P99))
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
 }
 
 func placesOf(m *cluster.Map, all map[cluster.NodeID]Findings) (places []Place) {
@@ -83,7 +98,7 @@ func longer(a, b observe.Wait) observe.Wait {
 }
 
 func worstPlaces(all []Place) (worst []Place, moreSlow int) {
-	slices.SortStableFunc(all, func(a, b Place) int { return cmp.Or(cmp.Compare(b.badness, a.badness), cmp.Compare(b.P99, a.P99)) })
+	slices.SortStableFunc(all, worseFirst)
 	worst, shown := []Place{}, map[Kind]bool{}
 	for _, p := range all {
 		if !shown[p.Kind] || p.Slow && len(worst) < mostSlow {
@@ -97,8 +112,8 @@ func worstPlaces(all []Place) (worst []Place, moreSlow int) {
 
 func withSlowestLinks(waits observe.Waits) observe.Waits {
 	all := waits.Trips
-	badness := func(peer cluster.NodeID) float64 { return newPlace(Link, nil, all[peer]).badness }
-	peers := slices.SortedFunc(maps.Keys(all), func(a, b cluster.NodeID) int { return cmp.Compare(badness(b), badness(a)) })
+	link := func(peer cluster.NodeID) Place { return newPlace(Link, nil, all[peer]) }
+	peers := slices.SortedFunc(maps.Keys(all), func(a, b cluster.NodeID) int { return worseFirst(link(a), link(b)) })
 	waits.Trips = map[cluster.NodeID]observe.Wait{}
 	for _, peer := range peers[:min(len(peers), mostSlow)] {
 		waits.Trips[peer] = all[peer]

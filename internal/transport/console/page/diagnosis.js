@@ -23,7 +23,7 @@ const percent = (share) => (share < 0.01 ? "<1%" : `${Math.round(100 * share)}%`
 const shareCell = (share) => plainCell(html("span", { class: "gauge", "--share": Math.min(share, 1) }), percent(share));
 
 function drawSources({ keys, clients, rate }) {
-  const load = (source) => [plainCell(brief(source.rate)), shareCell(source.rate / rate)];
+  const load = (source) => [plainCell(whole(source.rate)), shareCell(source.rate / rate)];
   const clientOf = ({ clients: [first] = [], rate: all }) =>
     first ? nameCell(first.name, html("small", {}, ` ${percent(first.rate / all)}`)) : plainCell("–");
   drawRows("busy-keys", ["Key", "Its busiest client", "A second", "Of all"],
@@ -38,7 +38,7 @@ function drawPlaces({ places, more_slow: more = 0 }) {
   const slow = places.filter((place) => place.slow).length + more;
   $("cause").textContent = slow > 0 ? `slow: ${placeName(places[0])}${slow > 1 ? `, and ${slow - 1} more` : ""}` : "nowhere for long";
   $("cause").className = `end ${slow > 0 ? "warn" : "good"}`;
-  drawRows("places", ["Slowest of each kind", "Median", "p99", ""], places.map((place) =>
+  drawRows("places", ["Slowest places", "Median", "p99", ""], places.map((place) =>
     html("tr", { class: place.slow ? "warn" : "" }, nameCell(placeName(place)),
       plainCell(duration(place.median_seconds)), plainCell(duration(place.p99_seconds)), plainCell(place.slow ? "slow" : ""))), "No node has answered.");
 }
