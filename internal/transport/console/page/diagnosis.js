@@ -1,4 +1,6 @@
 // What makes the load, where writes wait, and how full the disks are.
+/* global $, counted, duration, get, html, visible, whole */
+/* exported refreshDiagnosis */
 
 const shownSources = 5;
 

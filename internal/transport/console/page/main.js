@@ -1,4 +1,5 @@
 // Polling, and the operator's gestures.
+/* global refreshDiagnosis */
 
 // latest is the last overview that arrived.
 let latest;
