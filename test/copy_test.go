@@ -33,13 +33,13 @@ func rehearseAndStop(t *testing.T, rehearsal func(cluster)) (c cluster, putIn fu
 	c.collect(c.Node("n1"), parcel)
 	c.destroy()
 	for _, node := range c.Nodes() {
-		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".real"), os.CopyFS(node.Dir, os.DirFS(node.Dir+".real")), os.RemoveAll(memory(node))))
+		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".real"), os.CopyFS(node.Dir, os.DirFS(node.Dir+".real")), os.RemoveAll(memory(node))))
 	}
 	c.restart(c.Nodes()...)
 	rehearsal(c)
 	c.destroy()
 	for _, node := range c.Nodes() {
-		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".copy"), os.Rename(node.Dir+".real", node.Dir), os.RemoveAll(memory(node))))
+		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".copy"), os.Rename(node.Dir+".real", node.Dir), os.RemoveAll(memory(node))))
 	}
 	return c, func(node *devcluster.Node) {
 		node.Kill()
@@ -164,7 +164,7 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 	c.collect(sound[0], parcel)
 	c.destroy()
 	for _, node := range sound {
-		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".real"), os.Rename(memory(node), memory(node)+".real")))
+		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".real"), os.Rename(memory(node), memory(node)+".real")))
 	}
 	c.loseDisks(sound)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()

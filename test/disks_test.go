@@ -42,7 +42,7 @@ func TestOldCopyOfADiskIsNoticed(t *testing.T) {
 	victim, backup := c.Nodes()[1], t.TempDir()
 	c.collect(victim, parcel)
 	victim.Kill()
-	require.NoError(t, os.CopyFS(backup, os.DirFS(victim.Dir)))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(victim.Disk())))
 	c.restart(victim)
 
 	requireRepair(c, victim, func() {

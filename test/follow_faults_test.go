@@ -106,7 +106,7 @@ func (c cluster) copyDisks() (putBack func()) {
 		require.NoError(c.t, node.Stop())
 	}
 	for _, node := range c.Nodes() {
-		require.NoError(c.t, os.CopyFS(filepath.Join(copies, node.Name), os.DirFS(node.Dir)))
+		require.NoError(c.t, os.CopyFS(filepath.Join(copies, node.Name), os.DirFS(node.Disk())))
 	}
 	c.restart(c.Nodes()...)
 	return func() {
@@ -279,7 +279,7 @@ func TestFollowingThroughFaultsRestoresWhatClientsWereTold(t *testing.T) {
 
 	yesterday := t.TempDir()
 	n2.Kill()
-	require.NoError(t, os.CopyFS(yesterday, os.DirFS(n2.Dir)))
+	require.NoError(t, os.CopyFS(yesterday, os.DirFS(n2.Disk())))
 	old.restart(n2)
 	begin(t, nil, "shard", "move", "0", "--to", "n2,n3,n4", old.addr()).succeeds()
 	begin(t, nil, "shard", "move", "1", "--to", "n1,n3,n4", old.addr()).succeeds()

@@ -192,7 +192,7 @@ func TestFollowingDoesNotSpliceTwoHistories(t *testing.T) {
 	node, archive, yesterday := old.Node("n1"), t.TempDir(), t.TempDir()
 	old.fill(5)
 	require.NoError(t, node.Stop())
-	require.NoError(t, os.CopyFS(yesterday, os.DirFS(node.Dir)))
+	require.NoError(t, os.CopyFS(yesterday, os.DirFS(node.Disk())))
 	old.restart(node)
 	follow := func() {
 		following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=200ms", old.addr())

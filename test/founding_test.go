@@ -97,7 +97,7 @@ func TestColdCopy(t *testing.T) {
 	}
 	config := devcluster.Config{Dir: t.TempDir(), Binary: binary, Shards: 8}
 	for _, node := range c.Nodes() {
-		require.NoError(t, os.CopyFS(filepath.Join(config.Dir, node.Name), os.DirFS(node.Dir)))
+		require.NoError(t, os.CopyFS(filepath.Join(config.Dir, node.Name), os.DirFS(node.Disk())))
 	}
 	c.restart(c.Nodes()...)
 	c.collect(c.Node("n1"), parcel)

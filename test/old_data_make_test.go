@@ -94,7 +94,7 @@ func makeSample(t *testing.T, dir, ending string) {
 	require.NoError(t, c.stopAll())
 	for _, n := range c.Nodes() {
 		if ending != backedUp {
-			require.NoError(t, os.Rename(n.Dir, filepath.Join(dir, n.Name)))
+			require.NoError(t, os.Rename(n.Disk(), filepath.Join(dir, n.Name)))
 		}
 	}
 	encoded, err := json.Marshal(made)

@@ -193,7 +193,7 @@ func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
 	lagging.Kill()
 	victim.Kill()
 	snapshot, identity := t.TempDir(), filepath.Join("data", "identity")
-	require.NoError(t, os.CopyFS(snapshot, os.DirFS(victim.Dir)))
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(victim.Disk())))
 	require.NoError(t, os.Remove(filepath.Join(snapshot, identity)))
 	require.NoError(t, os.Link(filepath.Join(victim.Dir, identity), filepath.Join(snapshot, identity)))
 	c.restart(victim)
@@ -203,7 +203,7 @@ func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
 	require.NoError(t, victim.Wipe())
 	require.NoError(t, os.Rename(snapshot, victim.Dir))
 	moved := t.TempDir()
-	require.NoError(t, os.CopyFS(moved, os.DirFS(witness.Dir)))
+	require.NoError(t, os.CopyFS(moved, os.DirFS(witness.Disk())))
 	require.NoError(t, witness.Wipe())
 	require.NoError(t, os.Rename(moved, witness.Dir))
 

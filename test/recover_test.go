@@ -58,7 +58,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	recover().fails("no answer from n2, n3.")
 
 	oldDisk := filepath.Join(t.TempDir(), "n2")
-	require.NoError(t, os.Rename(n2.Dir, oldDisk))
+	require.NoError(t, os.Rename(n2.Disk(), oldDisk))
 	require.NoError(t, n3.Wipe())
 	require.NoError(t, n2.Restart())
 	require.NoError(t, n3.Restart())
@@ -208,7 +208,7 @@ func TestDisksThatARecoveryGaveUpDoNotServeAgain(t *testing.T) {
 	c.collect(survivor, "parcel")
 	others[1].Kill()
 	for _, node := range others {
-		require.NoError(t, os.Rename(node.Dir, node.Dir+".old"))
+		require.NoError(t, os.Rename(node.Disk(), node.Dir+".old"))
 	}
 	c.loseDisks(others)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
@@ -246,7 +246,7 @@ func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
 	c.collect(survivor, "parcel")
 	others[1].Kill()
 	for _, node := range others {
-		require.NoError(t, errors.Join(os.Rename(node.Dir, node.Dir+".old"), os.Rename(memory(node), memory(node)+".old")))
+		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".old"), os.Rename(memory(node), memory(node)+".old")))
 	}
 	c.loseDisks(others)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
@@ -278,13 +278,13 @@ func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
 	others[0].Kill()
 	c.collect(survivor, "parcel")
 	survivor.Kill()
-	require.NoError(t, os.CopyFS(survivor.Dir+".copy", os.DirFS(survivor.Dir)))
+	require.NoError(t, os.CopyFS(survivor.Dir+".copy", os.DirFS(survivor.Disk())))
 	c.restart(survivor, others[0])
 	c.collect(survivor, "lost")
 	c.destroy()
 	require.NoError(t, errors.Join(survivor.Wipe(), os.Rename(survivor.Dir+".copy", survivor.Dir), os.RemoveAll(memory(survivor))))
 	for _, node := range others {
-		require.NoError(t, os.Rename(node.Dir, node.Dir+".old"))
+		require.NoError(t, os.Rename(node.Disk(), node.Dir+".old"))
 	}
 	c.loseDisks(others)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
@@ -312,7 +312,7 @@ func TestOldDiskRejoinsAfterARecovery(t *testing.T) {
 	healthy := func() bool { return strings.Contains(c.verb(old, "status"), "healthy") }
 	require.Eventually(t, healthy, patience, 100*time.Millisecond)
 	old.Kill()
-	require.NoError(t, os.CopyFS(old.Dir+".copy", os.DirFS(old.Dir)))
+	require.NoError(t, os.CopyFS(old.Dir+".copy", os.DirFS(old.Disk())))
 	c.restart(old)
 	for _, node := range others {
 		require.Eventually(t, healthy, patience, 100*time.Millisecond)

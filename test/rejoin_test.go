@@ -1,7 +1,6 @@
 package test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -21,7 +20,7 @@ func TestRemovedNameJoinsAnewThoughItFirstTookItsOldNumber(t *testing.T) {
 	n4.Kill()
 	begin(t, nil, "node", "remove", "n5", c.addr()).succeeds()
 	n5.Kill()
-	require.NoError(t, os.RemoveAll(n5.Dir))
+	require.NoError(t, n5.Wipe())
 	for _, n := range knowing {
 		n.Kill()
 	}

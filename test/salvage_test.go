@@ -122,7 +122,7 @@ func TestNeedlessSalvageLosesNothing(t *testing.T) {
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	old := filepath.Join(t.TempDir(), "old")
 	n1.Kill()
-	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(n1.Dir, "data"))))
+	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(n1.Disk(), "data"))))
 	c.restart(n1)
 	n3.Kill()
 	w, original := c.collect(n1, parcel)
@@ -169,7 +169,7 @@ func TestSalvageOfOldCopiesOnMostNodesWaitsForAnOperator(t *testing.T) {
 	old := t.TempDir()
 	for _, node := range c.Nodes() {
 		node.Kill()
-		require.NoError(t, os.CopyFS(filepath.Join(old, node.Name), os.DirFS(filepath.Join(node.Dir, "data"))))
+		require.NoError(t, os.CopyFS(filepath.Join(old, node.Name), os.DirFS(filepath.Join(node.Disk(), "data"))))
 	}
 	c.restart(c.Nodes()...)
 	c.collect(c.Node("n1"), parcel)
@@ -213,7 +213,7 @@ func TestSalvageRemembersThatOnlyAPeerKnewTheLogToBeShort(t *testing.T) {
 	c, reboot := startRebootable(t)
 	n1, data, old := c.Node("n1"), filepath.Join(c.Node("n1").Dir, "data"), filepath.Join(t.TempDir(), "old")
 	n1.Kill()
-	require.NoError(t, os.CopyFS(old, os.DirFS(data)))
+	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(n1.Disk(), "data"))))
 	c.restart(n1)
 	c.collect(n1, parcel)
 	reboot(n1)

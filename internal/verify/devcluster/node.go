@@ -72,15 +72,20 @@ func (n *Node) Kill() {
 	}
 }
 
-// Wipe removes the directory of a node that has ended. The process of its catalog member outlives
-// a kill by a moment, and may make a file meanwhile. So a failure is tried again.
-func (n *Node) Wipe() error {
-	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		if err := os.RemoveAll(n.Dir); err == nil || time.Now().After(deadline) {
-			return err
+// Disk returns the directory of a node that has ended, once nothing changes it any more:
+// the process of its catalog member outlives a kill by a moment.
+func (n *Node) Disk() string {
+	if p := n.latest(); p != nil && p.hasExited() {
+		select {
+		case <-p.allExited:
+		case <-time.After(stopTimeout):
 		}
 	}
+	return n.Dir
 }
+
+// Wipe removes the directory of a node that has ended.
+func (n *Node) Wipe() error { return os.RemoveAll(n.Disk()) }
 
 // Stop asks the node to stop, and returns once it has. It reports an unclean stop.
 func (n *Node) Stop() error {

@@ -13,6 +13,8 @@ import (
 type process struct {
 	cmd    *exec.Cmd
 	exited chan struct{} // closed once cmd.ProcessState is set
+	// allExited is closed once the processes that it started have ended too.
+	allExited chan struct{}
 
 	dismissed atomic.Bool // it was told to end
 	paused    atomic.Bool
@@ -35,7 +37,20 @@ func startProcess(argv, env []string, logPath string, died func(error)) (*proces
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	dieWithParent(cmd.SysProcAttr)
 
-	p := &process{cmd: cmd, exited: make(chan struct{})}
+	// Its children inherit this pipe, so that ends with the last of them.
+	lifeline, held, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer held.Close()
+	cmd.ExtraFiles = []*os.File{held}
+
+	p := &process{cmd: cmd, exited: make(chan struct{}), allExited: make(chan struct{})}
+	go func() {
+		defer close(p.allExited)
+		defer lifeline.Close()
+		_, _ = lifeline.Read(make([]byte, 1))
+	}()
 	started := make(chan error)
 	go func() {
 		// To the kernel the parent is the thread that forked, so that thread must last.

@@ -118,7 +118,7 @@ func (s *strike) damage(verb string, harm func(file *os.File, offset int64, old 
 	n := s.victim()
 	s.begin(n)
 	n.Kill()
-	folders, err := filesByFolder(n.Dir)
+	folders, err := filesByFolder(n.Disk())
 	if err != nil {
 		return err
 	}
