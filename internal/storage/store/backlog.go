@@ -30,7 +30,12 @@ func (b *buffer) empty() {
 	case len(b.entries) < cap(b.entries)/4:
 		*b = buffer{}
 	default:
-		*b = buffer{entries: b.entries[:0]}
+		// A shard with cold records needs this index on every tape.
+		keys := b.indexes[byKey].last
+		if *b = (buffer{entries: b.entries[:0]}); len(keys) > 0 {
+			clear(keys)
+			b.indexes[byKey].last = keys
+		}
 	}
 }
 

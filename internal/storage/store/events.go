@@ -19,6 +19,8 @@ type page struct {
 	next, last uint64
 	events     []*api.Event
 	size       int
+	// backlogs are those that may have the record.
+	backlogs []backlog
 	// resumes is where the segments go on, if they lack the next event.
 	resumes uint64
 }
@@ -39,7 +41,12 @@ func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ [
 	}
 	defer r.finish(&err)
 	p := &page{key: key, field: field, next: first, last: last}
-	r.fillFromBuffers(p)
+	for _, b := range r.backlogs {
+		if b.mayHave(key) {
+			p.backlogs = append(p.backlogs, b)
+		}
+	}
+	p.fillFromBuffers()
 	// Only a gap needs what lies beyond the page.
 	for _, end := range [...]uint64{min(last, math.MaxUint64-1) + 1, math.MaxUint64} {
 		if p.resumes = math.MaxUint64; p.full() {
@@ -55,11 +62,11 @@ func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ [
 	return p.events, nil
 }
 
-func (r *reading) fillFromBuffers(p *page) {
+func (p *page) fillFromBuffers() {
 	for !p.full() {
 		var event *api.Event
-		for i := 0; event == nil && i < len(r.backlogs); i++ {
-			event = r.backlogs[i].event(p.key, p.field, p.next)
+		for i := 0; event == nil && i < len(p.backlogs); i++ {
+			event = p.backlogs[i].event(p.key, p.field, p.next)
 		}
 		if event == nil {
 			return
@@ -92,10 +99,10 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) erro
 			return err
 		}
 	}
-	return h.eachStretch(func(s *stretch) error { return r.fillFromStretch(p, s) })
+	return h.eachStretch(p.fillFromStretch)
 }
 
-func (r *reading) fillFromStretch(p *page, s *stretch) error {
+func (p *page) fillFromStretch(s *stretch) error {
 	if string(s.field) != p.field || s.last() < p.next {
 		return nil
 	}
@@ -103,11 +110,16 @@ func (r *reading) fillFromStretch(p *page, s *stretch) error {
 		p.resumes = s.first
 		return errEnough
 	}
-	events := codec.NewReader(s.events)
-	for e := (event{position: s.first}); events.More(); e.position++ {
+	// The events share one copy of their bytes.
+	wanted := s.part(p.next, p.last)
+	events, room := codec.NewReader(bytes.Clone(wanted.events)), make([]api.Event, wanted.count)
+	p.events = slices.Grow(p.events, len(room))
+	for e := (event{position: wanted.first}); events.More(); e.position++ {
 		if e.read(&events); e.position == p.next {
-			p.add(&api.Event{Position: e.position, Event: string(e.text), Client: string(e.client), Seq: e.seq})
-			if r.fillFromBuffers(p); p.full() {
+			next := &room[e.position-wanted.first]
+			next.Position, next.Event, next.Client, next.Seq = e.position, codec.ViewString(e.text), codec.ViewString(e.client), e.seq
+			p.add(next)
+			if p.fillFromBuffers(); p.full() {
 				return errEnough
 			}
 		}

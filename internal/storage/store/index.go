@@ -154,6 +154,14 @@ func (b backlog) head(key string) (head []byte) {
 	}
 }
 
+// mayHave spares a cold history a search for each of its events. It makes no index that is not in use already.
+func (b backlog) mayHave(key string) bool {
+	b.indexing.Lock()
+	inUse := b.indexes[byKey].entries > 0
+	b.indexing.Unlock()
+	return !inUse || b.head(key) != nil
+}
+
 func (b backlog) event(key, field string, position uint64) (found *api.Event) {
 	b.search(byEvent, mix(mix(hashString(key), hashString(field)), position), func(w *entry.Write) bool {
 		for _, event := range w.Events {

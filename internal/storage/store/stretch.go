@@ -68,6 +68,17 @@ func (s *stretch) splitOff(before uint64) stretch {
 	return front
 }
 
+// part returns the events from first to last, of which s must have the first.
+func (s stretch) part(first, last uint64) stretch {
+	if first > s.first {
+		s.splitOff(first)
+	}
+	if last < s.last() {
+		return s.splitOff(last + 1)
+	}
+	return s
+}
+
 // A cut says that a history's events below a position are gone from all older segments.
 // So a checkpoint can save an erasure, a trim or a deletion and read nothing.
 type cut struct {
