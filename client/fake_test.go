@@ -55,6 +55,8 @@ type fakeCluster struct {
 	stepBack time.Duration // of cluster time alone
 	token    string
 	gather   time.Duration // that the nodes ask for
+	service  time.Duration // for each answer, one after another
+	servedAt time.Time
 	nodes    []*fakeNode
 	owners   [fakeShards]int
 	terms    [fakeShards]uint64

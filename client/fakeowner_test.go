@@ -63,7 +63,8 @@ func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
 	response.GatherMicros = uint32(f.gather.Microseconds())
 	at := time.Now()
 	if key := c.request.Key(); key != "" {
-		at = at.Add(fakeCommit)
+		f.servedAt = at.Add(max(f.servedAt.Sub(at), 0) + f.service)
+		at = f.servedAt.Add(fakeCommit)
 		if shard := api.ShardOf(key, fakeShards); response.Hint == nil && f.owners[shard] != c.node.id {
 			response.Hint = &api.Hint{Shard: shard, Node: uint32(f.owners[shard]), Term: f.terms[shard]}
 		}

@@ -24,17 +24,22 @@ func (c countedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// writeOpenly sends writes as a Poisson process, to nodes that ask for gather.
-func writeOpenly(t *testing.T, f *fakeCluster, gather, meanGap time.Duration) (packetsPerWrite float64, longest time.Duration) {
+func dialCounted(t *testing.T, f *fakeCluster, gather time.Duration) (*Client, *atomic.Int64) {
 	f.with(func() { f.gather = gather })
-	var packets atomic.Int64
+	packets := new(atomic.Int64)
 	config := f.complete(Config{})
 	config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := f.connect(ctx, addr)
-		return countedConn{conn, &packets}, err
+		return countedConn{conn, packets}, err
 	}
 	c, err := Dial(t.Context(), config)
 	require.NoError(t, err)
+	return c, packets
+}
+
+// writeOpenly sends writes as a Poisson process, to nodes that ask for gather.
+func writeOpenly(t *testing.T, f *fakeCluster, gather, meanGap time.Duration) (packetsPerWrite float64, longest time.Duration) {
+	c, packets := dialCounted(t, f, gather)
 	defer c.Close()
 
 	random, writes := rand.New(rand.NewPCG(1, 2)), make([]*future, 1000)
@@ -90,4 +95,47 @@ func TestAClosedLoopIsNotHeldUp(t *testing.T) {
 			require.LessOrEqual(t, time.Since(began), turns*fakeCommit+2*askedGather)
 		})
 	}
+}
+
+// Answers that are late leave more calls open than ever. That must not pass for a closed loop.
+func TestGatheringGoesOnWhileAnswersAreLate(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, packets := dialCounted(t, f, askedGather)
+		defer c.Close()
+		write := func(count int) (packetsSent int64) {
+			before := packets.Load()
+			for range count {
+				time.Sleep(askedGather / 10)
+				issue(t.Context(), c, key, "a")
+			}
+			return packets.Load() - before
+		}
+		write(200)
+		f.with(func() { f.service = time.Second })
+		require.Less(t, write(100), int64(20))
+	})
+}
+
+func TestAClosedLoopGathersBehindALongQueue(t *testing.T) {
+	const writers, turns, queue = 100, 30, 150 * time.Millisecond
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, packets := dialCounted(t, f, askedGather)
+		defer c.Close()
+		f.with(func() { f.service = queue / writers })
+		var loops sync.WaitGroup
+		for range writers {
+			time.Sleep(queue / writers)
+			loops.Go(func() {
+				for range turns {
+					if _, err := c.Write(t.Context(), key, Append("log", "a")); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		time.Sleep(queue * turns / 2)
+		before := packets.Load()
+		loops.Wait()
+		require.Less(t, packets.Load()-before, int64(writers*turns/2/4))
+	})
 }

@@ -6,12 +6,14 @@ import "time"
 // of CPU, it asks for requests to be gathered and sent together. The library does
 // that only where company is likely: on a busy connection, and while the
 // application has fewer calls open than it lately had. One that waits for its
-// answers before it sends more is therefore not held up.
+// answers before it sends more is therefore not held up, unless it is by a long queue anyway.
 const (
 	// maxGather bounds what a node can ask for.
 	maxGather = 25 * time.Millisecond
 	// A connection is busy if it carries a request within this many waits, on average.
 	busyGaps = 3
+	// Answers queue if they are this many of the longest waits late.
+	queuedWaits = 3
 	// peakMemory is how long a number of open calls is remembered, at least.
 	peakMemory = 500 * time.Millisecond
 )
@@ -37,16 +39,28 @@ func (f *flow) wait(now time.Duration) time.Duration {
 type peak struct {
 	since          time.Duration
 	latest, before int
+	// risesUntil is when a peak that was passed counts again.
+	risesUntil time.Duration
 }
 
-// reached notes the number of open calls, and reports whether it is the peak.
-func (p *peak) reached(open int, now time.Duration) bool {
+// reached notes the number of open calls, and reports whether no more are to be expected.
+//
+// An application that has just passed its peak does not wait for answers. All such pass it whenever one node
+// stalls. If they then sent each request alone, the other nodes would have five times the packets, and stall too.
+func (p *peak) reached(open int, wait, now time.Duration) bool {
 	if now-p.since > peakMemory {
 		p.since, p.before, p.latest = now, p.latest, 0
 	}
-	p.latest = max(p.latest, open)
-	return open >= max(p.latest, p.before)
+	most := max(p.latest, p.before, 1)
+	if p.latest = max(p.latest, open); open > most {
+		p.risesUntil = now + wait
+	}
+	return open >= most && now >= p.risesUntil
 }
+
+// queues reports whether answers take so much longer than they could that a wait adds little. A full
+// window is then the nodes' doing, and fewer packets are the way to drain it.
+func (p *pace) queues() bool { return p.mean-p.roundTrip > queuedWaits*maxGather }
 
 // dispatch hands an attempt to its connection. Only a first attempt may wait there.
 func (s *Session) dispatch(w *Call, link *Link) {
@@ -54,8 +68,8 @@ func (s *Session) dispatch(w *Call, link *Link) {
 		link.conn.Send(&w.Request, 0)
 		return
 	}
-	wait := link.flow.wait(s.now)
-	if !s.peak.reached(s.calls.inFlight(), s.now) {
+	wait, open := link.flow.wait(s.now), s.calls.inFlight()
+	if !s.peak.reached(open, wait, s.now) || open > leastWindow && s.pace.queues() {
 		link.conn.Send(&w.Request, wait)
 		s.links.gathering = s.links.gathering || wait > 0
 		return

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// enoughBytes of replies make a packet cheap enough to go at once.
-	enoughBytes = 512
+	enoughBytes = keptBufferSize * 3 / 4
 	// crudePatience lets the answers to a turn's copies and to its new writes share one packet.
 	crudePatience = 100 * time.Millisecond
 )
@@ -16,11 +16,16 @@ const (
 // answered together. The rest lets a reply wait for those that are a round late.
 type gather func() time.Duration
 
-func (g gather) requests() time.Duration { return g.total() - g.replies() }
+func (g gather) requests() time.Duration { return g.total() * 5 / 6 }
 
 func (g gather) micros() uint32 { return uint32(g.requests().Microseconds()) }
 
-func (g gather) replies() time.Duration { return g.total() / 6 }
+// replies is longer once calls have lately taken longer than the whole wait. They then queue, and those of one
+// packet are answered many rounds apart. Were each sent alone, a node that fell behind would have more to do for that.
+func (g gather) replies(taken time.Duration) time.Duration {
+	total := g.total()
+	return min(max((taken-total)/3, total/6), total)
+}
 
 // polls is added to the time between a poller's passes, which are then fewer and larger.
 func (g gather) polls() time.Duration { return min(g.total()/18, time.Millisecond) }

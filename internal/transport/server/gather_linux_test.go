@@ -46,3 +46,21 @@ func TestAnOverloadedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(began), crudePatience/2)
 	apply(second)
 }
+
+func TestRepliesWaitLongerOnlyOnceMostCallsQueue(t *testing.T) {
+	const total = 24 * time.Millisecond
+	g, now := gather(func() time.Duration { return total }), time.Now()
+	patience := func(slowOneIn int) time.Duration {
+		var rs replies
+		for i := range 10_000 {
+			taken := 10 * time.Millisecond
+			if i%slowOneIn == 0 {
+				taken = 4 * time.Second
+			}
+			rs.noteTaken(&streamCall{started: now.Add(-taken)}, now)
+		}
+		return g.replies(rs.taken)
+	}
+	require.Equal(t, total/6, patience(20))
+	require.Equal(t, total, patience(1))
+}

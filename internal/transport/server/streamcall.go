@@ -117,7 +117,9 @@ type replies struct {
 	calls  []*streamCall
 	closed bool
 
-	spare []*streamCall // only finish uses it
+	// The rest is for whoever makes the poller's pass.
+	spare []*streamCall
+	taken time.Duration // by a call, smoothed
 }
 
 // add returns false once the poller has stopped.
@@ -158,12 +160,21 @@ func (rs *replies) finish(to *intake) {
 			calls[ahead].stream.prefetchAccess()
 		}
 		if i >= 0 {
+			rs.noteTaken(calls[i], now)
 			calls[i].finish(now)
 			to.recycle(calls[i])
 		}
 	}
 	clear(calls)
 	rs.spare = calls[:0]
+}
+
+// noteTaken trims its sample, so that the few calls to a dead shard hold up no others.
+func (rs *replies) noteTaken(c *streamCall, now time.Time) {
+	const longest, calls = 200 * time.Millisecond, 256
+	if !c.load.waits {
+		rs.taken += (min(now.Sub(c.started), longest) - rs.taken) / calls
+	}
 }
 
 func (rs *replies) close() {
