@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -43,7 +44,6 @@ func (c *conn) pardon() {
 
 func (c *conn) readFrames() error {
 	buf := append(make([]byte, 0, minReadBuffer), c.early...)
-	response := new(api.Response)
 	c.socket.caughtUp()
 	for {
 		buf = withRoom(buf, len(buf)+1)
@@ -56,7 +56,7 @@ func (c *conn) readFrames() error {
 		}
 		c.socket.caughtUp()
 		buf = buf[:len(buf)+n]
-		rest, need, err := c.deliver(buf, response)
+		rest, need, err := c.deliver(buf)
 		if err != nil {
 			return err
 		}
@@ -118,10 +118,20 @@ func withRoom(buf []byte, size int) []byte {
 	return append(make([]byte, 0, size), buf...)
 }
 
+// responsesAtOnce share one turn at the client's lock, which a busy program's calls want all the time.
+const responsesAtOnce = 32
+
+var spareResponses = sync.Pool{New: func() any { return new([responsesAtOnce]api.Response) }}
+
 // deliver handles the whole frames in buf. It returns the rest, and the size of the frame that this begins.
-func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err error) {
+func (c *conn) deliver(buf []byte) (rest []byte, need int, err error) {
 	d := c.driver
 	now := d.config.clock()
+	batch, count := spareResponses.Get().(*[responsesAtOnce]api.Response), 0
+	defer func() {
+		c.takeResponses(now, batch[:count])
+		spareResponses.Put(batch)
+	}()
 	for rest = buf; ; rest = rest[need:] {
 		var message []byte
 		if message, need, err = api.CutFrame(rest); err != nil {
@@ -135,15 +145,37 @@ func (c *conn) deliver(buf []byte, r *api.Response) (rest []byte, need int, err 
 			}
 			return rest, need, nil
 		}
+		r := &batch[count]
 		if err := r.Decode(message); err != nil {
 			return nil, 0, err
 		}
 		if tap := d.config.Tap; tap != nil && !tap.Response(tapped{c}, r) {
 			continue
 		}
-		now = d.lockAt(now)
-		c.pardon()
-		d.session.Received(now, c.link, r)
-		d.unlock()
+		if count++; count == len(batch) {
+			c.takeResponses(now, batch[:])
+			count = 0
+		}
 	}
+}
+
+// takeResponses gives the session some responses, and then runs their callbacks in order.
+func (c *conn) takeResponses(now time.Duration, responses []api.Response) {
+	if len(responses) == 0 {
+		return
+	}
+	d := c.driver
+	now = d.lockAt(now)
+	c.pardon()
+	var ended *request
+	last := &ended
+	for i := range responses {
+		d.session.Received(now, c.link, &responses[i])
+		responses[i].Response = nil
+		for *last, d.ended = d.ended, nil; *last != nil; {
+			last = &(*last).nextEnded
+		}
+	}
+	d.ended = ended
+	d.unlock()
 }
