@@ -55,7 +55,7 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 }
 
 // Gather returns how long clients' messages should wait to share packets.
-func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Delay }
+func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Gather() }
 
 // Prompt reports whether the node waits for nothing.
 func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }

@@ -50,6 +50,7 @@ func (n *Node) runRounds() {
 		in.Mono, in.Wall = n.clocks.read()
 		in.Boot = sinceBoot()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
+		in.Lap = pacing.Lap()
 		in.ReadWait = n.disk.reads.wait(in.Mono)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)

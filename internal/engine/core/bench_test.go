@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/store"
 	"github.com/parcelwise/waybill/internal/storage/wal"
@@ -31,12 +32,16 @@ func BenchmarkRounds(b *testing.B) {
 		name           string
 		shards, writes int
 		cold           bool
+		lap            time.Duration
 	}{
-		{"one-machine", 2000, 400, false},
-		{"fleet", 50, 24, true},
+		{"one-machine", 2000, 400, false, 0},
+		{"peak", 2000, 1000, false, 0},
+		{"peak-in-turns", 2000, 1000, false, 9 * time.Millisecond},
+		{"fleet", 50, 24, true, 0},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			t := newTrio(b, shape.shards)
+			t.lap = shape.lap
 			for range 500 {
 				t.round(shape.writes)
 			}
@@ -54,16 +59,16 @@ func BenchmarkRounds(b *testing.B) {
 	}
 }
 
-const benchLanes = 4
+const benchLanes = 8
 
 type trio struct {
 	*testing.B
-	nodes  []*benchNode
-	shards int
-	dice   *rand.Rand
-	now    time.Duration
-	seq    uint64
-	spare  []*benchCall
+	nodes    []*benchNode
+	shards   int
+	dice     *rand.Rand
+	now, lap time.Duration
+	seq      uint64
+	spare    []*benchCall
 
 	spent   time.Duration
 	applied int
@@ -100,7 +105,7 @@ func newTrio(b *testing.B, shards int) *trio {
 			Self: n.id, Map: layout, Host: n, Lanes: benchLanes, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),
 			Identity: &identity.Identity{Disk: node.FoundingDisk}, SaveIdentity: func(identity.Identity) error { return nil },
 			Log: wal.Config{FS: vfs.Default, Dir: b.TempDir()}, Store: stored, Cache: func(lane int) owner.Cache { return heads[lane] }, CheckpointSize: 64 << 20, RecordMemory: 16 << 20,
-			SidelineAfter: time.Minute,
+			SidelineAfter: time.Minute, LongLog: longlog.Config{FS: vfs.Default, Dir: b.TempDir()},
 		})
 		require.NoError(b, err)
 		t.nodes = append(t.nodes, n)
@@ -122,7 +127,7 @@ func (t *trio) round(writes int) {
 	for _, n := range t.nodes {
 		in := n.in
 		n.in = Input{}
-		in.Mono, in.Wall = t.now, t.wall()
+		in.Mono, in.Wall, in.Lap = t.now, t.wall(), t.lap
 		began := time.Now()
 		err := n.core.Round(&in)
 		t.spent += time.Since(began)
@@ -148,7 +153,7 @@ func (t *trio) key(kind string) string { return fmt.Sprint(kind, "/", t.dice.Int
 
 // write returns about the standard mix.
 func (t *trio) write() *api.Request {
-	t.seq = max(t.seq+1, t.wall())
+	t.seq = max(t.seq+1, t.wall()-5000)
 	write := &api.WriteRequest{Client: fmt.Sprint("hub-", t.dice.IntN(900)), Seq: t.seq, Key: t.key("counter")}
 	write.Ops = []*api.Op{{Op: &api.Op_Add{Add: &api.Add{Field: "bags", Amount: 1}}}}
 	if t.dice.IntN(4) > 0 {

@@ -24,6 +24,8 @@ type Input struct {
 	ReadWait time.Duration
 	// Unread means that the host has left requests in its sockets, for want of time or of memory.
 	Unread bool
+	// Lap is how long a call may wait for others to its shard: see turns.go.
+	Lap time.Duration
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -88,6 +90,7 @@ func (c *Core) Round(in *Input) error {
 			c.arrive(call)
 		}
 	}
+	c.takeTurns(in.Lap)
 
 	if err := c.runLanes(); err != nil {
 		return err
@@ -127,6 +130,9 @@ func (c *Core) NextRound() time.Duration {
 		return c.now.Mono
 	}
 	next := c.round.beats.next
+	if c.turns.count > 0 {
+		next = min(next, c.turns.due)
+	}
 	if at, known := c.syncs.beginsAt(); known {
 		next = min(next, max(at, c.now.Mono))
 	}

@@ -34,7 +34,7 @@ const (
 
 // Pacing is how long to wait.
 type Pacing struct {
-	// Delay is how long a busy client's write may wait for others to share its packets, there and back together.
+	// Delay is how long a busy client's write may wait for others to share its packets and its log entry, in all.
 	Delay time.Duration
 	// Round is the least time from one round's start to the next. A write waits for about three of those.
 	Round time.Duration
