@@ -98,6 +98,9 @@ func (r *run) fill(ctx context.Context) error {
 		}
 	}
 	r.filledIn = time.Since(began)
+	if r.AfterFill != nil {
+		return r.AfterFill(ctx)
+	}
 	return nil
 }
 
