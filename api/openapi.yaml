@@ -123,6 +123,31 @@ paths:
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/records:
+    get:
+      operationId: listRecords
+      summary: List records in the order of their keys' bytes. The page reflects every write that was acknowledged before it.
+      parameters:
+        - {name: prefix, in: query, description: Only the keys that start with this., allowEmptyValue: true, schema: {type: string, maxLength: 512}}
+        - name: after
+          in: query
+          description: Only the keys above this, which is the last page's `next`, or any key.
+          allowEmptyValue: true
+          schema: {type: string, maxLength: 512}
+        - name: limit
+          in: query
+          description: A page has 1,000 records at most, and ends early at 1 MiB.
+          schema: {type: integer, minimum: 0, default: 100}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RecordPage"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unknown"}
     post:
       operationId: getRecords
       summary: Read up to 1,000 records, with their newest events. The answer has up to 3 MiB of them.
@@ -506,6 +531,14 @@ components:
       type: object
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/KeyedRecord"}}
+    RecordPage:
+      description: "`next` is the next page's `after`. Only the last has none, and any may be short or empty."
+      type: object
+      required: [now]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/KeyedRecord"}}
+        next: {type: string}
+        now: {$ref: "#/components/schemas/Uint64"}
     KeyedRecord:
       description: A record with its key, and the newest events of its histories. With a `refusal`, nothing is known of it.
       type: object

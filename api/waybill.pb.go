@@ -267,7 +267,7 @@ func (x ChangesRequest_From) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangesRequest_From.Descriptor instead.
 func (ChangesRequest_From) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Change_Kind int32
@@ -322,7 +322,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // WriteRequest changes one record. Its operations apply all or not at all.
@@ -1938,6 +1938,133 @@ func (x *RecordBatch) GetRecords() []*KeyedRecord {
 	return nil
 }
 
+// ListRequest asks for records in the order of their keys' bytes. The page reflects every write that was acknowledged before it was asked for.
+type ListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the keys that start with this.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the keys above this: the last page's `next`, or any key.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most records that the page may have: 100 unless set, and 1,000 at most.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_waybill_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// RecordPage may have fewer records than the limit, or none, and still not be the last.
+type RecordPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*KeyedRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The next page's `after`. Only the last page has none.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Cluster time. It tells an empty page from a gateway's `{}`.
+	Now           uint64 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPage) Reset() {
+	*x = RecordPage{}
+	mi := &file_waybill_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPage) ProtoMessage() {}
+
+func (x *RecordPage) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
+func (*RecordPage) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecordPage) GetRecords() []*KeyedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *RecordPage) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *RecordPage) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1960,7 +2087,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2099,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2112,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -2057,7 +2184,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2196,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2209,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2129,7 +2256,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2268,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2281,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -2213,7 +2340,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2352,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2365,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangesRequest) GetCursor() string {
@@ -2332,7 +2459,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2471,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2484,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Change) GetShard() uint32 {
@@ -2453,7 +2580,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2592,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2605,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2550,7 +2677,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2689,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2702,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2614,7 +2741,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2753,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2766,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 // Time has what a client needs to make ids.
@@ -2662,7 +2789,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2801,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2814,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -2744,7 +2871,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2883,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2896,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -2808,7 +2935,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2947,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2960,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -2885,7 +3012,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3024,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3037,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -2973,7 +3100,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3112,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3125,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -3032,7 +3159,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3171,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3184,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -3108,7 +3235,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3247,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3260,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -3210,7 +3337,7 @@ type FollowUpGap struct {
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3349,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3362,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{36}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -3293,7 +3420,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3432,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3445,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{37}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -3354,7 +3481,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3493,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3506,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{38}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -3416,7 +3543,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3555,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3568,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{39}
+	return file_waybill_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3484,7 +3611,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3623,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3636,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{40}
+	return file_waybill_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -3544,7 +3671,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3683,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3696,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{41}
+	return file_waybill_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -3645,7 +3772,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3784,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3797,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{42}
+	return file_waybill_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3854,7 +3981,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3993,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4006,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{43}
+	return file_waybill_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -3924,7 +4051,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4063,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4076,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{44}
+	return file_waybill_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4299,7 +4426,16 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.waybill.v1.HistoryPageR\x05value:\x028\x01\"@\n" +
 	"\vRecordBatch\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\"\xd9\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\"Q\n" +
+	"\vListRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"e\n" +
+	"\n" +
+	"RecordPage\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x10\n" +
+	"\x03now\x18\x03 \x01(\x04R\x03now\"\xd9\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x12\n" +
@@ -4521,7 +4657,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\aTRIMMED\x10\x19\x12\f\n" +
 	"\bREPLACED\x10\x1a\x12\v\n" +
 	"\aREWOUND\x10\x1b\x12\b\n" +
-	"\x04LOST\x10\x1e2\x8a\x05\n" +
+	"\x04LOST\x10\x1e2\xca\x05\n" +
 	"\aWaybill\x125\n" +
 	"\x05Write\x12\x18.waybill.v1.WriteRequest\x1a\x12.waybill.v1.Answer\x121\n" +
 	"\x06Cancel\x12\x13.waybill.v1.WriteID\x1a\x12.waybill.v1.Answer\x125\n" +
@@ -4531,7 +4667,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\vGetOutcomes\x12\x13.waybill.v1.IDBatch\x1a\x17.waybill.v1.AnswerBatch\x127\n" +
 	"\tGetRecord\x12\x16.waybill.v1.KeyRequest\x1a\x12.waybill.v1.Record\x12A\n" +
 	"\n" +
-	"GetRecords\x12\x1a.waybill.v1.RecordsRequest\x1a\x17.waybill.v1.RecordBatch\x12A\n" +
+	"GetRecords\x12\x1a.waybill.v1.RecordsRequest\x1a\x17.waybill.v1.RecordBatch\x12>\n" +
+	"\vListRecords\x12\x17.waybill.v1.ListRequest\x1a\x16.waybill.v1.RecordPage\x12A\n" +
 	"\n" +
 	"GetHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x17.waybill.v1.HistoryPage\x125\n" +
 	"\bGetRoute\x12\x16.waybill.v1.KeyRequest\x1a\x11.waybill.v1.Route\x12.\n" +
@@ -4553,7 +4690,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),             // 0: waybill.v1.Outcome
 	(Cause)(0),               // 1: waybill.v1.Cause
@@ -4580,37 +4717,39 @@ var file_waybill_proto_goTypes = []any{
 	(*RecordsRequest)(nil),   // 22: waybill.v1.RecordsRequest
 	(*KeyedRecord)(nil),      // 23: waybill.v1.KeyedRecord
 	(*RecordBatch)(nil),      // 24: waybill.v1.RecordBatch
-	(*HistoryRequest)(nil),   // 25: waybill.v1.HistoryRequest
-	(*Event)(nil),            // 26: waybill.v1.Event
-	(*HistoryPage)(nil),      // 27: waybill.v1.HistoryPage
-	(*ChangesRequest)(nil),   // 28: waybill.v1.ChangesRequest
-	(*Change)(nil),           // 29: waybill.v1.Change
-	(*ChangePage)(nil),       // 30: waybill.v1.ChangePage
-	(*Route)(nil),            // 31: waybill.v1.Route
-	(*Empty)(nil),            // 32: waybill.v1.Empty
-	(*Time)(nil),             // 33: waybill.v1.Time
-	(*QueuedFollowUp)(nil),   // 34: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),     // 35: waybill.v1.DeliveryMark
-	(*Delivery)(nil),         // 36: waybill.v1.Delivery
-	(*Delivered)(nil),        // 37: waybill.v1.Delivered
-	(*RefusedRequest)(nil),   // 38: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil),  // 39: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),      // 40: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),      // 41: waybill.v1.RefusedPage
-	(*Hint)(nil),             // 42: waybill.v1.Hint
-	(*NodeAddress)(nil),      // 43: waybill.v1.NodeAddress
-	(*MapRequest)(nil),       // 44: waybill.v1.MapRequest
-	(*ShardMap)(nil),         // 45: waybill.v1.ShardMap
-	(*Request)(nil),          // 46: waybill.v1.Request
-	(*Pong)(nil),             // 47: waybill.v1.Pong
-	(*Response)(nil),         // 48: waybill.v1.Response
-	nil,                      // 49: waybill.v1.Record.CountersEntry
-	nil,                      // 50: waybill.v1.Record.StatesEntry
-	nil,                      // 51: waybill.v1.Record.HistoriesEntry
-	nil,                      // 52: waybill.v1.KeyedRecord.CountersEntry
-	nil,                      // 53: waybill.v1.KeyedRecord.StatesEntry
-	nil,                      // 54: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                      // 55: waybill.v1.KeyedRecord.EventsEntry
+	(*ListRequest)(nil),      // 25: waybill.v1.ListRequest
+	(*RecordPage)(nil),       // 26: waybill.v1.RecordPage
+	(*HistoryRequest)(nil),   // 27: waybill.v1.HistoryRequest
+	(*Event)(nil),            // 28: waybill.v1.Event
+	(*HistoryPage)(nil),      // 29: waybill.v1.HistoryPage
+	(*ChangesRequest)(nil),   // 30: waybill.v1.ChangesRequest
+	(*Change)(nil),           // 31: waybill.v1.Change
+	(*ChangePage)(nil),       // 32: waybill.v1.ChangePage
+	(*Route)(nil),            // 33: waybill.v1.Route
+	(*Empty)(nil),            // 34: waybill.v1.Empty
+	(*Time)(nil),             // 35: waybill.v1.Time
+	(*QueuedFollowUp)(nil),   // 36: waybill.v1.QueuedFollowUp
+	(*DeliveryMark)(nil),     // 37: waybill.v1.DeliveryMark
+	(*Delivery)(nil),         // 38: waybill.v1.Delivery
+	(*Delivered)(nil),        // 39: waybill.v1.Delivered
+	(*RefusedRequest)(nil),   // 40: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil),  // 41: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),      // 42: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),      // 43: waybill.v1.RefusedPage
+	(*Hint)(nil),             // 44: waybill.v1.Hint
+	(*NodeAddress)(nil),      // 45: waybill.v1.NodeAddress
+	(*MapRequest)(nil),       // 46: waybill.v1.MapRequest
+	(*ShardMap)(nil),         // 47: waybill.v1.ShardMap
+	(*Request)(nil),          // 48: waybill.v1.Request
+	(*Pong)(nil),             // 49: waybill.v1.Pong
+	(*Response)(nil),         // 50: waybill.v1.Response
+	nil,                      // 51: waybill.v1.Record.CountersEntry
+	nil,                      // 52: waybill.v1.Record.StatesEntry
+	nil,                      // 53: waybill.v1.Record.HistoriesEntry
+	nil,                      // 54: waybill.v1.KeyedRecord.CountersEntry
+	nil,                      // 55: waybill.v1.KeyedRecord.StatesEntry
+	nil,                      // 56: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                      // 57: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	9,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -4630,78 +4769,81 @@ var file_waybill_proto_depIdxs = []int32{
 	17, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 15: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
 	18, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	49, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	50, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	51, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	52, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	53, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	54, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	55, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	51, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	52, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	53, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	54, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	55, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	56, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	57, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
 	18, // 24: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
 	23, // 25: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	26, // 26: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	2,  // 27: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
-	9,  // 28: waybill.v1.Change.ops:type_name -> waybill.v1.Op
-	17, // 29: waybill.v1.Change.results:type_name -> waybill.v1.Result
-	3,  // 30: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
-	21, // 31: waybill.v1.Change.record:type_name -> waybill.v1.Record
-	29, // 32: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
-	8,  // 33: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	35, // 34: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	35, // 35: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	8,  // 36: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	40, // 37: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	39, // 38: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	43, // 39: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	4,  // 40: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	19, // 41: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	19, // 42: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	20, // 43: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	25, // 44: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	20, // 45: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	44, // 46: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	32, // 47: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	36, // 48: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	38, // 49: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	42, // 50: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	18, // 51: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	21, // 52: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	27, // 53: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	31, // 54: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	45, // 55: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	32, // 56: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	47, // 57: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	37, // 58: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	41, // 59: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	23, // 60: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	27, // 61: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	4,  // 62: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	19, // 63: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	19, // 64: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	5,  // 65: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	6,  // 66: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	20, // 67: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	22, // 68: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	25, // 69: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	20, // 70: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	32, // 71: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	28, // 72: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	18, // 73: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	18, // 74: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	18, // 75: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	7,  // 76: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	7,  // 77: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	21, // 78: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	24, // 79: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	27, // 80: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	31, // 81: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	33, // 82: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	30, // 83: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	73, // [73:84] is the sub-list for method output_type
-	62, // [62:73] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	23, // 26: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
+	28, // 27: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	2,  // 28: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
+	9,  // 29: waybill.v1.Change.ops:type_name -> waybill.v1.Op
+	17, // 30: waybill.v1.Change.results:type_name -> waybill.v1.Result
+	3,  // 31: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
+	21, // 32: waybill.v1.Change.record:type_name -> waybill.v1.Record
+	31, // 33: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
+	8,  // 34: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	37, // 35: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	37, // 36: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	8,  // 37: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	42, // 38: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	41, // 39: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	45, // 40: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	4,  // 41: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	19, // 42: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	19, // 43: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	20, // 44: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	27, // 45: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	20, // 46: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	46, // 47: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	34, // 48: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	38, // 49: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	40, // 50: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	44, // 51: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	18, // 52: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	21, // 53: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	29, // 54: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	33, // 55: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	47, // 56: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	34, // 57: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	49, // 58: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	39, // 59: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	43, // 60: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	23, // 61: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	29, // 62: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	4,  // 63: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	19, // 64: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	19, // 65: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	5,  // 66: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	6,  // 67: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	20, // 68: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	22, // 69: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	25, // 70: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	27, // 71: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	20, // 72: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	34, // 73: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	30, // 74: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	18, // 75: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	18, // 76: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	18, // 77: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	7,  // 78: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	7,  // 79: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	21, // 80: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	24, // 81: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	26, // 82: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	29, // 83: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	33, // 84: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	35, // 85: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	32, // 86: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	75, // [75:87] is the sub-list for method output_type
+	63, // [63:75] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -4727,7 +4869,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[42].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[44].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -4739,7 +4881,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[44].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[46].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -4757,7 +4899,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

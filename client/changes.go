@@ -88,7 +88,7 @@ func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*
 
 // fetchChanges gives take each page, encoded.
 func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func([]byte)) error {
-	source := newChangeSource(c, options.OnTrouble)
+	source := newPageSource(c, options.OnTrouble)
 	defer source.http.CloseIdleConnections()
 	request := &api.ChangesRequest{
 		Cursor: options.Cursor, From: options.From, Prefix: options.Prefix, Part: options.Part, Parts: options.Parts,
@@ -98,7 +98,12 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 		return refused(refusal)
 	}
 	for {
-		page, body, err := source.fetch(ctx, request)
+		var page *api.ChangePage
+		var body []byte
+		err := source.retry(ctx, func(token string) (err error) {
+			page, body, err = source.askForChanges(ctx, request, token)
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -91,6 +91,7 @@ func (c *Client) Close() error {
 	d.session.Close(d.lock())
 	d.timer.Stop()
 	d.unlock()
+	d.lists.http.CloseIdleConnections()
 	d.goroutines.Wait()
 	return nil
 }
@@ -100,6 +101,8 @@ type driver struct {
 	config     Config
 	dialer     dialer
 	goroutines sync.WaitGroup
+	// lists keeps its connections from page to page.
+	lists *pageSource
 	// chains is held while writes that end unsent are called back. Each may be issued again,
 	// so the callbacks of two chains must not mingle. It is taken before mu.
 	chains sync.Mutex
@@ -121,6 +124,7 @@ func newDriver(config Config) *driver {
 		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued, RenewsToken: config.RenewToken != nil,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, d)
+	d.lists = newPageSource(&Client{driver: d}, nil)
 	d.timer = time.AfterFunc(math.MaxInt64, func() {
 		d.session.Tick(d.lock())
 		d.unlock()

@@ -71,6 +71,7 @@ type reply struct {
 
 	Answers, Records []reply
 	Found            bool
+	Key              string
 
 	Shard    int
 	Owner    string

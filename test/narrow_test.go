@@ -60,6 +60,7 @@ func TestNarrowToken(t *testing.T) {
 	n.triesReads()
 	n.triesIDs(&api.WriteID{Client: old.ID.Client, Seq: old.ID.Seq, Key: cash, Lineage: old.ID.Lineage})
 	n.triesChanges()
+	n.triesLists()
 	for _, path := range []string{"/metrics", "/debug/pprof/", "/v1/admin/status", "/v1/admin/revocations"} {
 		require.Equal(t, 403, c.ask(c.Node("n1"), n.token, path, nil).Status, path)
 	}

@@ -144,6 +144,8 @@ func TestOpenAPIDescribesRealAnswers(t *testing.T) {
 	d.expect(200, "/v1/outcomes", `{"ids":[`+id("a", now)+","+id("b", now)+`]}`)
 	d.expect(200, "/v1/records", `{"keys":["k","none"],"last":1}`)
 	d.expect(400, "/v1/records", `{"keys":[""]}`)
+	d.expect(200, "/v1/records?prefix=k&after=&limit=1", "")
+	d.expect(400, "/v1/records?limit=all", "")
 	d.expect(200, "/v1/cancel", id("a", now))
 	d.expect(409, "/v1/cancel", id("a", now+2))
 	d.expect(410, "/v1/cancel", id("a", longAgo))

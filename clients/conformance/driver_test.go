@@ -50,7 +50,7 @@ type reply struct {
 	Number                      int
 	Counters, States, Histories map[string]string
 	Events                      []event
-	Next, Cursor                string
+	Key, Next, Cursor           string
 	Records                     []reply
 	Changes                     []change
 }

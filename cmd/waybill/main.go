@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newExpireCommand(),
 		newGetCommand(),
+		newListCommand(),
 		newHistoryCommand(),
 		newChangesCommand(),
 		newOutcomeCommand(),

@@ -1,24 +1,18 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/changes"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
-	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 // This file has both ends of a query for changes, which goes to the peer port of a node with the replicas.
@@ -35,30 +29,19 @@ const (
 
 // serveQuery answers another node's.
 func (n *Node) serveQuery(w http.ResponseWriter, r *http.Request) {
-	var query *changes.Query
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxQuerySize))
-	if err == nil {
-		query, err = changes.DecodeQuery(data)
-	}
-	if err == nil {
-		err = n.answerQuery(r.Context(), query, func(reply *changes.Reply) {
-			encoded := reply.Encode()
-			w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-			// If either fails, the other node asks again.
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeout.SlowClient))
-			_, _ = w.Write(encoded)
-		})
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	}
+	servePeer(w, r, func(data []byte, send func([]byte)) error {
+		query, err := changes.DecodeQuery(data)
+		if err != nil {
+			return err
+		}
+		return n.answerQuery(r.Context(), query, func(reply *changes.Reply) { send(reply.Encode()) })
+	})
 }
 
 // answerQuery is work that yields to clients.
 func (n *Node) answerQuery(ctx context.Context, query *changes.Query, send func(*changes.Reply)) error {
-	// A node without the time may have been left behind by a recovery.
-	if !n.running.Load() || n.Now() == 0 || n.Halted() || !n.transfers.TryRLock() {
-		return errors.New("this node does not serve")
+	if !n.beginQuery() {
+		return errNotServing
 	}
 	defer n.transfers.RUnlock()
 	if err := n.consumers.queries.Acquire(ctx, 1); err != nil {
@@ -118,17 +101,6 @@ func (s *changeSource) Pin(shard uint32, use func(changes.Records) error) error 
 	return errors.Join(use(records), snapshot.Close())
 }
 
-func (n *Node) newQueryClient() *http.Client {
-	transport := &http.Transport{
-		DialContext: new(byname.Dialer).DialPooled, TLSHandshakeTimeout: timeout.Handshake,
-		MaxIdleConnsPerHost: queriesAtOnce, IdleConnTimeout: timeout.Stuck,
-	}
-	if credentials := n.config.Credentials; credentials != nil {
-		return &http.Client{Transport: byname.Follow{RoundTripper: credentials.Transport(transport)}}
-	}
-	return &http.Client{Transport: byname.Follow{RoundTripper: transport}}
-}
-
 // exchange sends queries side by side.
 func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
 	var all sync.WaitGroup
@@ -166,28 +138,8 @@ func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
 }
 
 func (n *Node) sendQuery(ctx context.Context, addr string, query *changes.Query) (*changes.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTime+timeout.SlowClient)
-	defer cancel()
-	scheme := "http://"
-	if n.config.Credentials != nil {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+addr+queryPath, bytes.NewReader(query.Encode()))
+	data, err := n.postQuery(ctx, addr+queryPath, query.Encode(), queryTime)
 	if err != nil {
-		return nil, err
-	}
-	late := time.AfterFunc(queryTime, cancel)
-	response, err := peer.Do(n.consumers.client, request)
-	late.Stop()
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK || uint64(response.ContentLength) > maxQuerySize {
-		return nil, fmt.Errorf("%s answered a query with %s", addr, response.Status)
-	}
-	data := make([]byte, response.ContentLength)
-	if _, err := io.ReadFull(response.Body, data); err != nil {
 		return nil, err
 	}
 	return query.DecodeReply(data)

@@ -70,6 +70,16 @@ public final class Driver {
                     reply.getJSONArray("records").put(show(record, field));
                 }
             }
+            case "list" -> {
+                reply.put("records", new JSONArray());
+                try {
+                    for (var listed : client.list(key, cursor, command.getInt("limit"))) {
+                        reply.getJSONArray("records").put(show(listed.getValue(), field).put("key", listed.getKey()));
+                    }
+                } catch (WaybillException.Unchecked e) {
+                    throw e.getCause();
+                }
+            }
             case "write_async" -> {
                 FUTURES.add(client.writeAsync(writeOf(key, command)));
                 reply.put("number", FUTURES.size());

@@ -45,6 +45,13 @@ const verbs = {
   async records({ keys, field, limit, max_stale_ms: maxStaleMillis }) {
     return { records: (await client.getAll(keys, { last: limit, maxStaleMillis })).map((record) => ({ ...record, events: record?.events[field]?.events })) };
   },
+  async list({ key, cursor, limit }) {
+    const records = [];
+    for await (const record of client.list(key, { after: cursor, pageSize: limit })) {
+      records.push(record);
+    }
+    return { records };
+  },
   history: ({ key, field, from, limit, max_stale_ms: maxStaleMillis }) => client.history(key, field, { from: BigInt(from), limit, maxStaleMillis }),
   newest: ({ key, field, limit, max_stale_ms: maxStaleMillis }) => client.newest(key, field, limit, { maxStaleMillis }),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,

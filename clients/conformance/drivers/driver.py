@@ -84,6 +84,9 @@ def run(command):
             return show_record(client.get(key, **stale))
         case "records":
             return {"records": [show_record(record, command["field"]) for record in client.get_all(command["keys"], last=command["limit"], **stale)]}
+        case "list":
+            listed = client.list_records(key, after=command["cursor"], page_size=command["limit"])
+            return {"records": [{"key": found, **show_record(record)} for found, record in listed]}
         case "write_async":
             futures.append(client.write_async(key, ops, then=then))
             return {"number": len(futures)}

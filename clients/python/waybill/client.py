@@ -14,7 +14,7 @@ from .clock import deadline_in
 from .errors import Unavailable
 from .ops import FollowUp, Op, content
 from .outcomes import Outcome, Unknown, WriteID, outcome_of
-from .reads import Page, Record, page_of, record_of
+from .reads import Page, Record, RecordPage, page_of, record_of
 from .tokens import Token
 from .transport import Feed, Patience, Transport
 from .writer import Writer, new_tag
@@ -128,6 +128,27 @@ class Client:
         query = {"keys": keys, "last": integer(last, 0, _MAX_PAGE_EVENTS), **_stale(max_stale)}
         body = self._parts().transport.read("/v1/records", query, _within(timeout), post=True) if keys else None
         return [record_of(record) if record.get("found") else None for record in body["records"]] if body else []
+
+    def list_records(
+        self, prefix: str = "", *, after: str = "", page_size: int = _MAX_KEYS, timeout: float | None = 30
+    ) -> Iterator[tuple[str, Record]]:
+        """Yields the keys with a prefix and their records, in the keys' order. The timeout is for each page.
+
+        Each page has every write that was acknowledged before it. Together they are no snapshot of one moment.
+        """
+        following: str | None = after or ""
+        while following is not None:
+            page = self.list_page(prefix, after=following, limit=page_size, timeout=timeout)
+            yield from page.records.items()
+            following = page.next
+
+    def list_page(self, prefix: str = "", *, after: str = "", limit: int = 100, timeout: float | None = 30) -> RecordPage:
+        """Reads one page of records, 1,000 at most. It may be short or empty, and still not be the last."""
+        if not all(not text(bound) or fits(bound, MAX_KEY_BYTES) for bound in (prefix, after)):
+            raise ValueError(f"prefix and after have up to {MAX_KEY_BYTES} bytes")
+        query = {"prefix": text(prefix), "after": text(after), "limit": integer(limit, 0)}
+        body = self._parts().transport.read("/v1/records", query, _within(timeout)) or {}
+        return RecordPage({record["key"]: record_of(record) for record in body.get("records", [])}, body.get("next"))
 
     def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, max_stale: float = 0, timeout: float | None = 30) -> Page:
         """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100."""

@@ -16,6 +16,14 @@ class Record:
 
 
 @dataclass(frozen=True)
+class RecordPage:
+    # In the order of the keys.
+    records: dict[str, Record]
+    # The following page's after, or None on the last.
+    next: str | None
+
+
+@dataclass(frozen=True)
 class Event:
     position: int
     event: str

@@ -70,6 +70,8 @@ class Response:
             return self.status == 200 and self.now > 0 and self._has_objects("changes") and bool(self.body.get("cursor"))
         if path == "/v1/records":
             return self.status == 200 and self._has_objects("records")
+        if path.startswith("/v1/records?"):
+            return self.status == 200 and self.now > 0 and ("records" not in self.body or self._has_objects("records"))
         if path.startswith("/v1/record"):
             has_fields = any(isinstance(self.body.get(kind), dict) for kind in ("counters", "states", "histories"))
             return self.status == 200 and has_fields or self.status == 404 and self.now > 0

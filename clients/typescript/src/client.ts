@@ -5,7 +5,9 @@ import { changePages, type ChangeOptions, type ChangePage } from "./changes.js";
 import { fits, integer, maxClientBytes, maxKeyBytes, text } from "./checks.js";
 import { content, type FollowUp, type Op } from "./ops.js";
 import { copyOf, outcomeOf, type Body, type Outcome, type WriteID } from "./outcomes.js";
-import { pageOf, recordOf, withEventsOf, type Page, type RecordWithEvents, type StoredRecord } from "./reads.js";
+import {
+  pageOf, recordOf, recordPageOf, withEventsOf, type KeyedRecord, type Page, type RecordPage, type RecordWithEvents, type StoredRecord,
+} from "./reads.js";
 import * as settle from "./settle.js";
 import { bodyOf, Transport, type TransportOptions } from "./transport.js";
 import { newTag, Writer } from "./writer.js";
@@ -27,6 +29,13 @@ export interface WriteOptions extends CallOptions {
 export interface ReadOptions extends CallOptions {
   /** Lets a near replica answer. The read then reflects every write that was acknowledged over so many milliseconds before. */
   maxStaleMillis?: number;
+}
+
+export interface ListOptions extends CallOptions {
+  /** Only the keys above this. */
+  after?: string;
+  /** The most records that one request brings: 1,000 unless it is set lower. */
+  pageSize?: number;
 }
 
 const maxPageEvents = 1000;
@@ -129,6 +138,28 @@ export class Client {
     }
     const request = { keys, last: Number(integer(options.last ?? 0, 0n, BigInt(maxPageEvents))), ...staleOf(options) };
     return bodyOf(await this.#transport.call("/v1/records", request, { signal: signalOf(options), inLine: true }))!.records.map(withEventsOf);
+  }
+
+  /**
+   * Yields the records with a prefix, in the order of their keys' UTF-8 bytes. Without a signal, each page gets 30 s.
+   * Each page has every write that was acknowledged before it. Together they are no snapshot of one moment.
+   */
+  async *list(prefix = "", options: ListOptions = {}): AsyncGenerator<KeyedRecord, void> {
+    let after = options.after;
+    do {
+      const page = await this.listPage(prefix, { ...options, after });
+      yield* page.records;
+      after = page.next;
+    } while (after);
+  }
+
+  /** Reads one page of a list. It may be short or empty, and still not be the last. */
+  async listPage(prefix = "", options: ListOptions = {}): Promise<RecordPage> {
+    const query = { prefix: text(prefix), after: text(options.after ?? ""), limit: integer(options.pageSize ?? maxRecords, 0n) };
+    if (![query.prefix, query.after].every((bound) => bound === "" || fits(bound, maxKeyBytes))) {
+      throw new RangeError(`prefix and after have up to ${maxKeyBytes} bytes`);
+    }
+    return recordPageOf((await this.#transport.read("/v1/records", query, { signal: signalOf(options), inLine: true }))!);
   }
 
   /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100. */

@@ -16,6 +16,16 @@ export interface RecordWithEvents extends StoredRecord {
   events: Record<string, Page>;
 }
 
+export interface KeyedRecord extends StoredRecord {
+  key: string;
+}
+
+export interface RecordPage {
+  records: KeyedRecord[];
+  /** The following page's after. The last has none. */
+  next?: string;
+}
+
 export interface HistoryEvent {
   position: bigint;
   event: string;
@@ -48,6 +58,10 @@ export function recordOf(body: Body): StoredRecord {
 export function withEventsOf(body: Body): RecordWithEvents | undefined {
   const pages = Object.entries<Body>(body.events ?? {}).map(([field, page]) => [field, pageOf(page)]);
   return body.found ? { ...recordOf(body), events: Object.fromEntries(pages) } : undefined;
+}
+
+export function recordPageOf(body: Body): RecordPage {
+  return { records: (body.records ?? []).map((record: Body): KeyedRecord => ({ key: record.key, ...recordOf(record) })), next: body.next };
 }
 
 export function pageOf(body: Body, cursor?: string): Page {

@@ -64,6 +64,9 @@ export function isFromNode(path: string, response: Response): boolean {
   if (path === "/v1/records") {
     return status === 200 && areObjects(body.records);
   }
+  if (path.startsWith("/v1/records?")) {
+    return status === 200 && hasTime && areObjects(body.records ?? []);
+  }
   if (path.startsWith("/v1/record")) {
     return (status === 200 && [body.counters, body.states, body.histories].some(isObject)) || (status === 404 && hasTime);
   }

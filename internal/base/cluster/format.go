@@ -52,6 +52,7 @@ var revisions = [...]string{
 	"a series of the long log says when its first entry was made",
 	"a disk notes the sidelined nodes that its catalog member has yet to hear from",
 	"a node gives its findings, for a diagnosis",
+	"nodes ask each other for lists of records",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // A Tip is the end of a replica's applied log. Its Index is 0 if the node has no replica that may be read.
@@ -247,7 +248,7 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		return nil
 	}
 	start, after := len(s.out.buf), []byte(r.after)
-	err := records.Scan(max(r.after, justBefore(s.prefix)), func(key, head []byte) error {
+	err := records.Scan(max(r.after, state.JustBefore(s.prefix)), func(key, head []byte) error {
 		// The cursor shows the last key, and its holder may be allowed none outside the prefix.
 		switch {
 		case string(key) < s.prefix:
@@ -274,13 +275,4 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		return nil
 	}
 	return err
-}
-
-// justBefore returns a key below prefix, with no client's key between the two: no text has the byte 0xff.
-func justBefore(prefix string) string {
-	last := len(prefix) - 1
-	if last < 0 || prefix[last] == 0 {
-		return prefix[:max(last, 0)]
-	}
-	return prefix[:last] + string([]byte{prefix[last] - 1, 0xff})
 }

@@ -46,6 +46,11 @@ func (w *writer) compare(s, model state.Reader, shard uint32, keptFrom uint64) e
 	if err := compareLatest(s, model, shard, w.random.IntN(400)); err != nil {
 		return err
 	}
+	if whole, ok := s.(*Store); ok {
+		if err := w.compareList(whole, model, shard); err != nil {
+			return err
+		}
+	}
 	for _, client := range testClients {
 		if err := w.compareRecords(s, model, shard, client, keptFrom); err != nil {
 			return err

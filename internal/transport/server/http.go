@@ -41,11 +41,12 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 		mux.HandleFunc(e.path, s.forThisCluster(s.serveLone(e)))
 	}
 	for path, f := range map[string]*form{"/v1/writes": ofWrites, "/v1/outcomes": ofOutcomes} {
-		mux.HandleFunc(path, s.forThisCluster(s.serveMany(f.kind, func(v *visit) (proto.Message, *api.Response) {
+		mux.HandleFunc(path, s.forThisCluster(s.serveMany(http.MethodPost, f.kind, func(v *visit) (proto.Message, *api.Response) {
 			return v.batch(f, splitJSON)
 		})))
 	}
-	mux.HandleFunc("/v1/records", s.forThisCluster(s.serveRecords))
+	mux.HandleFunc(api.RecordsPath, s.forThisCluster(s.serveRecords))
+	mux.HandleFunc("GET "+api.RecordsPath, s.forThisCluster(s.serveList))
 	mux.HandleFunc(api.ChangesPath, s.forThisCluster(s.serveChanges))
 	mux.HandleFunc("GET "+api.StreamPath, s.serveUpgrade)
 	mux.HandleFunc("GET /v1/time", s.forThisCluster(s.serveTime))
@@ -123,9 +124,9 @@ func (s *Server) serveLone(e endpoint) http.HandlerFunc {
 }
 
 // serveMany is for a batch of writes or of reads. Its answer may be large, and so counts until it is sent.
-func (s *Server) serveMany(k kind, serve func(*visit) (proto.Message, *api.Response)) http.HandlerFunc {
+func (s *Server) serveMany(method string, k kind, serve func(*visit) (proto.Message, *api.Response)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		v, refusal := s.visitBy(w, r, http.MethodPost, k, api.MaxBatchSize)
+		v, refusal := s.visitBy(w, r, method, k, api.MaxBatchSize)
 		var answers proto.Message
 		if v != nil {
 			answers, refusal = serve(v)
@@ -147,7 +148,7 @@ func (s *Server) serveMany(k kind, serve func(*visit) (proto.Message, *api.Respo
 }
 
 func (s *Server) serveRecords(w http.ResponseWriter, r *http.Request) {
-	s.serveMany(kindRead, func(v *visit) (proto.Message, *api.Response) {
+	s.serveMany(http.MethodPost, kindRead, func(v *visit) (proto.Message, *api.Response) {
 		return v.records(func(body []byte, into *api.RecordsRequest) error { return decodeRecords(r.URL.Query(), body, into) })
 	})(w, r)
 }

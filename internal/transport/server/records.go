@@ -51,22 +51,29 @@ func (v *visit) records(decode func([]byte, *api.RecordsRequest) error) (*api.Re
 		return nil, v.refuse(refusal)
 	}
 	defer v.leave()
-	g := &gathering{visit: v, request: request, left: len(request.Keys), held: v.buffersOf(v.pass)}
-	defer func() { g.held.take(int64(-g.size)) }()
-	g.replies = make(chan *httpCall, len(request.Keys))
 	all := new(api.RecordBatch)
-	for i, key := range request.Keys {
+	for _, key := range request.Keys {
 		all.Records = append(all.Records, &api.KeyedRecord{Key: key})
-		g.records = append(g.records, gathered{KeyedRecord: all.Records[i]})
 	}
-	g.refuseForbidden()
-	if g.run(); g.refusal != nil {
-		return nil, v.refuse(g.refusal)
+	if refusal := v.readEach(request, all.Records); refusal != nil {
+		return nil, v.refuse(refusal)
 	}
 	for _, r := range all.Records {
 		v.metrics.count(kindRead, r.Refusal.GetOutcome(), r.Refusal.GetCause())
 	}
 	return all, nil
+}
+
+// readEach fills in records that have only their keys, in the way that a request asks. It returns the refusal of them all, if any.
+func (v *visit) readEach(request *api.RecordsRequest, records []*api.KeyedRecord) *api.Answer {
+	g := &gathering{visit: v, request: request, left: len(records), held: v.buffersOf(v.pass), replies: make(chan *httpCall, len(records))}
+	defer func() { g.held.take(int64(-g.size)) }()
+	for _, r := range records {
+		g.records = append(g.records, gathered{KeyedRecord: r})
+	}
+	g.refuseForbidden()
+	g.run()
+	return g.refusal
 }
 
 // refuseForbidden comes before any read, as one refusal may be the whole request's.

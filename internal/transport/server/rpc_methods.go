@@ -39,6 +39,7 @@ func (service *rpcService) addMethods() {
 	addMany(service, "GetRecords", kindRead, func(v *visit) (*api.RecordBatch, *api.Response) {
 		return v.records(func(data []byte, into *api.RecordsRequest) error { return asLongBatch(decodeMessage(data, into)) })
 	})
+	addMany(service, "ListRecords", kindRead, func(v *visit) (*api.RecordPage, *api.Response) { return v.listPage(decodeMessage[api.ListRequest]) })
 	handle(service, "GetChanges", maxChangesRequest, service.getChanges)
 	handle(service, "GetTime", smallBodySize, service.getTime)
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Changes serves the consumers of changes.
 	Changes Changes
+	// List makes pages of records.
+	List List
 	// Extra serves /v1/admin/ and /debug/.
 	Extra http.Handler
 	// TLS, if set, secures every connection. A listener that does TLS itself
@@ -85,6 +87,7 @@ type Server struct {
 	halted     func() bool
 	lineage    func() string
 	changes    Changes
+	list       List
 	door       *door
 	rpc        *rpcService
 	http       *http.Server
@@ -126,6 +129,7 @@ func New(config Config) *Server {
 		halted:         config.Halted,
 		lineage:        config.Lineage,
 		changes:        config.Changes,
+		list:           config.List,
 		tls:            WithProtocols(config.TLS),
 		tokens:         config.Tokens,
 		hostNames:      config.HostNames,

@@ -115,6 +115,8 @@ func (d *driver) run(c *command) (any, error) {
 		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Last(ctx, key, field, c.Limit))
 	case "follow":
 		return showRead(d.client.Consume(key, field, string(c.Cursor)).Next(ctx))
+	case "list":
+		return d.list(ctx, c)
 	case "changes":
 		return d.changes(c)
 	case "put":

@@ -7,6 +7,7 @@ import com.parcelwise.waybill.WaybillException.Unavailable;
 import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.json.JSONObject;
 
@@ -140,6 +141,25 @@ public final class Client implements Closeable {
         return records;
     }
 
+    /**
+     * Lists the keys with a prefix and their records, in the order of the keys' UTF-8 bytes. Its iterators throw {@link WaybillException.Unchecked}.
+     * Each page has every write that was acknowledged before it. Together they are no snapshot of one moment.
+     */
+    public Iterable<Map.Entry<String, StoredRecord>> list(String prefix) {
+        return list(prefix, null, MAX_RECORDS);
+    }
+
+    /** Lists those above a key, which may be null, and fetches up to so many at a time. */
+    public Iterable<Map.Entry<String, StoredRecord>> list(String prefix, String after, int pageSize) {
+        return () -> new RecordIterator(this, prefix, after, pageSize);
+    }
+
+    /** Reads one page of a list, with 1,000 records at most. A limit of 0 means 100. */
+    public RecordPage listPage(String prefix, String after, int limit) throws WaybillException {
+        String query = "prefix=" + bound(prefix) + "&after=" + bound(after == null ? "" : after) + "&limit=" + notNegative(limit);
+        return new RecordPage(transport.read("/v1/records?" + query, new Patience(deadline(), true)));
+    }
+
     /** Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100. */
     public Page history(String key, String field, long from, int limit) throws WaybillException {
         return history(key, field, from, limit, 0);
@@ -208,6 +228,10 @@ public final class Client implements Closeable {
     private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {
         JSONObject page = transport.read(pathOf(key, field) + "&" + query, new Patience(deadline, true));
         return page == null ? new JSONObject() : page;
+    }
+
+    private static String bound(String key) {
+        return key.isEmpty() ? "" : escape(Checks.key(key));
     }
 
     private static String stale(long maxStaleMillis) {

@@ -93,6 +93,9 @@ final class Response {
         if (path.equals("/v1/records")) {
             return status == 200 && body.optJSONArray("records") != null;
         }
+        if (path.startsWith("/v1/records?")) {
+            return status == 200 && now > 0 && (!body.has("records") || body.optJSONArray("records") != null);
+        }
         if (path.startsWith("/v1/record")) {
             boolean hasFields = body.optJSONObject("counters") != null || body.optJSONObject("states") != null || body.optJSONObject("histories") != null;
             return status == 200 && hasFields || status == 404 && now > 0;

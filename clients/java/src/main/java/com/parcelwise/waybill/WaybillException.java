@@ -35,4 +35,18 @@ public class WaybillException extends IOException {
             this.position = position;
         }
     }
+
+    /** Carries one of these out of an iterator. */
+    public static final class Unchecked extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unchecked(WaybillException cause) {
+            super(cause);
+        }
+
+        @Override
+        public synchronized WaybillException getCause() {
+            return (WaybillException) super.getCause();
+        }
+    }
 }

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+)
+
+func newListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list [--prefix PREFIX]",
+		Short: "List records in the order of their keys",
+		Long: "List prints a line for each record, with its key and its fields. A history appears as its length, in brackets.\n" +
+			"It reflects every write that was acknowledged before it began.",
+		Example: "  waybill list --prefix van/17/",
+		Args:    exactArgs(0),
+	}
+	var flags clientFlags
+	var options client.ListOptions
+	cmd.Flags().StringVar(&options.Prefix, "prefix", "", "only the keys that start with this")
+	cmd.Flags().StringVar(&options.After, "after", "", "only the keys above this `key`")
+	limit := cmd.Flags().Uint64("limit", 0, "stop after this many records (default all)")
+	flags.register(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := flags.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		for left := cmp.Or(*limit, math.MaxUint64); ; {
+			options.PageSize = int(min(left, api.MaxListRecords))
+			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
+			page, err := c.ListPage(ctx, options)
+			if cancel(); err != nil {
+				return fmt.Errorf("listing: %s", plain(err))
+			}
+			for _, record := range page.Records {
+				if flags.json {
+					err = cmp.Or(err, printMessageJSON(out, record))
+				} else {
+					printListed(out, record)
+				}
+			}
+			left, options.After = left-uint64(len(page.Records)), page.Next
+			if err = cmp.Or(err, out.Flush()); err != nil || left == 0 || page.Next == "" {
+				return err
+			}
+		}
+	}
+	return cmd
+}
+
+func printListed(out io.Writer, record *api.KeyedRecord) {
+	fmt.Fprint(out, harmless(record.Key))
+	printFields(out, "\t%s=%d", record.Counters)
+	printFields(out, "\t%s=%q", record.States)
+	printFields(out, "\t%s=[%d]", record.Histories)
+	fmt.Fprintln(out)
+}
