@@ -28,7 +28,7 @@ const (
 
 // lists is what a node has for pages of records. Its memory and its share of the processors are its own, so no list can keep a write out.
 type lists struct {
-	// pages bounds those that are being gathered, and readers the queries that read the store.
+	// pages bounds those that are being gathered, and readers the goroutines that read the store.
 	pages, readers *semaphore.Weighted
 	budget         pace.Budget
 	// failed has, by node, the monotonic time at which it last failed a query.
@@ -36,9 +36,9 @@ type lists struct {
 }
 
 func (l *lists) init(n *Node) {
-	readers := int64(max(cores.Count()/4, 1))
+	readers := int64(max(cores.Count()/2, 1))
 	l.pages, l.readers = semaphore.NewWeighted(min(max(n.config.Memory/16/listMemory, 1), 4*readers)), semaphore.NewWeighted(readers)
-	l.budget.Overloaded = n.Overloaded
+	l.budget.Overloaded = func() bool { return n.Overloaded() || n.Gather() > 0 }
 }
 
 // List answers a checked request with its page, or else with the refusal. A record without Found may have expired, and must be read alone.

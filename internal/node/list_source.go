@@ -5,7 +5,11 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
@@ -21,6 +25,8 @@ const (
 	listPath = "/list"
 	// proofTime is how long a query waits for its shards' proofs. Other nodes are then asked for those that have none.
 	proofTime = 750 * time.Millisecond
+	// A query may take a reader for so many shards, up to a few.
+	shardsPerReader, readersPerQuery = 100, 4
 )
 
 func (n *Node) sendListQuery(ctx context.Context, to cluster.NodeID, query *list.Query) (*list.Reply, error) {
@@ -109,12 +115,28 @@ func (s *listSource) Prove(shards []uint32) (map[uint32]entry.Times, uint64, err
 	}
 }
 
-// List keeps its turn while it rests, so all lists together yield to writes.
+// List shares the shards among a few readers, if the node has processors to spare.
 func (s *listSource) List(shards []uint32, from string, into state.Collector) error {
-	n := s.node
+	n, readers := s.node, 1
 	if err := n.lists.readers.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
+	for readers < min(len(shards)/shardsPerReader, readersPerQuery) && n.Prompt() && n.lists.readers.TryAcquire(1) {
+		readers++
+	}
+	shared := &sharedCollector{Collector: into}
+	shared.through.Store(into.Through())
+	var all errgroup.Group
+	for i := range readers {
+		all.Go(func() error {
+			return n.readForList(shards[i*len(shards)/readers:(i+1)*len(shards)/readers], from, shared)
+		})
+	}
+	return all.Wait()
+}
+
+// readForList gives its reader's turn back only after a rest, which the page need not wait for.
+func (n *Node) readForList(shards []uint32, from string, into state.Collector) error {
 	began := time.Now()
 	err := n.store.List(shards, from, into)
 	if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
@@ -126,6 +148,22 @@ func (s *listSource) List(shards []uint32, from string, into state.Collector) er
 		_ = n.lists.budget.Spend(n.failed, busy) // It fails only if the node has.
 	}()
 	return err
+}
+
+type sharedCollector struct {
+	mu sync.Mutex
+	state.Collector
+	through atomic.Value
+}
+
+func (c *sharedCollector) Through() string { return c.through.Load().(string) }
+
+func (c *sharedCollector) Take(shard uint32, key, head []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.Collector.Take(shard, key, head); c.Collector.Through() != c.Through() {
+		c.through.Store(c.Collector.Through())
+	}
 }
 
 func (s *listSource) Kept() (bool, error) {

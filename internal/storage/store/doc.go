@@ -56,6 +56,7 @@
 //   - Find looks through the last few entries, then in the tapes' indexes, then in the segments of the
 //     id's own time, and last in all later ones, side by side (find.go).
 //   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
+//   - List reads about one pack of each segment, for each of many shards, unless it knows that to be in vain (list.go, gap.go).
 //
 // The first three share their waits for the disk with all others of one Together (together.go).
 //

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -32,7 +34,9 @@ func (s *Store) List(shards []uint32, from string, into state.Collector) error {
 		for len(shards) > 0 && err == nil {
 			shard := shards[0]
 			shards = shards[1:]
-			err = l.list(shard, from)
+			if err = l.list(shard, from); len(shards)%shardsAtOnce == 0 {
+				runtime.Gosched() // On a small machine, a round may be waiting for this processor.
+			}
 		}
 		return err
 	})
@@ -52,8 +56,15 @@ type listing struct {
 
 	first, last []byte
 	places      []table.Place
-	// ends has, for each place, whether the step must end with it.
-	ends []bool
+	// roles has that of each place.
+	roles []packRole
+}
+
+// A packRole says what a pack is to its segment's part of a step.
+type packRole struct {
+	*segment
+	// If more is set, the last pack is not the last that the step could use.
+	first, last, more bool
 }
 
 func (l *listing) list(shard uint32, from string) (err error) {
@@ -124,7 +135,7 @@ func (l *listing) step(buffered []head, segments []*segment) error {
 		if in.start.compare(start) > 0 {
 			l.through = min(l.through, string(in.start.key)) // A large shard has thousands side by side.
 		}
-		return in.end.compare(start) > 0
+		return in.end.compare(start) > 0 && !in.gaps.cover(l.slot, l.from, l.through)
 	})
 	// An old segment comes last.
 	tabled := len(segments)
@@ -144,39 +155,63 @@ func (l *listing) step(buffered []head, segments []*segment) error {
 func (l *listing) readPacks(segments []*segment, most int) (err error) {
 	l.first = headsKey(l.first[:0], point{l.slot, codec.View(l.from)})
 	l.last = headsKey(l.last[:0], point{l.slot, codec.View(l.through)})
-	l.places, l.ends = l.places[:0], l.ends[:0]
+	l.places, l.roles = l.places[:0], l.roles[:0]
 	for _, in := range segments {
 		var more bool
 		if l.places, more, err = in.main.Span(l.places, l.first, l.last, most); err != nil {
 			return err
 		}
-		for len(l.ends) < len(l.places) {
-			l.ends = append(l.ends, more && len(l.ends) == len(l.places)-1)
+		for first := true; len(l.roles) < len(l.places); first = false {
+			l.roles = append(l.roles, packRole{in, first, len(l.roles) == len(l.places)-1, more})
 		}
 	}
+	beyond := l.through + "\x00"
+	var found gap
 	return l.packs.Read(l.places, func(i int, last, pack []byte) error {
-		if keySlot(last) != l.slot {
-			return nil
+		role := l.roles[i]
+		if role.first {
+			found = gap{from: l.from}
 		}
-		if l.through = min(l.through, l.into.Through()); l.ends[i] {
-			l.through = min(l.through, string(keyPoint(last).key))
-		}
-		var h head
-		r := codec.NewReader(pack)
-		for r.More() {
-			if h.read(&r); string(h.key) < l.from {
-				continue
+		if keySlot(last) == l.slot {
+			if l.through = min(l.through, l.into.Through()); role.last && role.more {
+				l.through = min(l.through, string(keyPoint(last).key))
 			}
-			if string(h.key) > l.through {
-				break
+			if err := l.takePack(pack, &found); err != nil {
+				return err
 			}
-			l.keep(&h)
 		}
-		if r.Err() != nil {
-			return damaged("a pack of slot %d: %v", l.slot, r.Err())
+		if role.last {
+			role.gaps.note(l.slot, gap{found.from, cmp.Or(found.until, beyond)})
 		}
 		return nil
 	})
+}
+
+// takePack also finds the keys on both sides of the step's start.
+func (l *listing) takePack(pack []byte, found *gap) error {
+	var h head
+	var before []byte
+	r := codec.NewReader(pack)
+	for r.More() {
+		if h.read(&r); string(h.key) < l.from {
+			before = h.key
+			continue
+		}
+		if found.until == "" {
+			found.until = string(h.key)
+		}
+		if string(h.key) > l.through {
+			break
+		}
+		l.keep(&h)
+	}
+	if r.Err() != nil {
+		return damaged("a pack of slot %d: %v", l.slot, r.Err())
+	}
+	if before != nil {
+		found.from = string(before) + "\x00"
+	}
+	return nil
 }
 
 func (l *listing) readByCursor(in *segment, most int) error {

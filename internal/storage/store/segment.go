@@ -28,6 +28,7 @@ type segment struct {
 
 	// holders are the view and the readings. The last to let go deletes the files.
 	holders atomic.Int32
+	gaps    gaps
 
 	// Store.writing guards the rest.
 
