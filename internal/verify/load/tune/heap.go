@@ -15,13 +15,10 @@ import (
 
 const (
 	// garbagePerWrite is about what the library and the load allocate for a standard write.
-	garbagePerWrite = 700
-	collectEvery    = 30 * time.Second
+	garbagePerWrite = 500
 	minRoom         = 128 << 20
-	maxRoom         = 8 << 30
-
-	// The first collection comes after this share of the room, which is a second of the load.
-	earlyShare = 30
+	// longestRespite is the most time that is bought with memory. A collection then delays about one write in a thousand.
+	longestRespite = 70 * time.Second
 
 	pollGap   = 50 * time.Millisecond
 	blockSize = 32 << 20
@@ -31,22 +28,24 @@ const (
 //
 // A collection walks thousands of connections and their goroutines, which
 // stalls the clients for tens of milliseconds, and the cluster gets the blame.
-// So the heap gets room for many seconds of garbage at the given writes a
-// second, up to an eighth of the machine's memory.
+// So the heap gets room for all the garbage of a run, at the given writes a
+// second, up to longestRespite and an eighth of the machine's memory.
 // With GOGC=400 instead, the generator alone had a p99 of 15 ms. So set that only to save memory:
 // journal/load-generator.md.
-func Heap(rate float64) (undo func()) {
+func Heap(rate float64, run time.Duration) (undo func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	room := uint64(max(minRoom, min(rate*garbagePerWrite*collectEvery.Seconds(), float64(machineMemory()/8), maxRoom)))
+	room := minRoom + uint64(min(rate*garbagePerWrite*min(run, longestRespite).Seconds(), float64(machineMemory()/8)))
+	// The first collection comes after a second of the load.
+	early := min(uint64(rate*garbagePerWrite), room)
 	percent := debug.SetGCPercent(-1)
-	touch(minRoom + room/earlyShare)
-	ballast := touch(room - room/earlyShare)
+	touch(minRoom + early)
+	ballast := touch(room - early)
 	runtime.GC()
 
 	stop := make(chan struct{})
-	go collect(room, ballast, stop)
+	go collect(room, early, ballast, stop)
 	return func() {
 		close(stop)
 		debug.SetGCPercent(percent)
@@ -74,7 +73,7 @@ func touch(size uint64) (blocks [][]byte) {
 
 // collect makes its first collection early, in the warm-up, as the first under load is the slowest. Until
 // then it keeps the ballast. The runtime gives back to the system whatever a collection finds unused.
-func collect(room uint64, ballast [][]byte, stop <-chan struct{}) {
+func collect(room, early uint64, ballast [][]byte, stop <-chan struct{}) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for tick := time.Tick(pollGap); ; {
 		select {
@@ -87,7 +86,7 @@ func collect(room uint64, ballast [][]byte, stop <-chan struct{}) {
 		// A live heap that outgrows the room may double, or collections would never end.
 		allowed := max(room, live)
 		if ballast != nil {
-			allowed = room / earlyShare
+			allowed = early
 		}
 		if all > live+allowed {
 			clear(ballast)
