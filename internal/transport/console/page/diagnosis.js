@@ -1,6 +1,5 @@
 // What makes the load, where writes wait, and how full the disks are.
-/* global $, counted, duration, get, html, visible, whole */
-/* exported refreshDiagnosis */
+/* global $, counted, duration, get, html, poll, visible, whole */
 
 const shownSources = 5;
 
@@ -65,4 +64,6 @@ function drawDisks(disks) {
     html("tr", { class: disk.urgent ? "warn" : "" }, nameCell(disk.node), shareCell(1 - disk.free_bytes / disk.size_bytes),
       plainCell(`${bytes(disk.free_bytes)} of ${bytes(disk.size_bytes)}`), plainCell(...forecastOf(disk)))), "No node has answered.");
 }
+
+poll(refreshDiagnosis, 2000);
 

@@ -1,5 +1,4 @@
 // Polling, and the operator's gestures.
-/* global refreshDiagnosis */
 
 // latest is the last overview that arrived.
 let latest;
@@ -136,5 +135,4 @@ $("sign-out").onclick = () => {
 };
 
 poll(refresh, 1000);
-poll(refreshDiagnosis, 2000);
 poll(refreshStatus, 5000);
