@@ -25,12 +25,12 @@ func TestConsoleAndStatusNameAHotKeyItsClientAndASlowLink(t *testing.T) {
 		client         = "<b>hub\u202e</b>"
 	)
 	chromium := findChromium(t)
-	far := netip.MustParseAddr("127.0.0.3")
+	// Either end may dial the one connection that n1 and n2 share, so both are behind a delay.
+	ends := []netip.Addr{netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.4")}
 	c := start(t, devcluster.Config{Customize: func(i int, spec *devcluster.Spec) {
-		if i == 0 {
-			spec.MoveTo(nil, far)
-		} else if i == 1 {
-			spec.Advertise = delayFrom(t, far, spec.Listen, 150*time.Millisecond)
+		if i < len(ends) {
+			spec.MoveTo(nil, ends[i])
+			spec.Advertise = delayFrom(t, ends[1-i], spec.Listen, 150*time.Millisecond)
 		}
 	}})
 	n3 := c.Node("n3")
