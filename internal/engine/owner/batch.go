@@ -71,10 +71,10 @@ func (b *batch) keep(bytes []byte) []byte {
 
 // batchRoom is where a batch of a few writes has all its parts, so that they can be prefetched together.
 type batchRoom struct {
-	answers [4]answer
-	kept    [320]byte
-	changes [4]change
-	data    [1104]byte
+	answers [8]answer
+	kept    [448]byte
+	changes [8]change
+	data    [1760]byte
 }
 
 // newBatch takes the spare one that was used last, which is the most likely to be in the processor's cache.
@@ -170,7 +170,10 @@ func (o *Owner) addAnswer(b *batch, t *task, encoded []byte) {
 
 // giveAnswers is for a batch that a majority has agreed to.
 func (o *Owner) giveAnswers(b *batch) {
-	for _, a := range b.answers {
+	for i, a := range b.answers {
+		if ahead := i + prefetchedAnswers; ahead < len(b.answers) {
+			b.answers[ahead].call.PrefetchReply()
+		}
 		if a.call != nil {
 			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
 			o.respondEncoded(a.call, a.encoded)

@@ -55,14 +55,16 @@ func (o *Owner) PrefetchApplied(pass int) { o.pending.first.prefetch(pass) }
 // PrefetchConfirmed is for the next Confirmed. It has as many passes.
 func (o *Owner) PrefetchConfirmed(pass int) { o.unconfirmed.first.prefetch(pass) }
 
+// prefetchedAnswers is how many calls are fetched ahead. A long batch's first would have left the cache again by the time of its last.
+const prefetchedAnswers = 8
+
 func (b *batch) prefetch(pass int) {
 	switch {
 	case b == nil:
 	case pass == 0:
 		prefetch.Between(b, &b.room.kept[usualKept])
 	default:
-		// A long batch's first calls would have left the cache again by the time of its last.
-		for _, a := range b.answers[:min(len(b.answers), 16)] {
+		for _, a := range b.answers[:min(len(b.answers), prefetchedAnswers)] {
 			a.call.PrefetchReply()
 		}
 	}

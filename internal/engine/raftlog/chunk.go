@@ -11,11 +11,11 @@ import "slices"
 
 const (
 	// A busy lane's chunks grow to about usualChunk. A larger record gets a larger one.
-	firstChunk, usualChunk = 256, 64 << 10
+	firstChunk, usualChunk = 256, 256 << 10
 	// maxKept bounds the bytes of the chunks that wait to be used again. The collector frees older ones.
 	maxKept = 4 << 20
 	// maxUnused bounds those of them that hold nothing, so that a burst leaves little behind.
-	maxUnused = 512 << 10
+	maxUnused = 1 << 20
 	// prefetchSize is how much is fetched for the next entry.
 	prefetchSize = 512
 )
