@@ -61,6 +61,7 @@ func (n *Node) runRounds() {
 			n.mark.NoteAlive(sinceBoot())
 			noteAliveAt = in.Mono + timeout.Heartbeat
 		}
+		n.lap.Store(int64(n.core.Lap()))
 		n.witnessed.Store(n.core.Witnessed())
 		n.roundMono.Store(int64(in.Mono))
 		n.roundWall.Store(int64(in.Wall))

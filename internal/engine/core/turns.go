@@ -27,6 +27,8 @@ type turns struct {
 	// next is the turn that comes at due.
 	next int
 	due  time.Duration
+	// lap is the one in use.
+	lap time.Duration
 
 	// rate is the calls a second before countedFrom, and counted those since.
 	rate        float64
@@ -38,6 +40,9 @@ type heldCall struct {
 	shard uint32
 	call  *call.Call
 }
+
+// Lap returns how far apart calls that arrive together may now be given to their shards.
+func (c *Core) Lap() time.Duration { return c.turns.lap }
 
 func (t *turns) add(shard uint32, c *call.Call) {
 	turn := &t.waiting[shard/wire.Sections%turnsInLap]
@@ -52,6 +57,7 @@ func (t *turns) take(now, lap time.Duration, give func(shard uint32, c *call.Cal
 	if t.rate*lap.Seconds() < worthALap {
 		lap = 0
 	}
+	t.lap = lap
 	step := lap / turnsInLap
 	t.due = min(max(t.due, now-lap+step), now+step)
 	for taken := 0; taken < turnsInLap && t.due <= now; taken++ {

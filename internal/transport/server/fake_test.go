@@ -42,6 +42,7 @@ const (
 
 // fakeBackend gives every call to submit.
 type fakeBackend struct {
+	lap                 atomic.Int64
 	submit              func(*call.Call)
 	starting, searching atomic.Bool
 	unfounded, retired  atomic.Bool
@@ -165,6 +166,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
+	config.Lap = func() time.Duration { return time.Duration(r.backend.lap.Load()) }
 	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
 	config.Lineage = func() string { lineage, _ := r.backend.lineage.Load().(string); return lineage }
 	if via.secure {

@@ -32,6 +32,23 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	require.Zero(t, p.receive().GatherMicros)
 }
 
+func TestAReplyWaitsOutALapForThoseThatCameWithIt(t *testing.T) {
+	calls := make(chan *call.Call, 2)
+	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	r.backend.lap.Store(int64(time.Hour))
+	p := r.dial(write(1, "k"), write(2, "k"))
+	first, second := <-calls, <-calls
+	apply(first)
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err := p.read()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(eventually)))
+	apply(second)
+	require.EqualValues(t, 1, p.receive().Tag)
+	require.EqualValues(t, 2, p.receive().Tag)
+}
+
 func TestAnOverloadedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {
 	calls := make(chan *call.Call, 2)
 	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })

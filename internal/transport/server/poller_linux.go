@@ -279,7 +279,7 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
-	usual := p.server.gather.replies(p.replies.taken)
+	usual := p.server.gather.replies(p.replies.taken) + p.server.lap()
 	due := p.due[:0]
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
 		if now.Sub(l.gatheringSince) < l.patience(usual) && l.expectsCompany() {

@@ -45,6 +45,8 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
+	// Lap, if set, says how far apart the backend answers calls that came together. A reply waits that much longer for company.
+	Lap func() time.Duration
 	// Prompt, if set, reports whether processors are so plentiful that nothing should wait for a poller's next pass.
 	Prompt func() bool
 	// Overloaded, if set, reports whether calls are queueing. Copies then get less: see turn.go.
@@ -80,6 +82,7 @@ type Config struct {
 type Server struct {
 	backend    Backend
 	gather     gather
+	lap        func() time.Duration
 	metrics    *metrics
 	calls      openWork
 	prompt     func() bool
@@ -124,6 +127,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gather:         config.Gather,
+		lap:            config.Lap,
 		prompt:         config.Prompt,
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
@@ -142,6 +146,9 @@ func New(config Config) *Server {
 	}
 	if s.overloaded == nil {
 		s.overloaded = func() bool { return false }
+	}
+	if s.lap == nil {
+		s.lap = func() time.Duration { return 0 }
 	}
 	if s.lineage == nil {
 		s.lineage = func() string { return "" }
