@@ -53,6 +53,9 @@ type answer struct {
 	encoded []byte
 }
 
+// charge is less than its call's for a read, which was admitted for the largest record that there can be.
+func (a answer) charge() call.Charge { return a.call.ChargeWith(len(a.encoded)) }
+
 type reply struct {
 	task     *task
 	response *api.Response
@@ -165,7 +168,8 @@ func (q *batches) pop() *batch {
 
 // addAnswer has a task's call answered with the batch.
 func (o *Owner) addAnswer(b *batch, t *task, encoded []byte) {
-	b.answers = append(b.answers, answer{call: o.tasks.end(t), encoded: b.keep(encoded)})
+	a := answer{call: o.tasks.finish(t), encoded: b.keep(encoded)}
+	b.answers, o.tasks.charge = append(b.answers, a), o.tasks.charge.Plus(a.charge())
 }
 
 // giveAnswers is for a batch that a majority has agreed to.
@@ -175,7 +179,7 @@ func (o *Owner) giveAnswers(b *batch) {
 			b.answers[ahead].call.PrefetchReply()
 		}
 		if a.call != nil {
-			o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+			o.tasks.charge = o.tasks.charge.Minus(a.charge())
 			o.respondEncoded(a.call, a.encoded)
 		}
 	}
@@ -187,7 +191,7 @@ func (o *Owner) takeBatched(unwanted func(*call.Call) bool) (calls []*call.Call)
 		for b := first; b != nil; b = b.next {
 			for i, a := range b.answers {
 				if a.call != nil && unwanted(a.call) {
-					o.tasks.charge = o.tasks.charge.Minus(a.call.Charge())
+					o.tasks.charge = o.tasks.charge.Minus(a.charge())
 					calls, b.answers[i].call = append(calls, a.call), nil
 				}
 			}

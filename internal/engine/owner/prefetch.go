@@ -43,7 +43,9 @@ func (o *Owner) PrefetchSubmit(pass int, env *Env, c *call.Call) {
 		return
 	}
 	env.Cache.PrefetchEntry(key)
-	o.recent.Prefetch(brief.ClientID)
+	if brief.Kind != call.Read {
+		o.recent.Prefetch(brief.ClientID)
+	}
 	if last := o.pending.last; last != nil {
 		prefetch.Object(&last.batchState)
 	}

@@ -73,9 +73,13 @@ func (ts *tasks) enlist(t *task) {
 	ts.list = append(ts.list, t)
 }
 
-// end returns the call of an unanswered task, and keeps its charge.
-func (ts *tasks) end(t *task) *call.Call {
+// finish returns the task's call, or nil if it was already answered.
+func (ts *tasks) finish(t *task) *call.Call {
+	if t.answered() {
+		return nil
+	}
 	c := t.call
+	ts.charge = ts.charge.Minus(c.Charge())
 	*t = task{}
 	if ts.open--; ts.open == 0 && len(ts.list) > 0 {
 		// This spares enlist a look at tasks that have left the processor's cache.
@@ -83,15 +87,6 @@ func (ts *tasks) end(t *task) *call.Call {
 		ts.list = ts.list[:0]
 	}
 	return c
-}
-
-// finish returns the task's call, or nil if it was already answered.
-func (ts *tasks) finish(t *task) *call.Call {
-	if t.answered() {
-		return nil
-	}
-	ts.charge = ts.charge.Minus(t.call.Charge())
-	return ts.end(t)
 }
 
 func (ts *tasks) unanswered() []*task {

@@ -71,6 +71,14 @@ func (c *Call) Charge() Charge {
 	return c.charge
 }
 
+// ChargeWith returns the charge of a call that waits with an answer of so many bytes.
+func (c *Call) ChargeWith(answer int) Charge {
+	if c.Brief().Kind == Read {
+		return Charge{Work: readCharge.Work, Bytes: min(memoryPerWork+answer, readCharge.Bytes)}
+	}
+	return c.Charge()
+}
+
 func chargeOf(request *api.Request) Charge {
 	switch body := request.Request.(type) {
 	case *api.Request_History:
