@@ -42,8 +42,8 @@ func (e *Encoded) Response() (*Response, error) {
 	return response, response.Decode(e.Append(make([]byte, 0, 64+len(e.Body)), 0))
 }
 
-// CutApplied takes a Response apart, if it is a well-formed APPLIED as Append lays it out. The body shares its bytes.
-func CutApplied(message []byte) (e Encoded, ok bool) {
+// CutUsual takes a Response apart, if it is a well-formed APPLIED or record, as Append lays it out. The body shares its bytes.
+func CutUsual(message []byte) (e Encoded, ok bool) {
 	f := fields{data: message, end: len(message)}
 	f.number(responseTag)
 	e.Now = f.number(responseNow)
@@ -53,6 +53,10 @@ func CutApplied(message []byte) (e Encoded, ok bool) {
 			return e, false
 		}
 		f.end = len(message)
+	}
+	if f.enter(responseRecord) {
+		e.Body, e.IsRecord = message[f.at:], true
+		return e, f.end == len(message) && f.passRecord()
 	}
 	if !f.enter(responseAnswer) || f.end != len(message) {
 		return e, false
@@ -67,6 +71,25 @@ func CutApplied(message []byte) (e Encoded, ok bool) {
 		f.at, f.end = end, len(message)
 	}
 	return e, ok && f.at == len(message)
+}
+
+// passRecord reports whether all of r is a Record. The entries of its maps may mingle.
+func (r *fields) passRecord() bool {
+	for end := r.end; ; r.end = end {
+		isState := r.enter(recordStates)
+		if !isState && !r.enter(recordCounters) && !r.enter(recordHistories) {
+			r.number(recordExpiresAt)
+			return r.at == end
+		}
+		if r.bytes(mapKey); isState {
+			r.bytes(mapValue)
+		} else {
+			r.number(mapValue)
+		}
+		if r.at != r.end {
+			return false
+		}
+	}
 }
 
 func appendNumber(buf []byte, field protowire.Number, value uint64) []byte {

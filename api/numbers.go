@@ -60,6 +60,14 @@ const (
 	answerNow      = 4
 	answerPosition = 6
 
+	recordCounters  = 1
+	recordStates    = 2
+	recordHistories = 3
+	recordExpiresAt = 4
+
+	mapKey   = 1
+	mapValue = 2
+
 	resultTotal    = 1
 	resultPosition = 2
 	resultState    = 3

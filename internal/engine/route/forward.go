@@ -93,7 +93,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 		return
 	}
 	var learnt bool
-	if e, ok := api.CutApplied(encoded); ok {
+	if e, ok := api.CutUsual(encoded); ok {
 		learnt, r.ownedAt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term}), r.now()
 		e.Now = max(e.Now, r.env.Now.Cluster)
 		r.addHint(&e)
