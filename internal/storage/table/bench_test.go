@@ -37,3 +37,19 @@ func BenchmarkBuildFilter(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(hashes)), "ns/key")
 }
+
+// BenchmarkLocate searches indexes of more than the processor's caches hold.
+func BenchmarkLocate(b *testing.B) {
+	s, _ := newSet(1 << 30)
+	keys := parcels(240_000)
+	info := writeAndReopen(b, s, 1, Options{}, keys, 4).Info
+	var all []*Table
+	for range 400 {
+		all = append(all, s.Open(info))
+		_, err := all[len(all)-1].loadIndex()
+		require.NoError(b, err)
+	}
+	for b.Loop() {
+		_, _, _ = all[rand.IntN(len(all))].Locate(keys[rand.IntN(len(keys))])
+	}
+}

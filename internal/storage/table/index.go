@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // An index gives each pack its low: the shortest key that is above the pack before,
@@ -24,6 +25,8 @@ type index struct {
 const (
 	packsPerMark = 32
 	markSize     = 4 + 8
+	// These sizes are only for prefetching.
+	usualLow, usualEntry = 24, 7
 )
 
 type indexBuilder struct {
@@ -67,13 +70,32 @@ func (x *index) mark(i int) (entries codec.Reader, offset int64) {
 	return codec.NewReader(x.entries[binary.LittleEndian.Uint32(mark):]), int64(binary.LittleEndian.Uint64(mark[4:]))
 }
 
+func (x *index) entryOf(mark int) *byte {
+	return &x.entries[binary.LittleEndian.Uint32(x.marks[mark*markSize:])]
+}
+
 // lastMark returns the last mark that is not too far. The first never is.
 func (x *index) lastMark(tooFar func(low []byte, offset int64) bool) (entries codec.Reader, offset int64) {
-	return x.mark(sort.Search(len(x.marks)/markSize-1, func(i int) bool {
-		entries, offset := x.mark(i + 1)
-		entries.Uint()
-		return tooFar(entries.Bytes(), offset)
-	}))
+	first, count := 0, len(x.marks)/markSize
+	for count > 1 {
+		// Each mark costs two waits for memory. Those of all that divide the range into parts overlap.
+		const parts = 8
+		step := (count + parts - 1) / parts
+		for at := step; at < count; at += step {
+			prefetch.Object(&x.marks[(first+at)*markSize])
+		}
+		for at := step; at < count; at += step {
+			prefetch.From(x.entryOf(first+at), usualLow)
+		}
+		passed := step * sort.Search((count-1)/step, func(i int) bool {
+			entries, offset := x.mark(first + (i+1)*step)
+			entries.Uint()
+			return tooFar(entries.Bytes(), offset)
+		})
+		first, count = first+passed, min(step, count-passed)
+	}
+	prefetch.From(x.entryOf(first), packsPerMark*usualEntry)
+	return x.mark(first)
 }
 
 // locate finds the last pack whose low is not above key.
