@@ -14,6 +14,7 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 	s.mu.Lock()
 	frozen := s.active.Swap(newTape())
 	s.frozen = frozen
+	s.taped.Add(frozen.size.Load())
 	s.mu.Unlock()
 
 	summaries := map[uint32]state.Summary{}

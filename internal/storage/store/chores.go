@@ -54,6 +54,9 @@ func (v *survey) planMerges() {
 				v.addCell(c)
 			} else if newer != nil {
 				v.add(newer, level, 0)
+			} else if c.segments[0].busy && level == topLevel {
+				// That merge keeps pace with the writes by itself. It is late only once another cell's worth has come.
+				v.urgency = max(v.urgency, v.excess(c)-2*overfull)
 			} else if c.segments[0].busy {
 				v.urgency = max(v.urgency, v.excess(c))
 			}

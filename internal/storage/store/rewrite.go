@@ -18,11 +18,13 @@ type rewrite struct {
 	effort      int
 	pace        pacer
 	freeAtFirst uint64
+	// keptUpTo is what Store.applied may reach before the work so far lags behind it.
+	keptUpTo int64
 }
 
 // rewrite returns the segments that are to replace a chore's inputs.
 func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
-	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}}
+	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}, keptUpTo: s.applied()}
 	r.freeAtFirst, _ = s.space()
 	switch inputs := those(c.inputs, c.live.anyIn); {
 	case len(inputs) == 0:
@@ -118,7 +120,7 @@ func (r *rewrite) did(effort int) error {
 
 // glance rests after each stint.
 func (r *rewrite) glance() error {
-	r.effort = 0
+	r.keptUpTo, r.effort = r.keptUpTo+int64(aimedShare*float64(r.effort)), 0
 	if r.store.simulation != nil {
 		if err := r.store.interleave(); err != nil {
 			return err
@@ -129,6 +131,14 @@ func (r *rewrite) glance() error {
 		return nil
 	}
 	err := cmp.Or(r.ctx.Err(), r.store.failure.check(), r.checkRoom())
-	r.pace.rest(int(r.store.urgency.Load()))
+	r.pace.rest(r.haste())
 	return err
+}
+
+// haste keeps a merge of checkpoints a little faster than they come. It would otherwise begin too slowly, and end in a rush.
+func (r *rewrite) haste() int {
+	if r.inputs[0].level == topLevel && r.store.applied() > r.keptUpTo {
+		return maxUrgency
+	}
+	return int(r.store.urgency.Load())
 }

@@ -41,3 +41,6 @@ func (p schedule) follower() (pause func(done float64)) {
 		}
 	}
 }
+
+// applied returns about how many bytes have gone to tapes since the store was opened.
+func (s *Store) applied() int64 { return s.taped.Load() + s.Buffered() }

@@ -84,6 +84,8 @@ type Store struct {
 	purgeLate               atomic.Uint64
 	// tight is set while the disk is filling.
 	tight atomic.Bool
+	// taped is the size of all the tapes that were ever frozen.
+	taped atomic.Int64
 	// urgency is that of the last survey, and debt the weight of its chores.
 	urgency atomic.Int32
 	debt    atomic.Uint64
