@@ -57,7 +57,7 @@ func newDrillCommand() *cobra.Command {
 				return err
 			}
 			// Recording a write doubles its garbage, and a storm must fit well between two collections.
-			defer tune.Heap(3*(config.Rate+config.StormRate), 40*time.Second)()
+			defer tune.Heap(3*(config.Rate+config.StormRate), 30*time.Second)()
 			config.ServeFlags, config.Out = args, cmd.OutOrStdout()
 			return runDrill(cmd, config)
 		},

@@ -40,7 +40,7 @@ func BenchmarkGenerator(b *testing.B) {
 	require.NoError(b, err)
 
 	require.NoError(b, tune.Pin(*generatorCPUs))
-	defer tune.Heap(*generatorRate, time.Minute)()
+	defer tune.Heap(*generatorRate, *generatorDuration)()
 	config := load.Standard(*generatorRate, *generatorDuration)
 	config.Addrs, config.Progress, config.CheckTime = strings.Fields(addrs), os.Stderr, 2*time.Second
 	result, err := load.Run(b.Context(), config)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// garbagePerWrite is about what the library and the load allocate for a standard write.
-	garbagePerWrite = 500
+	garbagePerWrite = 700
 	minRoom         = 128 << 20
 	// longestRespite is the most time that is bought with memory. A collection then delays about one write in a thousand.
 	longestRespite = 70 * time.Second
@@ -29,14 +29,14 @@ const (
 // A collection walks thousands of connections and their goroutines, which
 // stalls the clients for tens of milliseconds, and the cluster gets the blame.
 // So the heap gets room for all the garbage of a run, at the given writes a
-// second, up to longestRespite and an eighth of the machine's memory.
+// second, up to longestRespite and a fifth of the machine's memory.
 // With GOGC=400 instead, the generator alone had a p99 of 15 ms. So set that only to save memory:
 // journal/load-generator.md.
 func Heap(rate float64, run time.Duration) (undo func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	room := minRoom + uint64(min(rate*garbagePerWrite*min(run, longestRespite).Seconds(), float64(machineMemory()/8)))
+	room := minRoom + uint64(min(rate*garbagePerWrite*min(run, longestRespite).Seconds(), float64(machineMemory()/5)))
 	// The first collection comes after a second of the load.
 	early := min(uint64(rate*garbagePerWrite), room)
 	percent := debug.SetGCPercent(-1)
