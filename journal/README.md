@@ -74,6 +74,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Security](security.md) | TLS, tokens and strangers |
 | [Access](access.md) | Narrow tokens, and revoked certificates |
 | [The console](console.md) | Its figures, and the static program |
+| [Naming causes](diagnosis.md) | Busy keys, where writes wait, and disks that fill |
 
 | Clients | |
 |---|---|

@@ -65,5 +65,5 @@ function drawDisks(disks) {
       plainCell(`${bytes(disk.free_bytes)} of ${bytes(disk.size_bytes)}`), plainCell(...forecastOf(disk)))), "No node has answered.");
 }
 
-poll(refreshDiagnosis, 2000);
+poll(refreshDiagnosis, 4000);
 
