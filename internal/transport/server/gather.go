@@ -46,7 +46,11 @@ func (st *stream) patience(usual time.Duration) time.Duration {
 	return usual
 }
 
-// expectsCompany reports whether more replies are coming that are worth waiting for.
-func (st *stream) expectsCompany() bool {
-	return st.open.Load() > 0 && st.out.unsent.Load() < enoughBytes
+// gathers reports whether replies that have waited so long should wait for more.
+func (st *stream) gathers(waited, usual, lap time.Duration) bool {
+	if st.open.Load() == 0 || st.out.unsent.Load() >= enoughBytes {
+		return false
+	}
+	// A packet's own answers come within a lap. Those of the next are not worth that long.
+	return waited < st.patience(usual) || waited < usual+lap && !st.calls.allYoung()
 }

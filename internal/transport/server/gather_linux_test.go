@@ -44,9 +44,12 @@ func TestAReplyWaitsOutALapForThoseThatCameWithIt(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
 	require.NoError(t, p.conn.SetReadDeadline(time.Now().Add(eventually)))
+	p.send(write(3, "k"))
+	later := <-calls
 	apply(second)
 	require.EqualValues(t, 1, p.receive().Tag)
 	require.EqualValues(t, 2, p.receive().Tag)
+	apply(later)
 }
 
 func TestAnOverloadedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {

@@ -279,10 +279,10 @@ func (p *poller) sendReplies(now time.Time) {
 	clear(woken)
 	p.spare = woken[:0]
 
-	usual := p.server.gather.replies(p.replies.taken) + p.server.lap()
+	usual, lap := p.server.gather.replies(p.replies.taken), p.server.lap()
 	due := p.due[:0]
 	p.gathering = slices.DeleteFunc(p.gathering, func(l *link) bool {
-		if now.Sub(l.gatheringSince) < l.patience(usual) && l.expectsCompany() {
+		if l.gathers(now.Sub(l.gatheringSince), usual, lap) {
 			return false
 		}
 		l.prefetchSocket()

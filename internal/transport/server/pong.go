@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -10,6 +11,9 @@ import (
 // tagsPerChore is how many tags in a pong cost about as much as the ping itself.
 const tagsPerChore = 256
 
+// keptSlots are enough for a hub server's packet.
+const keptSlots = 64
+
 // openCalls lists a stream's calls that have no response yet. Clients resend
 // what a pong leaves out, so a call is listed until its response is in the outbox.
 type openCalls struct {
@@ -17,6 +21,11 @@ type openCalls struct {
 	open  int32
 	free  int32 // the first free slot, plus 1
 	slots []slot
+	// latest is about those that were read last, together.
+	latest struct {
+		at          time.Time
+		count, open int32
+	}
 	// Most streams need no other room.
 	room [8]slot
 }
@@ -28,7 +37,7 @@ type slot struct {
 	used     bool
 }
 
-func (o *openCalls) add(tag uint64) (at int32) {
+func (o *openCalls) add(tag uint64, now time.Time) (at int32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.slots == nil {
@@ -40,18 +49,32 @@ func (o *openCalls) add(tag uint64) (at int32) {
 		at, o.slots = int32(len(o.slots)), append(o.slots, slot{})
 	}
 	o.slots[at] = slot{tag: tag, used: true}
-	o.open++
+	if !now.Equal(o.latest.at) {
+		o.latest.at, o.latest.count, o.latest.open = now, 0, 0
+	}
+	o.open, o.latest.open, o.latest.count = o.open+1, o.latest.open+1, o.latest.count+1
 	return at
 }
 
-func (o *openCalls) remove(at int32) {
+func (o *openCalls) remove(at int32, added time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.slots[at], o.free = slot{nextFree: o.free}, at+1
-	o.open--
-	if o.open == 0 {
-		o.slots, o.free = nil, 0
+	if added.Equal(o.latest.at) {
+		o.latest.open--
 	}
+	if o.open--; o.open == 0 {
+		if o.slots, o.free = o.slots[:0], 0; cap(o.slots) > keptSlots {
+			o.slots = nil
+		}
+	}
+}
+
+// allYoung reports whether the open calls were read together, and none that came with them is answered yet.
+func (o *openCalls) allYoung() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.open == o.latest.open && o.open == o.latest.count
 }
 
 func (o *openCalls) tags() []uint64 {

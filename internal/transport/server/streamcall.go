@@ -77,7 +77,7 @@ func (c *streamCall) finish(now time.Time) {
 		server.metrics.waited(c.kind, now.Sub(c.started))
 	}
 	st.sendEncoded(c.encoded)
-	st.calls.remove(c.slot)
+	st.calls.remove(c.slot, c.started)
 	if c.original != nil {
 		c.answerCopies()
 	}
