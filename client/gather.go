@@ -4,7 +4,7 @@ import "time"
 
 // With enoughFrames or enoughBytes, a packet is cheap enough to go at once, whatever wait the session allows.
 const (
-	enoughFrames = 8
+	enoughFrames = 32
 	enoughBytes  = 8 << 10
 )
 

@@ -11,7 +11,7 @@ const (
 	// maxGather bounds what a node can ask for.
 	maxGather = 25 * time.Millisecond
 	// A connection is busy if it carries a request within this many waits, on average.
-	busyGaps = 3
+	busyGaps = 8
 	// Answers queue if they are this many of the longest waits late.
 	queuedWaits = 3
 	// peakMemory is how long a number of open calls is remembered, at least.
