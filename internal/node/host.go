@@ -22,6 +22,7 @@ type host struct {
 	lanes      int
 	syncWanted chan struct{}
 	synced     atomic.Uint64
+	disk       pace.Disk
 
 	loads   chan func()
 	working sync.WaitGroup
@@ -84,6 +85,7 @@ func (h *host) runSyncs() {
 		}
 		h.synced.Store(synced)
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
+		h.disk.Synced(n.mono(), time.Since(began))
 		n.timings.syncs.Observe(time.Since(began).Seconds())
 	}
 }

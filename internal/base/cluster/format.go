@@ -53,6 +53,7 @@ var revisions = [...]string{
 	"a disk notes the sidelined nodes that its catalog member has yet to hear from",
 	"a node gives its findings, for a diagnosis",
 	"nodes ask each other for lists of records",
+	"a record of the shared log may be compressed",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

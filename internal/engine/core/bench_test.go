@@ -62,13 +62,14 @@ func BenchmarkRounds(b *testing.B) {
 const benchLanes = 8
 
 type trio struct {
-	*testing.B
-	nodes    []*benchNode
-	shards   int
-	dice     *rand.Rand
-	now, lap time.Duration
-	seq      uint64
-	spare    []*benchCall
+	testing.TB
+	nodes     []*benchNode
+	shards    int
+	diskShort bool
+	dice      *rand.Rand
+	now, lap  time.Duration
+	seq       uint64
+	spare     []*benchCall
 
 	spent   time.Duration
 	applied int
@@ -77,15 +78,15 @@ type trio struct {
 // benchNode is a core and its Host, whose disk and network take one round.
 type benchNode struct {
 	*trio
-	id      cluster.NodeID
-	core    *Core
-	in      Input
-	chores  []func()
-	syncing bool
+	id               cluster.NodeID
+	core             *Core
+	in               Input
+	chores           []func()
+	syncing, stalled bool
 }
 
-func newTrio(b *testing.B, shards int) *trio {
-	t := &trio{B: b, shards: shards, dice: rand.New(rand.NewPCG(1, 2))}
+func newTrio(b testing.TB, shards int) *trio {
+	t := &trio{TB: b, shards: shards, dice: rand.New(rand.NewPCG(1, 2))}
 	layout := &cluster.Map{Settings: cluster.Settings{Shards: shards, Replicas: 3, Window: time.Minute, KeepOutcomes: time.Hour}}
 	for shard := range cluster.NodeID(shards) {
 		nodes := []cluster.NodeID{1 + shard%3, 1 + (shard+1)%3, 1 + (shard+2)%3}
@@ -128,6 +129,7 @@ func (t *trio) round(writes int) {
 		in := n.in
 		n.in = Input{}
 		in.Mono, in.Wall, in.Lap = t.now, t.wall(), t.lap
+		in.DiskShort = t.diskShort
 		began := time.Now()
 		err := n.core.Round(&in)
 		t.spent += time.Since(began)
@@ -136,14 +138,14 @@ func (t *trio) round(writes int) {
 		for _, packet := range in.Packets {
 			recycle.Put(packet.Data)
 		}
-		if n.syncing {
+		if n.syncing && !n.stalled {
 			n.in.Synced, err = n.core.Log().Sync()
 			require.NoError(t, err)
 		}
 		for _, chore := range n.chores {
 			chore()
 		}
-		n.chores, n.syncing = nil, false
+		n.chores, n.syncing = nil, n.syncing && n.stalled
 	}
 }
 

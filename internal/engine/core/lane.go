@@ -108,6 +108,7 @@ func (l *lane) takeConditions() {
 	l.shards.Owners.Origins.Coming = c.comingRecovery
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.Legacy = c.legacy()
+	l.shards.Raft.Batch.Compress = c.round.diskShort
 	l.shards.Caution = c.standing.caution
 	l.shards.ProofTime, l.shards.Demand = c.proofClock.Now, c.demand
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving

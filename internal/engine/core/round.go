@@ -26,6 +26,8 @@ type Input struct {
 	Unread bool
 	// Lap is how long a call may wait for others to its shard: see turns.go.
 	Lap time.Duration
+	// DiskShort means that the disk is scarcer than the processors.
+	DiskShort bool
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -45,7 +47,7 @@ type round struct {
 	beats beats
 	// overloaded is admission's word. parkingFull means that no more calls may wait for owners.
 	overloaded, parkingFull bool
-	unread                  bool
+	unread, diskShort       bool
 	// beat is set if timers are due, and changed if some node's standing is new.
 	beat, changed bool
 
@@ -65,6 +67,7 @@ func (c *Core) Round(in *Input) error {
 	c.clock.Tick(in.Mono, in.Wall)
 	c.proofClock.Tick(in.Mono, in.Boot, in.Wall)
 	c.now.Mono = in.Mono
+	c.round.diskShort = in.DiskShort
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {
 		c.takeMap(in.Map)

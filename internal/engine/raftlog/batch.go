@@ -16,6 +16,8 @@ const (
 	itemAppend
 	// itemNote: bytes that belong to the node and to no shard.
 	itemNote
+	// itemCompressed stands for a whole record: see compress.go.
+	itemCompressed
 )
 
 // inBatch flags a position as counted from the start of a batch that has no
@@ -27,7 +29,13 @@ const maxHeader = 7 * binary.MaxVarintLen64
 
 // Batch gathers what many replicas write into one record of the shared log.
 type Batch struct {
+	// Compress spends processor time to write less.
+	Compress bool
+	// Spared counts the bytes that it has saved. They still take memory until they are applied.
+	Spared uint64
+
 	chunks
+	compressor compressor
 	// unplaced has the logs whose newest places are still flagged inBatch.
 	unplaced []*Log
 }
@@ -103,14 +111,21 @@ func (b *Batch) Flush(shared Appender) {
 	if len(b.record()) == 0 {
 		return
 	}
-	position := shared.Append(b.record())
+	stored, at := b.record(), blocks(nil)
+	if b.Compress {
+		stored, at = b.compressor.compress(stored)
+		b.Spared += uint64(len(b.record()) - len(stored))
+	}
+	position := shared.Append(stored)
 	for _, l := range b.unplaced {
 		// Nothing is applied in the round that logs it, so only the tail can be in the batch.
 		for index := l.last.Index; index > l.Applied() && l.place(index).position&inBatch != 0; index-- {
-			l.place(index).position += position - inBatch
+			p := l.place(index)
+			p.position -= inBatch
+			at.locate(p, position)
 		}
 		if l.lastAt&inBatch != 0 {
-			l.lastAt += position - inBatch
+			l.lastAt = l.place(l.last.Index).position
 		}
 	}
 	clear(b.unplaced)

@@ -2,12 +2,10 @@ package raftlog
 
 import (
 	"fmt"
-	"hash/crc32"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
-	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
 // Fetch reads applied entries back for a follower that lags, from the shared log or else from the long log.
@@ -99,14 +97,8 @@ type Reader interface {
 
 // Read waits for the disk, and may run on any goroutine.
 func (f *Fetch) Read(shared Reader) {
-	buf := make([]byte, f.Size)
 	for i, at := range f.places {
-		stored := buf[:at.size:at.size]
-		buf = buf[at.size:]
-		err := shared.ReadAt(stored, at.position)
-		if err == nil && crc32.Checksum(stored, castagnoli) != at.checksum {
-			err = wal.ErrDamaged
-		}
+		stored, err := at.read(shared)
 		if err != nil {
 			f.err = fmt.Errorf("read back entry %d: %w", f.ids[i].Index, err)
 			return

@@ -1,16 +1,42 @@
 package raftlog
 
-import "slices"
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
+	"github.com/parcelwise/waybill/internal/storage/wal"
+)
 
 // place is where an entry's type and data lie in the shared log.
 type place struct {
 	position uint64
 	size     uint32
 	checksum uint32
+	// Unless span is 0, so many bytes of compressed blocks lie at position, and the entry begins after skip of theirs.
+	span, skip uint32
 }
 
-// PlaceMemory is about the bytes that a kept entry takes in memory.
-const PlaceMemory = 17
+// read waits for the disk.
+func (p *place) read(shared Reader) ([]byte, error) {
+	stored := make([]byte, cmp.Or(p.span, p.size))
+	if err := shared.ReadAt(stored, p.position); err != nil {
+		return nil, err
+	}
+	if p.span != 0 {
+		plain, _, ok := expand(recycle.Get(2 * blockSize)[:0], stored, 0)
+		defer recycle.Put(plain)
+		if !ok || len(plain) < int(p.skip+p.size) {
+			return nil, wal.ErrDamaged
+		}
+		stored = slices.Clone(plain[p.skip:][:p.size])
+	}
+	if crc32.Checksum(stored, castagnoli) != p.checksum {
+		return nil, wal.ErrDamaged
+	}
+	return stored, nil
+}
 
 // A node keeps millions of places. In pages, none is ever copied to make room for more.
 // An entry's index gives its page and its place there. A log's first page is that of the entry after its base.

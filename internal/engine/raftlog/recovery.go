@@ -21,13 +21,17 @@ func NewRecovery(note func([]byte) error) *Recovery {
 
 // Replay takes the next record.
 func (rec *Recovery) Replay(position uint64, record []byte) error {
+	at, sound := blocks(nil), true
+	if len(record) > 0 && record[0] == itemCompressed {
+		record, at, sound = expand(nil, record, 1)
+	}
 	r := codec.NewReader(record)
 	for r.More() {
 		switch r.Uint() {
 		case itemStart:
 			rec.start(&r)
 		case itemAppend:
-			rec.append(&r, position+uint64(len(record)))
+			rec.append(&r, len(record), at, position)
 		case itemNote:
 			if rec.note(r.Bytes()) != nil {
 				r.Fail()
@@ -36,7 +40,7 @@ func (rec *Recovery) Replay(position uint64, record []byte) error {
 			r.Fail()
 		}
 	}
-	if r.Err() != nil {
+	if r.Err() != nil || !sound {
 		return fmt.Errorf("%w: the record at %d makes no sense", wal.ErrDamaged, position)
 	}
 	return nil
@@ -52,7 +56,7 @@ func (rec *Recovery) start(r *codec.Reader) {
 	}
 }
 
-func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
+func (rec *Recovery) append(r *codec.Reader, recordSize int, at blocks, position uint64) {
 	l := rec.logs[uint32(r.Uint())]
 	if l == nil {
 		r.Fail()
@@ -75,7 +79,9 @@ func (rec *Recovery) append(r *codec.Reader, recordEnd uint64) {
 			return
 		}
 		id := EntryID{Index: index + i, Term: term}
-		l.add(id, bytes.Clone(stored), recordEnd-uint64(r.Len()+len(stored)), nil)
+		l.add(id, bytes.Clone(stored), uint64(recordSize-r.Len()-len(stored)), nil)
+		at.locate(l.place(id.Index), position)
+		l.lastAt = l.place(id.Index).position
 	}
 }
 

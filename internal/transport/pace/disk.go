@@ -1,0 +1,35 @@
+package pace
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The disk is short once syncs that are slow have taken more than one part in slowParts of the time, and forgiven besides.
+	slowSync, forgiven = 10 * time.Millisecond, 40 * time.Millisecond
+	slowParts          = 50
+	// shortFor is long, as only more slow syncs can show that it is still so.
+	shortFor = time.Minute
+)
+
+// Disk tells whether it is worth spending processor time to write less.
+type Disk struct {
+	// excusedAt is when the slow syncs so far will be no more than their part.
+	excusedAt  time.Duration
+	shortUntil atomic.Int64
+}
+
+// Synced takes how long a sync of the log has just taken. Only one goroutine may call it.
+func (d *Disk) Synced(now, took time.Duration) {
+	if took < slowSync {
+		return
+	}
+	d.excusedAt = min(max(d.excusedAt, now)+slowParts*took, now+slowParts*forgiven)
+	if d.excusedAt == now+slowParts*forgiven {
+		d.shortUntil.Store(int64(now + shortFor))
+	}
+}
+
+// Short may be called from any goroutine.
+func (d *Disk) Short(now time.Duration) bool { return int64(now) < d.shortUntil.Load() }
