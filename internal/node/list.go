@@ -24,6 +24,8 @@ const (
 	listGrudge = 10 * time.Second
 	// listMemory is the most that a page holds while it is made.
 	listMemory = 8 * api.MaxListSize
+	// fewWrites is in bytes since the last checkpoint.
+	fewWrites = 256 << 10
 )
 
 // lists is what a node has for pages of records. Its memory and its share of the processors are its own, so no list can keep a write out.
@@ -37,8 +39,9 @@ type lists struct {
 
 func (l *lists) init(n *Node) {
 	readers := int64(max(cores.Count()/2, 1))
-	l.pages, l.readers = semaphore.NewWeighted(min(max(n.config.Memory/16/listMemory, 1), 4*readers)), semaphore.NewWeighted(readers)
-	l.budget.Overloaded = func() bool { return n.Overloaded() || n.Gather() > 0 }
+	l.pages, l.readers = semaphore.NewWeighted(min(max(n.config.Memory/16/listMemory, 1), 2*readers)), semaphore.NewWeighted(readers)
+	// Lists alone can make the processors run short, and then there is nothing to yield to.
+	l.budget.Overloaded = func() bool { return n.Overloaded() || n.Gather() > 0 && n.store.Buffered() > fewWrites }
 }
 
 // List answers a checked request with its page, or else with the refusal. A record without Found may have expired, and must be read alone.

@@ -118,8 +118,10 @@ func (s *listSource) Prove(shards []uint32) (map[uint32]entry.Times, uint64, err
 // List shares the shards among a few readers, if the node has processors to spare.
 func (s *listSource) List(shards []uint32, from string, into state.Collector) error {
 	n, readers := s.node, 1
-	if err := n.lists.readers.Acquire(s.ctx, 1); err != nil {
-		return err
+	queued, leave := context.WithTimeout(s.ctx, listQueryTime/2)
+	defer leave()
+	if n.lists.readers.Acquire(queued, 1) != nil {
+		return list.ErrBusy
 	}
 	for readers < min(len(shards)/shardsPerReader, readersPerQuery) && n.Prompt() && n.lists.readers.TryAcquire(1) {
 		readers++

@@ -101,7 +101,8 @@ func (g *Gathering) next(guide Guide, shard uint32) cluster.NodeID {
 
 // Refusal is the answer if the page has not become whole.
 func (g *Gathering) Refusal() *api.Answer {
-	return api.Refusal(api.Cause_NO_OWNER, fmt.Sprintf("a list needs all shards, and %d of %d could not be read in time, such as shard %d: ask again",
+	return api.Refusal(api.Cause_TIMED_OUT, fmt.Sprintf(
+		"a list needs all shards, and %d of %d, such as shard %d, have no owner or are on nodes that are too busy: ask again",
 		len(g.query.shards), g.layout.Shards, slices.Min(g.query.shards)))
 }
 

@@ -38,7 +38,7 @@ type world struct {
 	t      *testing.T
 	layout *cluster.Map
 	shards [][]state.Head
-	// fails says whether a node does not answer, a proof does not come, or a replica leaves.
+	// fails says whether a node does not answer or is busy, a proof does not come, or a replica leaves.
 	fails          func() bool
 	left           bool
 	taken, queries int
@@ -73,6 +73,9 @@ func (w *world) Prove(shards []uint32) (map[uint32]entry.Times, uint64, error) {
 }
 
 func (w *world) List(shards []uint32, from string, into state.Collector) error {
+	if w.fails() {
+		return ErrBusy
+	}
 	if w.left = w.fails(); w.left {
 		return nil
 	}

@@ -15,6 +15,9 @@ import (
 // A query passes over so many erased or hidden records. Each shard gets its share, or else the least.
 const mostPassed, leastPassed = 32 << 10, 32
 
+// ErrBusy is for a node that has no time to read. It leaves the shards unserved, as one that failed would be spared the next queries too.
+var ErrBusy = errors.New("this node is busy with other lists")
+
 // Source is the node that serves one query.
 type Source interface {
 	// Prove returns the applied times of those shards whose replicas soon have a proof for a moment after the call, and the cluster's time.
@@ -45,11 +48,14 @@ func Serve(q *Query, layout *cluster.Map, source Source) (*Reply, error) {
 		}
 	}
 	c.mayPass = max(mostPassed/max(len(proven), 1), leastPassed)
-	if err := source.List(proven, q.from, c); err != nil {
+	none := &Reply{page: q.emptyPage(), unserved: q.shards}
+	if err := source.List(proven, q.from, c); err == ErrBusy {
+		return none, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if kept, err := source.Kept(); !kept {
-		return &Reply{page: q.emptyPage(), unserved: q.shards}, err
+		return none, err
 	}
 	return &c.Reply, nil
 }
