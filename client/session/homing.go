@@ -14,6 +14,8 @@ import (
 const (
 	// near is a round trip within a region. Nothing could be enough nearer to be worth a handshake.
 	near = 3 * time.Millisecond
+	// From a zone that is fairlyNear there is so little to gain that the others are measured at leisure.
+	fairlyNear = 3 * near
 	// The least of visitPings round trips counts. A visit ends after visitTime in any case.
 	visitPings, visitTime = 4, 6 * time.Second
 	// Visits to one zone are firstVisit apart at first, and ever further up to lastVisit. All are spread by half either way.
@@ -62,7 +64,10 @@ func nearest(nodes []*node, n *node) bool {
 type homing struct {
 	// at is when the visit is given up or, if there is none, when the next may be due.
 	at, forgetAt time.Duration
-	visit        *visit
+	// leisureAt is when the next zone is measured if there is no hurry. overloaded is what the last pong said.
+	leisureAt  time.Duration
+	overloaded bool
+	visit      *visit
 }
 
 // visit has a dial, and then a link. One that it has opened is its own, and takes no calls.
@@ -124,7 +129,12 @@ func (s *Session) beginVisit() {
 		if n.place == here || !n.place.nearerThan(here) && (n.place.measured || len(measured) >= maxPlaces) {
 			continue
 		}
-		if due := max(n.place.visitAt, n.refusedTo); due > s.now {
+		due := max(n.place.visitAt, n.refusedTo)
+		// Clients that connect together would all look around together. That may be the very overload that a node tells of.
+		if !n.place.measured && (h.overloaded || here.far() < fairlyNear) {
+			due = max(due, h.leisureAt)
+		}
+		if due > s.now {
 			h.at = min(h.at, due)
 		} else if best == nil || cmp.Or(cmp.Compare(n.place.far(), best.place.far()), cmp.Compare(n.troubledTo, best.troubledTo)) < 0 {
 			best = n
@@ -184,7 +194,8 @@ func (s *Session) takeVisitors(link *Link, r *api.Response) (taken bool) {
 	}
 	taken, v.pongs = v.own, v.pongs+1
 	serves := r.GetPong() != nil && r.Now != 0
-	if serves && v.pongs < visitPings && there.far() >= near {
+	s.homing.leisureAt, s.homing.overloaded = s.now+s.spread(lastVisit), r.RetryAfterMicros != 0
+	if serves && !s.homing.overloaded && v.pongs < visitPings && there.far() >= near {
 		s.pingVisited()
 		return taken
 	}
