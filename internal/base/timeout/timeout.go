@@ -48,10 +48,18 @@ const (
 	Farewell = 2 * time.Second
 )
 
-// AfterNotice returns the time to a stream's next notice, when it has had so many since its last turn. A notice costs about what
-// a reply does, so at a fixed pace a slow node with thousands of streams would send nothing else.
-// The Go library's throttle outlasts the longest gap. The fifth notice comes just after the 7 s at which it leaves a node that only talks.
-func AfterNotice(count int) time.Duration { return time.Duration(min(max(count-1, 1), 3)) * NextNotice }
+// AfterNotice returns the time to a stream's next notice, when earlier ones since its last turn have had it wait for so long, and a lap
+// of the streams takes so long. A notice costs about what a reply does. If they came much more often than turns, they would take the lap's
+// time, so that still more fell due, and a slow node with thousands of streams would send nothing else.
+// The Go library's throttle outlasts the longest gap. One notice always comes just after the 7 s at which it leaves a node that only talks.
+func AfterNotice(waited, lap time.Duration) time.Duration {
+	const longest, leaves = 3 * NextNotice, 7 * time.Second
+	next := min(max(waited, lap.Truncate(NextNotice), NextNotice), longest)
+	if waited < leaves {
+		return min(next, leaves-waited)
+	}
+	return next
+}
 
 // Between nodes.
 const (

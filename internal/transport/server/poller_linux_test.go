@@ -64,7 +64,7 @@ func lapAfterALongWait(t *testing.T, backlog int) (order []string) {
 		p.enqueue(l)
 		return l
 	}
-	join("hub", backlog).notices.Store(3)
+	join("hub", backlog).toldToWait.Store(int64(4 * time.Second))
 	for range 1000 {
 		join("scanner", 1)
 	}

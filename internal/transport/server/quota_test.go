@@ -115,7 +115,8 @@ func TestNoticesGetRarerAsAStreamWaits(t *testing.T) {
 	defer st.hold(false)
 	var seconds []int
 	for waited := time.Duration(0); waited < 10*time.Second; waited += turn.WatchInterval {
-		if st.watch(began.Add(waited)); int(st.notices.Load()) > len(seconds) {
+		told := st.toldToWait.Load()
+		if st.watch(began.Add(waited)); st.toldToWait.Load() > told {
 			seconds = append(seconds, int(waited.Seconds()))
 		}
 	}
@@ -137,6 +138,6 @@ func TestTurnsShortenWhileTheyAreLongInComing(t *testing.T) {
 	require.Equal(t, turn.Frames, turnAfter(time.Second))
 	require.Equal(t, turn.Frames/4, turnAfter(3*time.Second))
 	require.Equal(t, turn.Frames, turnAfter(0))
-	st.notices.Store(100)
+	st.toldToWait.Store(int64(time.Hour))
 	require.Equal(t, turn.Frames>>turn.MaxHalvings, turnAfter(0))
 }

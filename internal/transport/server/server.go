@@ -112,6 +112,8 @@ type Server struct {
 	buffered       buffers
 	// vacancies is how many more writes the streams may remember: see copies.go.
 	vacancies atomic.Int64
+	// turnWait is about how long a stream now waits for its turn, as a time.Duration.
+	turnWait atomic.Int64
 	// pumps is their common quota. While it is full, they queue for firstPump.
 	pumps     *quota
 	firstPump chan struct{}
@@ -258,6 +260,7 @@ func (s *Server) hasStopped() bool {
 func (s *Server) keepHouse() {
 	watch := time.NewTicker(turn.WatchInterval)
 	defer watch.Stop()
+	var forecast turn.Forecast
 	for {
 		if s.window.Load() == 0 {
 			m := s.backend.Map(false)
@@ -267,11 +270,7 @@ func (s *Server) keepHouse() {
 		s.noteStart()
 		select {
 		case now := <-watch.C:
-			lineage := s.lineage()
-			s.eachStream(func(st *stream) {
-				st.watch(now)
-				st.watchLineage(lineage)
-			})
+			s.watchStreams(now, &forecast)
 			if why := s.shut(); why != nil {
 				s.eachStream(func(st *stream) { st.sendAway(why) })
 			}

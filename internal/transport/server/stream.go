@@ -28,27 +28,27 @@ type carrier interface {
 // stream is the protocol of one upgraded connection, without the I/O. One
 // goroutine at a time gives it input. Replies come from any.
 type stream struct {
-	server   *Server
-	pass     pass
-	lapsed   atomic.Pointer[api.Answer] // why it takes no more requests
-	carrier  carrier
-	open     atomic.Int64 // the work of its open calls
-	quota    *quota       // its reader's
-	intake   *intake      // its poller's, if it has one
-	replies  *replies     // the same
-	held     atomic.Bool  // it has requests, and is not being read
-	behind   atomic.Bool  // its last turn left input
-	failed   atomic.Bool  // it takes no more input
-	share    turn.Share
-	notices  atomic.Int32 // that it waits, since its last turn
-	turns    atomic.Int64
-	received atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
-	chores   int          // not yet paid for
-	in       inbox
-	copies   copies
-	calls    openCalls
-	out      outbox
-	seen     sighting
+	server     *Server
+	pass       pass
+	lapsed     atomic.Pointer[api.Answer] // why it takes no more requests
+	carrier    carrier
+	open       atomic.Int64 // the work of its open calls
+	quota      *quota       // its reader's
+	intake     *intake      // its poller's, if it has one
+	replies    *replies     // the same
+	held       atomic.Bool  // it has requests, and is not being read
+	behind     atomic.Bool  // its last turn left input
+	failed     atomic.Bool  // it takes no more input
+	share      turn.Share
+	toldToWait atomic.Int64 // the times in its notices, since its last turn
+	turns      atomic.Int64
+	received   atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
+	chores     int          // not yet paid for
+	in         inbox
+	copies     copies
+	calls      openCalls
+	out        outbox
+	seen       sighting
 }
 
 func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {

@@ -20,11 +20,11 @@ type streamTurn struct {
 
 func (st *stream) beginTurn(now time.Time) streamTurn {
 	overloaded := st.server.overloaded()
-	notices := 0
-	if st.notices.Load() > 0 {
-		notices = int(st.notices.Swap(0))
+	var waited time.Duration
+	if st.toldToWait.Load() > 0 {
+		waited = time.Duration(st.toldToWait.Swap(0))
 	}
-	return streamTurn{stream: st, now: now, left: st.share.Begin(st.turnSize(), notices), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
+	return streamTurn{stream: st, now: now, left: st.share.Begin(st.turnSize(), waited), overloaded: overloaded, cached: cachedReplies{stream: st, lastOnly: overloaded}}
 }
 
 // awaitsAnswers reports whether the stream is to be left unread until its open calls are answered.

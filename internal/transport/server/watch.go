@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/transport/turn"
 )
 
 const (
@@ -22,6 +23,8 @@ type sighting struct {
 	healthy, noticeAt time.Time
 	// received is the stream's count when it last had a whole frame, or was told that one is arriving.
 	received int64
+	// held is set if it waited for a turn.
+	held bool
 }
 
 // progress is when a count of bytes last grew by leastProgress, or had no need to.
@@ -34,6 +37,21 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 	if excused || bytes >= p.bytes+leastProgress {
 		*p = progress{now, bytes}
 	}
+}
+
+// watchStreams looks at each stream, and learns from that how long a lap of those that wait takes.
+func (s *Server) watchStreams(now time.Time, forecast *turn.Forecast) {
+	lineage, waiting, turns := s.lineage(), 0, 0
+	s.eachStream(func(st *stream) {
+		if st.seen.held && st.seen.turns != st.turns.Load() {
+			turns++
+		}
+		if st.watch(now); st.seen.held {
+			waiting++
+		}
+		st.watchLineage(lineage)
+	})
+	s.turnWait.Store(int64(forecast.Look(waiting, turns)))
 }
 
 // watch stands in for every timer that a stream would need. It runs every
@@ -57,7 +75,7 @@ func (st *stream) watch(now time.Time) {
 	if first || !st.failed.Load() {
 		seen.healthy = now
 	}
-	if first || !st.held.Load() {
+	if seen.held = st.held.Load(); first || !seen.held {
 		seen.noticeAt = now.Add(timeout.FirstNotice)
 	}
 	seen.sent, seen.turns = sent, turns
@@ -73,7 +91,8 @@ func (st *stream) watch(now time.Time) {
 		st.carrier.hangUp()
 	case now.After(seen.noticeAt):
 		// The client's pings lie unread behind its requests, and resends would too.
-		next := timeout.AfterNotice(int(st.notices.Add(1)))
+		next := timeout.AfterNotice(time.Duration(st.toldToWait.Load()), time.Duration(st.server.turnWait.Load()))
+		st.toldToWait.Add(int64(next))
 		seen.noticeAt = now.Add(next)
 		notice := st.server.stamp(api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response())
 		notice.RetryAfterMicros = uint32(next.Microseconds())

@@ -35,13 +35,13 @@ type Share struct {
 	excess int
 }
 
-// Begin returns the size of a turn: frames, halved for each notice after the first that the stream waits. With hundreds of full
+// Begin returns the size of a turn: frames, halved for every two seconds that notices have had the stream wait. With hundreds of full
 // streams on a slow node, each would otherwise hear no answer for so long that its client left, and sent all again on another connection.
 //
 // But the longer a lap takes, the fewer a request can afford. So each halving doubles what the stream
 // is owed before it must go to the back again, and a Lap lets it have that in turns between the others'.
-func (s *Share) Begin(frames, notices int) int {
-	halvings := min(max(notices-1, 0), MaxHalvings)
+func (s *Share) Begin(frames int, waited time.Duration) int {
+	halvings := min(int(waited/(2*time.Second)), MaxHalvings)
 	if s.owed <= 0 {
 		s.owed = frames << halvings
 	}

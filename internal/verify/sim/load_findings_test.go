@@ -36,10 +36,16 @@ var (
 		h.name, h.hubsEach = "crowded", 300
 		return h
 	}()
-	// throngedNode has so many that the least which each may send is more than that.
+	// throngedNode has so many that the least which each may send is nearly that.
 	throngedNode = func() hardware {
 		h := thinNode
 		h.name, h.hubsEach = "thronged", 900
+		return h
+	}()
+	// swarmedNode has twice as many again.
+	swarmedNode = func() hardware {
+		h := thinNode
+		h.name, h.hubsEach = "swarmed", 1800
 		return h
 	}()
 	// ninthNode is one of nine that share 2,000 shards, on one core.
@@ -80,6 +86,7 @@ func auditFindings() []finding {
 		{"drill", on(eighthNode, 3, 0.3, 0, rollingRestart)},
 		{"23", on(ninthNode, 9, 0.2, 0, outage(15*second))},
 		{"8, 10", on(throngedNode, 3, 3, 5*second, noTrigger)},
+		{"8, 10", on(swarmedNode, 3, 3, 5*second, noTrigger)},
 	}
 }
 

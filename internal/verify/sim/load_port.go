@@ -24,6 +24,9 @@ type port struct {
 	node *chargedNode
 	// lap has the connections with unread requests.
 	lap turn.Lap[*conn]
+	// turns counts those that were seen waiting, and have been read since.
+	turns    int
+	forecast turn.Forecast
 	// answered has the replies of the present round, and unsent those that wait for the port's thread.
 	answered, unsent []reply
 	// open counts the calls that the core has not answered. None is read once there are most.
@@ -43,8 +46,9 @@ type conn struct {
 	// unread is the node's socket. Unless it is read, the client is told so at noticeAt.
 	unread   []frame
 	noticeAt time.Duration
-	// notices counts those since its last turn.
-	notices int
+	// toldToWait adds up the times in those notices, since its last turn.
+	toldToWait  time.Duration
+	seenWaiting bool
 	// open has the tags that the node has read and not answered.
 	open []uint64
 	// copies has an item for each open write, with the copies that have come since.
@@ -84,11 +88,13 @@ func (p *port) waiting() []*conn { return slices.Concat(p.lap.Queue, p.lap.Owed)
 // watch tells clients that they are held back, as their pings lie unread.
 func (p *port) watch() {
 	n := p.node
+	lap := p.forecast.Look(p.lap.Len(), p.turns)
+	p.turns = 0
 	for _, c := range p.waiting() {
+		c.seenWaiting = true
 		if n.cpu.speed > 0 && n.world.now >= c.noticeAt && len(c.unread) > 0 {
-			c.notices++
-			next := timeout.AfterNotice(c.notices)
-			c.noticeAt = n.world.now + next
+			next := timeout.AfterNotice(c.toldToWait, lap)
+			c.noticeAt, c.toldToWait = n.world.now+next, c.toldToWait+next
 			notice := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
 			notice.RetryAfterMicros = uint32(next.Microseconds())
 			p.unsent = append(p.unsent, reply{c, notice})
@@ -232,8 +238,11 @@ func (p *port) giveTurn(c *conn) (requests, copies int) {
 // read returns how many of a connection's requests it has read, and how many copies among them.
 func (p *port) read(c *conn) (requests, copies int) {
 	weight := p.node.run.scenario.hardware.weight
-	size := c.share.Begin(turn.Frames/c.caller.weight, c.notices)
-	c.notices = 0
+	size := c.share.Begin(turn.Frames/c.caller.weight, c.toldToWait)
+	if c.seenWaiting {
+		p.turns++
+	}
+	c.toldToWait, c.seenWaiting = 0, false
 	for ; len(c.unread) > 0 && requests < size && copies < readFrames/weight; c.unread = c.unread[1:] {
 		f := c.unread[0]
 		switch others, open := c.copies[f.write]; {
