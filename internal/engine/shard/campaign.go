@@ -34,10 +34,8 @@ func (t *campaignTimer) planned() bool { return t.at != 0 }
 
 func (t *campaignTimer) cancel() { t.at = 0 }
 
-// plan sets the first try, after those of rank other replicas.
-func (t *campaignTimer) plan(now time.Duration, rank int) {
-	t.at, t.backoff = now+time.Duration(rank)*timeout.Stagger, 0
-}
+// plan sets the first try.
+func (t *campaignTimer) plan(at time.Duration) { t.at, t.backoff = at, 0 }
 
 func (t *campaignTimer) due(now time.Duration) bool { return now >= max(t.at, t.notBefore) }
 

@@ -2,24 +2,31 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
-// rank counts the candidates that should campaign before this one.
-func (r roster) rank() int {
-	rank := 0
-	for _, m := range r.byPreference() {
-		if m.ID == r.state.Replica {
-			break
-		}
-		if r.couldOwn(m) {
-			rank++
-		}
+// ahead returns the candidates that should campaign before this one.
+func (r roster) ahead() []membership.Member {
+	members := r.byPreference()
+	if self := slices.IndexFunc(members, func(m membership.Member) bool { return m.ID == r.state.Replica }); self >= 0 {
+		members = members[:self]
 	}
-	return rank
+	return slices.DeleteFunc(members, func(m membership.Member) bool { return !r.couldOwn(m) })
+}
+
+func (r roster) rank() int { return len(r.ahead()) }
+
+// headStart returns the time that those are given. With a fixed one, a node that is a round behind
+// the others would lose all its shards when rounds are long, as they are while thousands of replicas start.
+func (r roster) headStart() (wait time.Duration) {
+	for _, m := range r.ahead() {
+		wait += min(timeout.Scaled(timeout.Stagger, r.env.Peers.Pace(m.ID.Node()).Round), timeout.Contact)
+	}
+	return wait
 }
 
 // byPreference returns the members with the preferred owner first, and then those in owner zones. Equals

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -113,7 +114,14 @@ func (t *transfer) isTimeToYield(ticksLed int) bool {
 	}
 	// The survivors of a failover share its shards out quickly. Nor is there a reason to wait with a shard that nobody has used.
 	home := t.target().Nodes
-	return t.ownership.load == 0 || len(home) == 0 || t.heir() != home[0] || hasTurn(timeout.Return(t.env.Map.Shards))
+	return t.ownership.load == 0 || len(home) == 0 || t.heir() != home[0] || t.wouldRelieve(home[0]) || hasTurn(timeout.Return(t.env.Map.Shards))
+}
+
+// wouldRelieve reports whether calls queue here while a node has time to spare. They then wait longer than cold caches would make them.
+// The rush ends by itself, once that node's rounds take as long as ours.
+func (t *transfer) wouldRelieve(node cluster.NodeID) bool {
+	peers := t.env.Peers
+	return t.env.Owners.Overloaded && peers.Pace(node).Round < peers.Pace(t.state.Replica.Node()).Round
 }
 
 func (t *transfer) canTakeOver(m membership.Member) bool {
