@@ -78,7 +78,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	usual, idle := max(peers.delay()+peers.Link, o.bar), peers.Work < leastWork
 	robbed := own.Taken >= peers.Taken+robbedMargin
 	// A node that is catching up has long rounds for a reason that will pass, and so has one that only does more.
-	toBlame := condition.Ready && !idle && (robbed || !own.doesMoreThan(peers.Pace))
+	toBlame := condition.Ready && !idle && (robbed || !own.loadExplainsLag(peers.Pace))
 	byDisk, byRounds := lags(own.Sync, usual), toBlame && lags(own.delay(), usual)
 	// Where the cause is known, a smaller lag is proof enough.
 	byRivals := toBlame && robbed && own.delay() > usual+usual/4

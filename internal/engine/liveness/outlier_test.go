@@ -47,6 +47,8 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		"all disks slow":          {slowDisk, slowDisk, false},
 		"all processors short":    {slowCPU, slowCPU, false},
 		"more load than the rest": {hot, sound, false},
+		"a little more load":      {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
+		"a little too much load":  {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
 		"a robbed hot owner":      {robbedHot, sound, true},
 		"all robbed":              {robbedHot, unharmed, false},
 		"rivals that do no harm":  {unharmed, sound, false},

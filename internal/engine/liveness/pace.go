@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type Pace struct {
 	Work uint64
 	// Taken is the percentage of its processors that goes to other programs, or to a virtual machine's host.
 	Taken uint64
+	// Overloaded is admission's word. Peers are not told.
+	Overloaded bool
 }
 
 // delay is what logging something takes: a round to write it, the sync, and a round to act on that.
@@ -28,11 +31,22 @@ func (p Pace) delay() time.Duration { return 2*p.Round + p.Sync }
 
 func (p Pace) doesMoreThan(other Pace) bool { return p.Work > other.Work+other.Work/10 }
 
+// loadExplainsLag reports whether load alone could make p's rounds lag. Once calls queue, a little more does, and Work shows only a part of it.
+// Before that, a quarter more does not double a round, and nor does chance, by which a count of calls varies by about its square root.
+func (p Pace) loadExplainsLag(other Pace) bool {
+	if p.Overloaded {
+		return p.doesMoreThan(other)
+	}
+	return p.Work > other.Work+other.Work/4+uint64(math.Sqrt(float64(other.Work)))
+}
+
 // meter sums up the rounds between two heartbeats: their longest waits, and all their work.
 type meter struct {
 	since time.Duration
 	Pace
 	smoothed Pace
+	// work is smoothed.Work with its fraction, without which a light load would pass for none.
+	work float64
 }
 
 // others is how the watched nodes would do without this one.
@@ -53,19 +67,19 @@ func (t *Table) measure(round Pace) {
 	m := &t.meter
 	m.Round, m.Sync, m.Work = max(m.Round, round.Round), max(m.Sync, round.Sync), m.Work+round.Work
 	if elapsed := t.now - m.since; elapsed >= timeout.Heartbeat {
-		m.Work = m.Work * uint64(timeout.Heartbeat) / uint64(elapsed)
+		m.work = smooth(m.work, float64(m.Work)*float64(timeout.Heartbeat)/float64(elapsed))
 		m.Sync = max(m.Sync-2*m.Round, 0)
 		link, usual, toldAt := t.reviewLinks()
 		m.smoothed = Pace{
 			Link:  max(smooth(m.smoothed.Link, link), link), // The news is as late as the links, and must come before a verdict.
 			Round: smooth(m.smoothed.Round, min(m.Round, timeout.Longest)),
 			Sync:  smooth(m.smoothed.Sync, min(m.Sync, timeout.Longest)),
-			Work:  smooth(m.smoothed.Work, m.Work),
+			Work:  uint64(math.Round(m.work)),
 			Taken: round.Taken,
 		}
 		t.review()
 		t.others.Link, t.others.toldAt, t.others.alone = usual, toldAt, t.alone
-		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken}
+		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken, Overloaded: round.Overloaded}
 		span := min(elapsed, timeout.Contact/timeout.Multiple)
 		t.outlier.judge(t.now, span, own, t.self.condition, t.others)
 		t.remote.judge(t.now, span, own, t.others)
@@ -76,7 +90,9 @@ func (t *Table) measure(round Pace) {
 	t.self.pace.Sync = max(m.smoothed.Sync, round.Sync-2*max(m.Round, m.smoothed.Round))
 }
 
-func smooth[T time.Duration | uint64](mean, next T) T { return (mean*(smoothing-1) + next) / smoothing }
+func smooth[T time.Duration | float64](mean, next T) T {
+	return (mean*(smoothing-1) + next) / smoothing
+}
 
 // review works out what a majority takes, with this node and without it.
 func (t *Table) review() {
