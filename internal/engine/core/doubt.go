@@ -135,6 +135,7 @@ func (c *Core) tendVerdict() {
 func (c *Core) relapse() {
 	d := &c.doubt
 	d.relapses++
+	c.dropHeld()
 	c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
 		return c.peers.Agreed(node) != 0 || c.knocks(node)
 	}))

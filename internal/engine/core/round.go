@@ -56,6 +56,8 @@ type round struct {
 
 	busy []*lane
 	to   []cluster.NodeID
+	// held has the nodes whose messages stay in the outboxes, for a later round's packet.
+	held []cluster.NodeID
 }
 
 // Round runs one round. After an error the node must stop.
@@ -110,7 +112,7 @@ func (c *Core) Round(in *Input) error {
 	c.acknowledgeLateSync()
 	c.sendPackets()
 	// A node at rest takes several beats at once, which would hold up its calls.
-	c.round.beats.schedule(len(in.Calls) == 0 && c.resting())
+	c.round.beats.schedule(len(in.Calls)+len(c.round.held) == 0 && c.resting())
 	return nil
 }
 
@@ -122,6 +124,7 @@ func (c *Core) takeMap(next *cluster.Map) {
 			s.touch()
 		}
 	}
+	c.dropHeldAcross(next)
 	c.layout, c.standing.rewatch = next, true
 	c.clock.TakeMap(next)
 	c.retireSuperseded()
@@ -185,7 +188,8 @@ func (c *Core) runLanes() error {
 
 // sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
 func (c *Core) sendPackets() {
-	to := c.clock.Due(c.peers.Due(c.round.to[:0]))
+	to := append(c.clock.Due(c.peers.Due(c.round.to[:0])), c.round.held...)
+	c.round.held = c.round.held[:0]
 	for i := range c.outboxes {
 		to = append(to, c.outboxes[i].To...)
 		for _, node := range c.outboxes[i].Dropped {
@@ -195,6 +199,10 @@ func (c *Core) sendPackets() {
 	}
 	slices.Sort(to)
 	for _, node := range slices.Compact(to) {
+		if c.peers.AwaitsCompany(node) {
+			c.round.held = append(c.round.held, node)
+			continue
+		}
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock = c.clock.NoteFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
