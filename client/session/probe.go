@@ -166,10 +166,29 @@ func (s *Session) takeStatus(link *Link, r *api.Response) {
 		}
 		s.resendLost(link, pingedAt, r.GetPong().Open)
 	}
-	if since := max(link.owedSince(), p.answeredAt); since != never && s.now-since > stuckTime<<min(p.silences, s.pace.silences) {
+	if since := max(link.owedSince(), p.answeredAt); since != never && s.now-since > s.patience(link) {
 		s.pace.silences = min(s.pace.silences+1, maxDoublings)
 		s.linkFailed(link, errStuck)
 	}
+}
+
+// patience returns how long link's node may talk and answer nothing. It gets longer if the others that the client has lately used are
+// far behind too. To leave would cost a handshake and the calls' places in the queue, and if thousands do, no node ever catches up.
+func (s *Session) patience(link *Link) time.Duration {
+	usual, noBetter := stuckTime<<min(link.probe.silences, s.pace.silences), false
+	for _, other := range s.links.open {
+		switch {
+		case other.node == link.node:
+		case other.farBehind(s.now):
+			noBetter = true
+		case s.now < other.provenTo+promptly:
+			return usual
+		}
+	}
+	if noBetter {
+		return max(usual, 2*stuckTime)
+	}
+	return usual
 }
 
 // resendLost relies on the stream's order: the node had read all that was sent

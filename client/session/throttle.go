@@ -21,6 +21,8 @@ type throttle struct {
 	cutAt time.Duration
 	// earned counts the prompt answers since.
 	earned int
+	// late is set if the last answer was not prompt.
+	late bool
 	// held has the calls that wait for a place, oldest first.
 	held callHeap
 }
@@ -48,9 +50,15 @@ func (s *Session) cut(link *Link) {
 }
 
 func (t *throttle) answered(took time.Duration) {
-	if took < promptly {
+	if t.late = took >= promptly; !t.late {
 		t.earned++
 	}
+}
+
+// farBehind reports whether a link's queue is longer than throttles can keep it.
+func (l *Link) farBehind(now time.Duration) bool {
+	t := &l.throttle
+	return t.cutTo != 0 && now < t.cutAt+2*stuckTime && (t.late || now-l.owedSince() > promptly)
 }
 
 func (l *Link) placesTaken() int { return l.out.size - l.placeless }

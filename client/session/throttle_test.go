@@ -62,10 +62,12 @@ func (h *hubOfTwo) answer(link *Link, count int, hint *api.Hint) {
 	}
 }
 
-func (h *hubOfTwo) notice(at time.Duration) {
+func (h *hubOfTwo) notice(at time.Duration) { h.noticeOn(h.links[0], at) }
+
+func (h *hubOfTwo) noticeOn(link *Link, at time.Duration) {
 	r := api.Refusal(api.Cause_OVERLOADED, "requests are waiting their turn").Response()
 	r.RetryAfterMicros = 1e6
-	h.Received(at, h.links[0], r)
+	h.Received(at, link, r)
 }
 
 func TestANodeThatIsBehindHoldsUpNoOther(t *testing.T) {
@@ -174,4 +176,21 @@ func TestAPingsTimeInAQueueIsNoRoundTrip(t *testing.T) {
 		h.Tick(h.alarm)
 	}
 	require.Less(t, h.now-heardAt, 1500*time.Millisecond)
+}
+
+func TestAHubServerKeepsItsPlaceInAQueueIfNoOtherIsShorter(t *testing.T) {
+	for bothBehind, leaves := range map[bool]time.Duration{false: stuckTime, true: 2 * stuckTime} {
+		h := newHubOfTwo(t)
+		h.write(0, 1)
+		h.write(1, 1)
+		for !h.links[0].closed {
+			if h.notice(h.now + time.Second); bothBehind {
+				h.noticeOn(h.links[1], h.now)
+			} else {
+				h.write(1, 1)
+				h.answer(h.links[1], 1, nil)
+			}
+		}
+		require.Equal(t, leaves+time.Second, h.now.Truncate(time.Second))
+	}
 }
