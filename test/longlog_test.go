@@ -1,10 +1,11 @@
 package test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,9 +28,14 @@ func TestLongLogServesAFollowerAndFollowsAShard(t *testing.T) {
 	owner, others := c.roles(parcel)
 	away := others[0]
 	away.Kill()
-	large := event(strings.Repeat("x", 60<<10))
+	// The log can't compress these, so its size shows whether it has them all.
+	large := func() op {
+		noise := make([]byte, 45<<10)
+		rand.Read(noise)
+		return event(base64.StdEncoding.EncodeToString(noise))
+	}
 	for range writes {
-		bulk := write{Client: "hub-1", Seq: c.now(owner), Key: "bulk", Ops: []op{large, large, large, large}}
+		bulk := write{Client: "hub-1", Seq: c.now(owner), Key: "bulk", Ops: []op{large(), large(), large(), large()}}
 		require.Equal(t, "APPLIED", c.write(owner, bulk).Outcome)
 	}
 	c.restart(away)

@@ -54,6 +54,7 @@ var revisions = [...]string{
 	"a node gives its findings, for a diagnosis",
 	"nodes ask each other for lists of records",
 	"a record of the shared log may be compressed",
+	"the long log compresses its blocks",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

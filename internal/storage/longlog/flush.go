@@ -44,7 +44,7 @@ func (l *Log) flush(made time.Duration, pause func(float64)) error {
 	// If the tape does not fit, all before it has gone. So it leaves no gap.
 	fits, err := l.makeRoom(uint64(size))
 	if err == nil && fits && size > 0 {
-		err = l.writeTape(made, func(written uint64) { pause(float64(written) / float64(size)) })
+		err = l.writeTape(made, func(done int) { pause(float64(done) / float64(size)) })
 	}
 	if err != nil {
 		return err
@@ -54,13 +54,14 @@ func (l *Log) flush(made time.Duration, pause func(float64)) error {
 }
 
 // writeTape takes no track's lock to read. Only other jobs change what it reads.
-func (l *Log) writeTape(made time.Duration, pause func(written uint64)) error {
+func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
 	w, err := l.newWriter(l.own)
 	if err != nil {
 		return err
 	}
 	space := spareSpaces.Get().(*[]byte)
 	defer spareSpaces.Put(space)
+	done := 0
 	for i := range l.tracks {
 		k := &l.tracks[i]
 		size := k.frozen.size()
@@ -68,7 +69,8 @@ func (l *Log) writeTape(made time.Duration, pause func(written uint64)) error {
 		for slot, body := range k.frozen.deal((*space)[:size]) {
 			s := &k.shards[slot]
 			w.addAll(block{shard: uint32(slot*tracks + i), generation: s.generation, before: s.filed}, body, s.cut.Index)
-			pause(w.written)
+			done += len(body)
+			pause(done)
 		}
 	}
 	number := l.own.next

@@ -22,6 +22,8 @@ type Config struct {
 	MaxBytes uint64
 	// Usage, if set, measures the disk.
 	Usage func() (vfs.DiskUsage, error)
+	// Compress, if set, says whether the next volume is worth the processor time for that. It spares the disk two fifths.
+	Compress func() bool
 	// OnDamage, if set, is told of each read that fails, on the reader's goroutine.
 	OnDamage func(path string, err error)
 }

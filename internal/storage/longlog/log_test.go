@@ -147,6 +147,15 @@ func TestTheLogGivesWayOnADiskThatFills(t *testing.T) {
 	r.Len(r.missing(0, 2, 100), 502)
 }
 
+func TestEntriesThatRepeatThemselvesTakeLessRoom(t *testing.T) {
+	r := newRig(t, 2)
+	r.fill(3, 100_000)
+	r.restart(false)
+	r.InDelta(300_000, r.Stats().Bytes, 10_000)
+	r.Empty(r.missing(0, 2, 100))
+	r.Empty(r.missing(1, 2, 100))
+}
+
 func TestALogThatIsNotOpenGivesWayToo(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(10, 10_000)

@@ -67,6 +67,7 @@ func (r *rig) restart(keepUnsynced bool) {
 	}
 	var err error
 	config := Config{FS: errorfs.Wrap(r.files, errorfs.InjectorFunc(r.meet)), Dir: "/log", MaxBytes: r.maxBytes, Usage: r.usage}
+	config.Compress = func() bool { return true }
 	r.Log, err = Open(config, len(r.stored), r.stored)
 	r.NoError(err)
 	r.Advance(0, keep)
@@ -74,7 +75,12 @@ func (r *rig) restart(keepUnsynced bool) {
 
 func (r *rig) apply(shard uint32, term uint64, size int) {
 	index := uint64(len(r.applied[shard]) + 2)
-	stored := append(fmt.Appendf([]byte{0}, "<%d.%d.%d>", shard, index, term), make([]byte, size)...)
+	// The entries of odd shards can be compressed.
+	filler := make([]byte, size)
+	if shard%2 == 0 {
+		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(filler) // It never fails.
+	}
+	stored := append(fmt.Appendf([]byte{0}, "<%d.%d.%d>", shard, index, term), filler...)
 	r.applied[shard] = append(r.applied[shard], Entry{index, term, stored})
 	r.Append(shard, term, pb.EntryNormal, stored[1:])
 }

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
 // A volume's file has these parts. Each block and page is sealed, and so are the contents.
 //
-//	blocks
+//	blocks     each with its header, whether its body is compressed, and that body
 //	pages      a table with a row for each block, in order of shard and index
 //	zeros      on a real disk, as many as make the file whole blocks of that
 //	contents   the volume's id, start and time, and a row for each page
@@ -163,11 +164,25 @@ func (v *volume) block(at row, generation uint64) (b block, ok bool) {
 	if err == nil {
 		b, err = decodeBlock(data)
 	}
+	if err == nil {
+		b.body, err = expand(b.body)
+	}
 	if err == nil && (b.shard != at.shard || b.generation != generation || b.last() != at.last) {
 		err = errGarbled
 	}
 	b.made = v.made
 	return b, v.noted(err) == nil
+}
+
+// expand takes what follows a block's header in a volume, and returns the block's body.
+func expand(stored []byte) ([]byte, error) {
+	switch {
+	case len(stored) == 0:
+		return nil, errGarbled
+	case stored[0] == 0:
+		return stored[1:], nil
+	}
+	return s2.Decode(nil, stored[1:])
 }
 
 func (v *volume) close() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
@@ -16,6 +17,9 @@ import (
 // Writes bypass the kernel's cache. Filling that cost a third of the log's processor time, and pushed out what is read more often.
 const writeSize = 512 << 10
 
+// A body that is shorter than minCompressed has too few entries to gain much.
+const minCompressed = 2 << 10
+
 var spareBuffers = sync.Pool{New: func() any { return new(durable.Aligned(make([]byte, writeSize+durable.BlockSize))[:0:writeSize]) }}
 
 // A writer makes the next volume of a series. It keeps its first error for finish.
@@ -23,6 +27,8 @@ type writer struct {
 	of          series
 	file        vfs.File
 	buf, header []byte
+	compresses  bool
+	compressed  []byte
 	written     uint64
 	rows        []row
 	err         error
@@ -34,7 +40,8 @@ func (l *Log) newWriter(of series) (*writer, error) {
 		return nil, err
 	}
 	durable.BypassCache(file)
-	return &writer{of: of, file: file, buf: *spareBuffers.Get().(*[]byte)}, nil
+	compresses := l.config.Compress != nil && l.config.Compress()
+	return &writer{of: of, file: file, compresses: compresses, buf: *spareBuffers.Get().(*[]byte)}, nil
 }
 
 func (w *writer) size() uint64 { return w.written + uint64(len(w.buf)) }
@@ -69,8 +76,18 @@ func (w *writer) flush() {
 }
 
 func (w *writer) add(b *block) {
-	w.header = b.appendHeader(w.header[:0])
-	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, w.header, b.body))
+	body, compressed := w.compress(b.body)
+	w.header = codec.AppendBool(b.appendHeader(w.header[:0]), compressed)
+	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, w.header, body))
+}
+
+func (w *writer) compress(body []byte) (_ []byte, compressed bool) {
+	if w.compresses && len(body) >= minCompressed {
+		if w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], body); len(w.compressed) < len(body)-len(body)/8 {
+			return w.compressed, true
+		}
+	}
+	return body, false
 }
 
 // finish syncs and closes the file, and returns the series with the volume in it. The file's name is not synced.
