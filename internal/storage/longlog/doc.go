@@ -17,7 +17,7 @@
 //
 // # Rules
 //
-//  1. The store decides what a replica has applied. The log is made durable just before the store is, at
+//  1. The store decides what a replica has applied. The log is made durable before the store is, at
 //     a checkpoint and at a replacement. Open undoes whatever the store did not follow (open.go).
 //  2. A block names its shard, its generation and the entry before it, under a checksum. So damage
 //     shows as a gap, which a reader is told of as Gone. It is never an error, and never stops the node.

@@ -95,7 +95,8 @@
 // # Tidying
 //
 // After each commit the tidier surveys the segments' censuses, and starts up to five chores side by side (tidy.go).
-// They rest for three quarters of the time, and less as they fall behind (pacer.go). In order of precedence, they are for:
+// They rest for three quarters of the time, and less as they fall behind (pacer.go).
+// Checkpoints, and the merges of checkpoints, keep pace with the writes instead (schedule.go). In order of precedence, they are for:
 //
 //   - full cells, and small segments that have piled up (chores.go);
 //   - conversion;
