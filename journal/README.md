@@ -33,6 +33,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
+| [The long run's tail](long-run.md) | It was the disk: the long log's bursts, and the deleting of merged tables |
 | [Idle cores on an old store](idle-cores.md) | Goroutines that wait for the disk hold Go's processors, and what else limits the aged load |
 | [Cold reads](cold-reads.md) | Table files, filters that follow the keys, and many reads in flight |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
