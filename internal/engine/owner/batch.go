@@ -106,7 +106,7 @@ func (b *batch) memory() int {
 // recycle takes back a batch that has left its queue. Nothing may use its bytes afterwards: not its
 // entry, its answers or the heads that it kept. It keeps its longer lists only if it has needed them.
 func (env *Env) recycle(b *batch) {
-	const maxSpareSize = 2 << 20
+	const leastSpareMemory = 2 << 20
 	for _, chunk := range b.borrowed {
 		recycle.Put(chunk)
 	}
@@ -121,7 +121,7 @@ func (env *Env) recycle(b *batch) {
 		data: b.data[:0], changes: b.changes[:0], answers: b.answers[:0],
 		kept: b.room.kept[:0], borrowed: b.borrowed[:0],
 	}
-	if env.spareSize+b.memory() <= maxSpareSize {
+	if env.spareSize+b.memory() <= max(env.SpareMemory, leastSpareMemory) {
 		env.spareBatches, env.spareSize = append(env.spareBatches, b), env.spareSize+b.memory()
 	}
 }

@@ -22,8 +22,10 @@ type Env struct {
 	Origins once.Origins
 	Cache   Cache
 	Records once.Records
-	WarmUp  WarmUp
-	Limits  *limit.Table
+	// SpareMemory is how many bytes of batches are kept for later use. Any more that were pending at once become garbage.
+	SpareMemory int
+	WarmUp      WarmUp
+	Limits      *limit.Table
 	// Load runs read on another goroutine, and later done on this one. LoadHead is for a
 	// single head, and Scan for long reads that no call waits for. None waits for another kind.
 	Load, LoadHead, Scan func(shard uint32, read func(state.Reader) error, done func())
