@@ -82,6 +82,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The client protocol](client-protocol.md) | What a message costs |
 | [What a request costs the port](port.md) | Fetching ahead and one pass over the bytes. The kernel was at its floor |
 | [Fewer, fuller client packets](fuller-packets.md) | Only waiting longer won |
+| [Clients' packets under strain, and strong reads](packets-under-strain.md) | Packets emptied when a node fell behind. Lone requests got no cheaper |
 | [Resending on evidence](resending-on-evidence.md) | The client asks, and does not guess |
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |

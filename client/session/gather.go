@@ -45,8 +45,8 @@ type peak struct {
 
 // reached notes the number of open calls, and reports whether no more are to be expected.
 //
-// An application that has just passed its peak does not wait for answers. All such pass it whenever one node
-// stalls. If they then sent each request alone, the other nodes would have five times the packets, and stall too.
+// An application that has just passed its peak does not wait for answers. All such pass it whenever a node
+// stalls. If they then sent each request alone, the nodes would have the most packets when they can least afford them.
 func (p *peak) reached(open int, wait, now time.Duration) bool {
 	if now-p.since > peakMemory {
 		p.since, p.before, p.latest = now, p.latest, 0
