@@ -66,6 +66,11 @@ func (b *inbox) addPacket(from cluster.NodeID, data []byte) {
 	})
 }
 
+// addCollected is for the rounds' own goroutine, which would wait for room for ever.
+func (b *inbox) addCollected(from cluster.NodeID, data []byte) {
+	b.add(func(in *core.Input) { in.Packets = append(in.Packets, core.Packet{From: from, Data: data}) })
+}
+
 // swap takes the gathered input, in exchange for the last round's, whose memory it reuses.
 // That includes the packets' bytes, so the core must have kept none of them.
 func (b *inbox) swap(in *core.Input) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/engine/core"
@@ -28,11 +29,14 @@ type status struct {
 	room                int
 }
 
+// smallMachine is the most cores at which the rounds read from peers. With more, other threads do that beside a round.
+const smallMachine = 2
+
 // runRounds is the one goroutine that drives the core.
 func (n *Node) runRounds() {
 	var in core.Input
 	var took, noteAliveAt time.Duration
-	timer := time.NewTimer(0)
+	timer, small := time.NewTimer(0), cores.Count() <= smallMachine
 	for {
 		select {
 		case <-n.inbox.wake:
@@ -41,11 +45,12 @@ func (n *Node) runRounds() {
 			return
 		}
 		began, pacing := n.mono(), n.pacer.Pacing()
-		// On a small, busy machine the rounds also read and write the clients' sockets, which saves wake-ups.
+		// On a small, busy machine the rounds also read and write the clients' sockets, and read the peers', which saves wake-ups.
 		busy := pacing.Round > 0
 		if busy {
 			n.front.Receive()
 		}
+		n.links.Collect(n.inbox.addCollected)
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.clocks.read()
 		in.Boot = sinceBoot()
@@ -68,7 +73,8 @@ func (n *Node) runRounds() {
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
 
-		if busy && n.front.Send() {
+		n.links.Borrow(busy && small)
+		if busy && (n.front.Send() || small) {
 			n.inbox.signal()
 		}
 		// Input gathers until the pace allows another round. If none comes, the core's timers bring one.

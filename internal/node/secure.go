@@ -85,6 +85,7 @@ func (n *Node) followCertificates(stop func()) {
 
 // servePeers serves the peer port. With credentials, no handler sees a request but a node's.
 func (n *Node) servePeers(listener net.Listener, mux *http.ServeMux) *http.Server {
+	listener = peer.Listener{Listener: listener}
 	server := &http.Server{
 		Handler:           origin.NoPages(peer.Guard(mux)),
 		ReadHeaderTimeout: timeout.Handshake,

@@ -54,7 +54,7 @@ func socket(conn net.Conn) net.Conn {
 // delivered, which would be stale by the time it arrived.
 func abort(conn net.Conn) {
 	conn = socket(conn)
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
 		tcp.SetLinger(0)
 	}
 	conn.Close()

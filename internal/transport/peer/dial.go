@@ -91,7 +91,7 @@ func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 		})
 		select {
 		case r := <-first:
-			return r.conn, r.err
+			return asSocket(r.conn, r.err)
 		case <-time.After(gap):
 		}
 	}

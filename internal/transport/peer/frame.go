@@ -47,14 +47,26 @@ func writeFrame(out *bufio.Writer, packet []byte) {
 	out.Write(packet)
 }
 
+// frameReader can go on after errWouldBlock, in the middle of a frame.
 type frameReader struct {
 	in     io.Reader
 	header [frameHeaderSize]byte
+	// packet is set while one is being read. So much of it is filled, or else of the header.
+	packet []byte
+	filled int
+}
+
+func (r *frameReader) fill(part []byte) error {
+	n, err := io.ReadFull(r.in, part[r.filled:])
+	if r.filled += n; err == nil {
+		r.filled = 0
+	}
+	return err
 }
 
 func (r *frameReader) nextHeader() (length, checksum uint32, err error) {
 	header := r.header[:]
-	if _, err := io.ReadFull(r.in, header); err != nil {
+	if err := r.fill(header); err != nil {
 		return 0, 0, err
 	}
 	length, checksum = binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
@@ -68,20 +80,24 @@ func (r *frameReader) nextHeader() (length, checksum uint32, err error) {
 
 // next returns the next packet, which the caller may recycle.
 func (r *frameReader) next() ([]byte, error) {
-	length, checksum, err := r.nextHeader()
-	switch {
-	case err != nil:
-		return nil, err
-	case length == chunksFollow:
-		return nil, errBraided
-	case length > MaxPacket:
-		return nil, fmt.Errorf("%w: %d bytes is over the limit", errBadFrame, length)
+	if r.packet == nil {
+		switch length, _, err := r.nextHeader(); {
+		case err != nil:
+			return nil, err
+		case length == chunksFollow:
+			return nil, errBraided
+		case length > MaxPacket:
+			return nil, fmt.Errorf("%w: %d bytes is over the limit", errBadFrame, length)
+		default:
+			r.packet = recycle.Get(int(length))
+		}
 	}
-	packet := recycle.Get(int(length))
-	if _, err := io.ReadFull(r.in, packet); err != nil {
+	packet := r.packet
+	if err := r.fill(packet); err != nil {
 		return nil, err
 	}
-	if checksum != crc32.Checksum(packet, castagnoli) {
+	r.packet = nil
+	if binary.LittleEndian.Uint32(r.header[4:]) != crc32.Checksum(packet, castagnoli) {
 		return nil, fmt.Errorf("%w: the packet's checksum is wrong", errBadFrame)
 	}
 	return packet, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
@@ -75,19 +76,29 @@ func (l *Links) deliver(k *link) error {
 	}
 
 	frames := frameReader{in: source}
-	for {
+	for heardAt := (time.Time{}); ; {
 		packet, err := frames.next()
+		if err == nil {
+			l.noteReceived(k, packet)
+			l.config.Handler.Received(k.node, packet)
+			before := heardAt
+			if heardAt = time.Now(); heardAt.Sub(before) < l.busyGap && len(packet) < worthWaking/2 && frames.in == source && len(source.unread) == 0 {
+				err = l.loans.lend(k, &frames)
+			}
+		}
 		if err == errBraided && frames.in == source && l.spawn(func() { k.weave().gather(source) }) {
 			frames.in = k.weave()
 			continue
 		} else if err != nil {
 			return err
 		}
-		k.heard.Store(true)
-		l.counters.packetsReceived.Add(1)
-		l.counters.bytesReceived.Add(uint64(len(packet)))
-		l.config.Handler.Received(k.node, packet)
 	}
+}
+
+func (l *Links) noteReceived(k *link, packet []byte) {
+	k.heard.Store(true)
+	l.counters.packetsReceived.Add(1)
+	l.counters.bytesReceived.Add(uint64(len(packet)))
 }
 
 var errSuperseded = errors.New("the node has a newer link")

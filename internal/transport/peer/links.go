@@ -8,6 +8,7 @@
 // Two nodes share one link, so that TCP's acknowledgements ride on their packets and
 // need none of their own. If both have dialed, the one with the higher id gives way.
 // A distant link that loses packets takes more connections, as it needs them (braid.go).
+// A node whose rounds are paced may read its busy links itself, and so is not woken by them (lend.go).
 package peer
 
 import (
@@ -72,7 +73,9 @@ type Config struct {
 // Links are one node's links to all the others.
 type Links struct {
 	config Config
-	// unusedAfter, streamIdle and spareFor are constant outside tests.
+	// These are constant outside tests.
+	busyGap     time.Duration
+	quietGap    time.Duration
 	unusedAfter time.Duration
 	streamIdle  time.Duration
 	spareFor    time.Duration
@@ -85,6 +88,7 @@ type Links struct {
 	tickets   atomic.Uint64 // numbers the links
 	warnings  *rate.Limiter
 	counters  counters
+	loans     loans
 
 	mu struct {
 		sync.Mutex
@@ -102,6 +106,8 @@ func New(config Config) *Links {
 	}
 	l := &Links{
 		config:      config,
+		busyGap:     busyGap,
+		quietGap:    quietGap,
 		unusedAfter: time.Minute,
 		streamIdle:  timeout.Stuck,
 		spareFor:    spareFor,
