@@ -18,9 +18,10 @@ const (
 	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
 	maxDelay    = 27 * time.Millisecond
 	easy, tight = 0.70, 0.92
-	// MinRound is the least time between the starts of a busy node's rounds. Below idleCores, it does not wait at all.
-	MinRound  = time.Millisecond
-	idleCores = 0.2
+	// MinRound is the least time between the starts of a busy node's rounds.
+	MinRound = time.Millisecond
+	// A node begins to wait only if it uses busyCores itself, and stops below idleCores. Waiting may save most of that.
+	idleCores, busyCores = 0.08, 0.2
 
 	// A node waits for nothing until that use passes hasty, and again below calm. Not waiting may double or treble the use.
 	calm, hasty = 0.22, 0.62
@@ -82,13 +83,28 @@ func (p *Pacer) observe(use use) {
 	p.share += smoothing * (use.share - p.share)
 	p.thrifty = p.share > hasty || use.share > tight || p.thrifty && p.share > calm
 	var pacing Pacing
-	if p.thrifty && use.cores >= idleCores {
-		pacing.Delay = time.Duration(p.pressure * float64(maxDelay))
-		// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
-		pacing.Round = time.Duration((1 + p.pressure/2) * float64(shortestRound(cores.Count())))
+	if p.thrifty && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
+		pacing = pacingFor(cores.Count(), p.pressure)
 	}
 	p.pacing.Store(&pacing)
 }
+
+func pacingFor(cores int, pressure float64) Pacing {
+	// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
+	shortest := shortestRound(cores)
+	most := Pacing{Delay: maxDelay, Round: shortest * 3 / 2}
+	if cores == 1 {
+		most = mostOnOneCore
+	}
+	return Pacing{
+		Delay: time.Duration(pressure * float64(most.Delay)),
+		Round: shortest + time.Duration(pressure*float64(most.Round-shortest)),
+	}
+}
+
+// One core gets too few requests from any client, or for any shard, for the delay to find them company.
+// So it spends most of that time on fewer rounds instead: journal/many-nodes.md.
+var mostOnOneCore = Pacing{Delay: 6 * time.Millisecond, Round: 4500 * time.Microsecond}
 
 // shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every
 // peer, however little is in it, and a thousand a second take a third of a core.
