@@ -78,7 +78,7 @@ func (s *tcpSocket) setLowWater(bytes int) {
 func (s *tcpSocket) await() {
 	_ = s.raw.Read(func(fd uintptr) bool {
 		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		return ready != 0
+		return ready > 0
 	})
 }
 
