@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -36,7 +37,8 @@ const smallMachine = 2
 func (n *Node) runRounds() {
 	var in core.Input
 	var took, noteAliveAt time.Duration
-	timer, small := time.NewTimer(0), cores.Count() <= smallMachine
+	timer, count := time.NewTimer(0), cores.Count()
+	small := count <= smallMachine
 	for {
 		select {
 		case <-n.inbox.wake:
@@ -73,6 +75,10 @@ func (n *Node) runRounds() {
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
 
+		if count == 1 {
+			// The packets and the sync would wait for the clients' replies, and for all further rounds that are overdue.
+			runtime.Gosched()
+		}
 		n.links.Borrow(busy && small)
 		if busy && (n.front.Send() || small) {
 			n.inbox.signal()
