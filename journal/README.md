@@ -30,6 +30,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [What an owner touches for one write](owners-data.md) | Flat calls, one visit to the head, and new keys without a read |
 | [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
 | [What a small machine pays for](small-machines.md) | Wake-ups and packets: the runtime's monitor, one link for two nodes, and fewer rounds |
+| [Many small nodes](many-nodes.md) | What grows with the cluster; rounds that read their peers, and the pace of one core |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |

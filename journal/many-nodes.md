@@ -1,0 +1,75 @@
+# Many small nodes
+
+**The problem.** At one load a write cost 3.5 times as much on 12 nodes as on 3, and 186 µs on [120 small machines](runs/fleet.md).
+The aim was 250,000 writes a second on twelve nodes of one core each, at a p99 of 50 ms. **They carry the rate, and miss the p99.**
+
+    waybill bench --nodes 12 --rate 250000 --duration 17s --server-cpus 0-11 --load-cpus 12-31
+
+## What grows with the cluster
+
+A round costs a sync and a packet to each peer, however little is in it. So the cost of a write goes by how few writes a node has for each round.
+
+| For each write | 12 nodes of one core, 250,000 a second | 12 on three shared cores, 12,000 | 12 of two cores, 50,000, [not waiting](light-load.md) |
+|---|--:|--:|--:|
+| Rounds | 0.009 | 0.28 | 1.6 |
+| Syncs | 0.009 | 0.26 | 0.31 |
+| Packets sent to peers | 0.09 | 1.5 | 2.0 |
+| Thread switches | 0.2 | 2.9 | 3.3 |
+| µs of CPU | 41 | 190 | 206 |
+
+A round needs three switches: its own wake-up, and the two halves of its sync. It had ten.
+
+What a node does for its peers does not grow past about 24 nodes. It has links to 6 that share its shards, to about 16 that share its clock's table, and to those that it forwards to.
+After a restart of 48 nodes each had 22 sockets, and sent 200 packets a second when idle. Only a node that has joined asks every other a question as it starts, once for each disk (`node/missed.go`).
+
+## What was kept
+
+**The rounds read the peers' links** (`peer/lend.go`). A packet that came between paced rounds woke a thread, which woke another, and then waited for the round anyway.
+Now a busy link's socket gets a high `SO_RCVLOWAT`, so that the kernel wakes nobody, and each round begins with one read of it. The end of a connection still wakes its goroutine, so a death is known as soon as before.
+A node that waits for nothing lends no link. Nor does one with over two cores, whose other threads read beside the round.
+
+By itself, in the table's second column, three runs each in turn on a crowded machine:
+
+| | Before | After |
+|---|--:|--:|
+| µs a write | 189 to 197 | 183 to 188 |
+| Rounds a second, as the time saved goes into more of them | 272 to 294 | 286 to 311 |
+| Thread switches a round | 9.7 to 11.1 | 8.2 to 9.8 |
+| Median, ms | 13.8 to 15.7 | 10.8 to 13.7 |
+
+**A node keeps waiting once it has begun.** It used to stop below a fifth of a core, which is where waiting brings a node with 2,000 writes a second. It then made thousands of rounds a second until it was over that line again.
+We saw that in the counts, and did not time the mend alone.
+
+**One core waits for rounds, and hardly for clients.** A hub server sends it a request every 43 ms, so a wait for company finds little. These are single runs of the command above on a quiet machine.
+All had three of Go's processors. The last column has the p99 of the last three seconds, which were calm.
+
+| Longest delay, and round, in ms | µs a write | Median | Calm seconds |
+|---|--:|--:|--:|
+| 27 and 3, as before | 40.8 | 44 | 54 to 61 |
+| 12 and 3 | 41.8 | 43 | 71 to 89 |
+| 12 and 5 | 40.5 | 34 | 40 to 48 |
+| 0 and 4 | 41.0 | 37 | 37 to 39 |
+
+The host withheld 3% in the second and fourth rows. We chose 6 and 4.5, between the last two.
+
+**On one core a round yields as it ends.** The goroutines that send its packets and sync its log would otherwise wait for the replies to clients, and for up to 10 ms of overdue rounds.
+
+## What lost
+
+The builds with these switches are not kept.
+
+- **More of Go's processors on one core.** We expected most from this, as a sync or a checkpoint holds the only one. With 1, 2 and 3 the p99 was 188, 280 and 347 ms, though the host withheld 3 to 4% in the last two. Background work already rests every millisecond.
+- **A low priority for the threads of checkpoints and merges**: 341 ms against 347.
+- **Four peers and not six**, with two copysets for each node. At 250,000 it saved no packet, as forwarded calls go to all eleven others anyway. At 12,000 it saved a fifth of the packets, and no CPU that we could see.
+  A lost node's heirs would each get a quarter more and not a sixth, a refill would have four sources, and load would take twice the hops to spread over 120 nodes. It may still pay where packets go through tunnels.
+
+Two more were only worked out. Sending late to the follower that the majority does not need would save about 30% of a small node's packets to peers, or 13% of all. But a write would then wait for one chosen follower, and not the quicker of two, and [stalls set the fleet's tail](fleet.md#a-quota-of-processors).
+Rounds in step across nodes, with one in three for clients, would halve the syncs at the same wait, and save no packet.
+
+## What is left
+
+- **The cores are 85% busy**, so a stall of 30 ms takes 200 to work off. Two fifths of the busy time go to clients' sockets.
+- **A collection** marks for 20 to 40 ms, every 10 s. The seconds with a collection or a checkpoint have a p99 of 130 to 350 ms.
+- **The first ten seconds** are the worst, probably as twelve heaps grow and the caches fill.
+- **Haste is dear on many nodes**, as the first table's last column shows. It uses only time that is spare.
+- **Idle replicas' ticks** were left alone. All the lanes' timers took under 1% of a busy core with 500 replicas.
