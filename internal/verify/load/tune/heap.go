@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// garbagePerWrite is about what the library and the load allocate for a standard write.
+	// garbagePerWrite is about what the library and the load allocate for a standard write, or for a read.
 	garbagePerWrite = 700
 	minRoom         = 128 << 20
 	// longestRespite is the most time that is bought with memory. A collection then delays about one write in a thousand.
@@ -28,7 +28,7 @@ const (
 //
 // A collection walks thousands of connections and their goroutines, which
 // stalls the clients for tens of milliseconds, and the cluster gets the blame.
-// So the heap gets room for all the garbage of a run, at the given writes a
+// So the heap gets room for all the garbage of a run, at the given calls a
 // second, up to longestRespite and a fifth of the machine's memory.
 // With GOGC=400 instead, the generator alone had a p99 of 15 ms. So set that only to save memory:
 // journal/load-generator.md.
