@@ -1,6 +1,6 @@
 # consumer-trails-an-empty-log
 
-**State.** Open. No answer is wrong, and every loss is told.
+**State.** Fixed, but for a remnant. No answer is wrong, and every loss is told.
 
 **Found by** the simulator's seed 3000000000777004522: "a consumer of changes can't catch up".
 
@@ -11,6 +11,9 @@ If the shard logs its time each second, the news of one commit comes with the ne
 
 We first blamed the check, for wanting all shards caught up at once. But one shard was stuck at each of its looks for 9 s, so the check is unchanged.
 
-**A fix** would have an owner tell its followers of a commit at once if its log has dropped that entry. To call the place trimmed would lose changes that a follower is about to have.
+**Fix.** After a checkpoint that the long log had no room for, owners tell their followers of their commits (`core/longlog.go`).
+To call the place trimmed would lose changes that a follower is about to have.
 
-**Test.** `test/known/consumer-trails-an-empty-log`.
+**Left.** A shard is still stuck for a moment, until the news has reached all its followers.
+
+**Test.** `TestConsumersCatchUpWithEmptyLogs` in `internal/verify/sim`. `test/known/consumer-trails-an-empty-log` shows what is left.

@@ -80,7 +80,7 @@ func (c *Core) checkpoint() {
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
-	c.afterSync(func() { c.host.Go(finish, c.truncateLog) })
+	c.afterSync(func() { c.host.Go(finish, func() { c.tellDropped(); c.truncateLog() }) })
 }
 
 // nextReplayFrom returns where recovery is to start, once a checkpoint that begins now has ended.

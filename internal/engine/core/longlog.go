@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -58,6 +59,20 @@ func (c *Core) age() {
 	now, period := c.long.Advance(passed, c.layout.KeepLog), max(c.layout.KeepLog/2, shortestRenewal)
 	if now%period < passed {
 		c.log.Renew()
+	}
+}
+
+// tellDropped has owners tell of their commits, if the long log has dropped entries that followers may not yet have applied.
+// Until they have, no replica can give those to a consumer, or say that they are lost.
+func (c *Core) tellDropped() {
+	if c.long.Outlasts(timeout.Longest) {
+		return
+	}
+	for _, s := range c.slots {
+		if s.replica != nil && s.replica.Owns() {
+			s.touch()
+			s.replica.TellCommit()
+		}
 	}
 }
 

@@ -94,6 +94,15 @@ func (o *ownership) answerQuestions(atTick bool) {
 	})
 }
 
+// TellCommit has an owner tell its followers how far the log has committed, ahead of the next entry or heartbeat.
+func (r *Replica) TellCommit() {
+	for _, m := range r.state.Group.Members {
+		if m.ID != r.state.Replica {
+			r.raft.TellCommit(m.ID)
+		}
+	}
+}
+
 // ToldProof takes the owner's answer.
 func (r *Replica) ToldProof(told wire.Proof) {
 	if told.Run == r.roster.env.Nonce && told.Replica == uint64(r.state.Replica) {

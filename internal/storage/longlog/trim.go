@@ -72,6 +72,12 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 	return room >= 0, nil
 }
 
+// Outlasts reports whether the log has room to keep an entry for so long.
+func (l *Log) Outlasts(span time.Duration) bool {
+	made := l.crowdedOut.Load()
+	return l.size.Load() > 0 && (made == nil || l.now()-*made >= span)
+}
+
 // lastingFrom returns the time before which volumes will soon be deleted, for their age or for room.
 func (l *Log) lastingFrom() time.Duration {
 	now := l.now()

@@ -177,6 +177,13 @@ func TestFeedSeeds(t *testing.T) { testFamily(t, FeedSeeds, FeedMarks) }
 // Forwarded writes that were sent again filled each packet, and so were sent again. No acknowledgement got through.
 func TestResendsLeaveRoomInAPacket(t *testing.T) { require.Nil(t, Run(FeedSeeds+2237, nil).Failure) }
 
+// The long logs keep nothing, so followers were always one entry short of what their owners had dropped.
+func TestConsumersCatchUpWithEmptyLogs(t *testing.T) {
+	for _, seed := range []uint64{1799430833451025, 1799430849041609} {
+		require.Nil(t, Run(seed, nil).Failure)
+	}
+}
+
 func testFamily(t *testing.T, first uint64, marks []Mark) {
 	checkSeeds(t, first, defaultSeeds).checkReached(t, seedsToReachAll, marks...)
 	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
