@@ -53,6 +53,10 @@ All had three of Go's processors. The last column has the p99 of the last three 
 The host withheld 3% in the second and fourth rows. We chose 6 and 4.5, between the last two.
 
 **On one core a round yields as it ends.** The goroutines that send its packets and sync its log would otherwise wait for the replies to clients, and for up to 10 ms of overdue rounds.
+That comes from a trace. The machine was too crowded to show a gain or a loss.
+
+**A small machine makes its [huge pages](memory.md) slowly**, as an overloaded one does. That work came in bursts while the heap grew, and took a third of a core for seconds.
+On one core at 30,000 writes a second, the p99 of the first three seconds went from between 65 and 248 ms to between 35 and 81, in two runs each. A write cost 1 to 2 µs more in the six seconds after.
 
 ## What lost
 

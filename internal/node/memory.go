@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/hugepage"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 )
@@ -83,7 +84,9 @@ func (b budget) limitHeap(outside int64) {
 }
 
 func (n *Node) useHugePages(heap *hugepage.Heap) {
-	if err := hugepage.Collapse(n.failed, heap, n.Overloaded); err != nil {
+	// On a small machine, a burst of that work takes the core that the rounds need.
+	short := func() bool { return n.Overloaded() || cores.Count() <= smallMachine }
+	if err := hugepage.Collapse(n.failed, heap, short); err != nil {
 		n.config.Logger.Info("memory stays in small pages, which costs some CPU", "error", err)
 	}
 }

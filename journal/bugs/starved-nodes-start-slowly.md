@@ -14,6 +14,6 @@ With no busy loops, and the load on the same core, five kills took 7 to 11 s eac
 **Cause.** Want of processors, as far as we saw. A process needed 6 to 9 s to open its data, and then had 2,000 shards to take up and 500 clients to greet.
 Pauses of over 2 s also made each node [lose the time](../wrong-clocks.md), for 20 to 37 s. But 1.0.0 has no such rule, and was hardly faster.
 
-**Fix.** None. We did not profile it.
+**Fix.** None. Three nodes with 2,000 shards need 0.7 to 1.2 s of CPU in all to start, and a profile shows no one cause. Making huge pages more slowly gained nothing.
 
 **Test.** `test/known/starved-nodes-start-slowly` shows a slow start with no load, and `test/known/overload-loses-goodput` a recovery that is short of processors. Both are expected to fail.
