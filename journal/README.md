@@ -36,6 +36,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
 | [The long run's tail](long-run.md) | It was the disk: the long log's bursts, and the deleting of merged tables |
 | [Idle cores on an old store](idle-cores.md) | Goroutines that wait for the disk hold Go's processors, and what else limits the aged load |
+| [Where a cold write's cost goes](cold-costs.md) | The aged load at 20 times the memory: the collector, indexes, and the slow disk's own share |
 | [Cold reads](cold-reads.md) | Table files, filters that follow the keys, and many reads in flight |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |
