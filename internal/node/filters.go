@@ -18,7 +18,7 @@ func (n *Node) followFilters(ctx context.Context, b budget) {
 	for sleep.For(ctx, time.Second) == nil {
 		memory := n.store.Memory()
 		// A new limit stops the world for a moment.
-		if outside := b.outsideHeap(memory.Held, n.store.Converting()); max(outside-held, held-outside) > b.heap/64 {
+		if outside := b.outsideHeap(memory.Mapped, n.store.Converting()); max(outside-held, held-outside) > b.heap/64 {
 			held = outside
 			b.limitHeap(held)
 		}

@@ -34,7 +34,8 @@ type budget struct {
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
 func splitMemory(total int64) budget {
 	b := budget{
-		heads:      total / 8,
+		// Below 1 GiB the cache gives way, as a busy heap that lacks room is collected without a pause.
+		heads:      min(max((total-2*MinMemory)/4, total/16), total/8),
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		records:    min(total/128, 32<<20),

@@ -11,13 +11,15 @@ import (
 type Memory struct {
 	// Needed is for those of all open tables, and Held for those that are loaded.
 	Needed, Held, Limit int64
+	// Mapped is the part of Held that lies outside Go's heap.
+	Mapped int64
 }
 
 // budget decides which filters and indexes stay in memory. An index
 // pushes out filters, or else other indexes, the longest held first. A filter gets in only if there is room.
 type budget struct {
-	limit        int64
-	needed, held atomic.Int64
+	limit                int64
+	needed, held, mapped atomic.Int64
 
 	mu sync.Mutex
 	// filters and indexes list the *holdings.
@@ -37,7 +39,7 @@ type holding struct {
 
 // Memory tells whether the budget is enough.
 func (s *Set) Memory() Memory {
-	return Memory{s.budget.needed.Load(), s.budget.held.Load(), s.budget.limit}
+	return Memory{s.budget.needed.Load(), s.budget.held.Load(), s.budget.limit, s.budget.mapped.Load()}
 }
 
 func (b *budget) fits(size int64) bool { return b.held.Load()+size <= b.limit }
@@ -85,6 +87,9 @@ func (b *budget) makeRoom(size int64, among *list.List) {
 func (b *budget) hold(h *holding) {
 	h.place = h.among.PushBack(h)
 	b.held.Add(h.size)
+	if h.size >= smallestMapping {
+		b.mapped.Add(h.size)
+	}
 }
 
 func (b *budget) letGo(h *holding) {
@@ -98,6 +103,7 @@ func (b *budget) letGo(h *holding) {
 	if h.size < smallestMapping {
 		return
 	}
+	b.mapped.Add(-h.size)
 	// The collector does not see mappings, and an idle node that merges may make no other garbage.
 	const leastWorthCollecting = 16 << 20
 	if b.uncollected += h.size; b.uncollected > max(b.limit/8, leastWorthCollecting) {

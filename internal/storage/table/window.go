@@ -6,7 +6,7 @@ import "sync"
 const firstWindow = 16 << 10
 
 // largestWindow follows the budget, as a merge has dozens of cursors, and each two windows.
-func (s *Set) largestWindow() int { return int(min(max(s.budget.limit/1024, 64<<10), 256<<10)) }
+func (s *Set) largestWindow() int { return int(min(max(s.budget.limit/2048, 64<<10), 256<<10)) }
 
 // A window is a run of whole packs.
 type window struct {
