@@ -16,8 +16,9 @@ type hiding map[*segment]table.Samples
 
 func (h hiding) add(v *view, record point, cuts cuts) {
 	var start, end [128]byte
-	for _, in := range v.mayHave(record) {
-		if in.events == nil {
+	hash := record.hash()
+	for in := range v.over(record) {
+		if in.events == nil || in.onlyShort || !in.mayHave(record, hash) {
 			continue
 		}
 		for _, c := range cuts {

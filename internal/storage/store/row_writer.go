@@ -112,6 +112,7 @@ func (w *rowWriter) endStretch() {
 func (w *rowWriter) pack(s *stretch) {
 	p := &w.events
 	if len(p.pack) >= 2*w.store.sizes.widePack {
+		w.onlyShort = false
 		w.endEventsPack()
 	}
 	if w.lastStretch = len(p.pack); w.lastStretch == 0 {

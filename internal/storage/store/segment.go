@@ -54,6 +54,8 @@ type census struct {
 	items, slots int
 	// cuts counts the records that have any, and erasures those that were erased.
 	cuts, erasures int
+	// onlyShort is set if it is known that no record fills a pack of events. It is not stored.
+	onlyShort bool
 	// lowest and highest bound the deadlines of heads, or the seqs of completion records.
 	lowest, highest uint64
 	// samples are evenly spaced through the packs. They tell how much is garbage, without a count for each shard.
@@ -108,7 +110,7 @@ type censusTaker struct {
 }
 
 func newCensusTaker() censusTaker {
-	return censusTaker{census: census{lowest: math.MaxUint64}, spacing: 1}
+	return censusTaker{census: census{lowest: math.MaxUint64, onlyShort: true}, spacing: 1}
 }
 
 // count notes that some bytes were packed.

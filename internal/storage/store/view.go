@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -91,19 +92,30 @@ func (v *view) all() []*segment {
 // mayHave returns the segments whose filters admit a record, newest first.
 func (v *view) mayHave(p point) (segments []*segment) {
 	hash := p.hash()
-	for _, l := range v.levels {
-		if at := l.from(p); at < len(l) {
-			for _, s := range slices.Backward(l[at].segments) {
-				if s.mayHave(p, hash) {
-					segments = append(segments, s)
+	for s := range v.over(p) {
+		if s.mayHave(p, hash) {
+			segments = append(segments, s)
+		}
+	}
+	return segments
+}
+
+// over yields the segments of the cells that a record could be in, newest first.
+func (v *view) over(p point) iter.Seq[*segment] {
+	return func(yield func(*segment) bool) {
+		for _, l := range v.levels {
+			if at := l.from(p); at < len(l) {
+				for _, s := range slices.Backward(l[at].segments) {
+					if !yield(s) {
+						return
+					}
 				}
 			}
 		}
+		if v.old != nil {
+			yield(v.old)
+		}
 	}
-	if v.old != nil && v.old.mayHave(p, hash) {
-		segments = append(segments, v.old)
-	}
-	return segments
 }
 
 func (v *view) anyLost() bool {
