@@ -24,7 +24,7 @@ func (s *Session) startAttempt(w *Call) {
 // attemptRefused ends w with an UNKNOWN. The next should find another node, if this one has sent it elsewhere.
 func (s *Session) attemptRefused(w *Call, r *api.Response, answer *api.Answer) {
 	if cause := answer.GetCause(); cause == api.Cause_NO_OWNER || cause == api.Cause_NOT_SERVING {
-		s.links.leave(s.cluster.nodes, w.link, cause == api.Cause_NO_OWNER && s.now-w.sentAt < failoverTime, s.now)
+		s.links.leave(s.cluster.nodes, w.link, cause == api.Cause_NO_OWNER && s.now-w.sentAt < failoverTime, r.Now == 0, s.now)
 		s.refreshWithin(refreshAfterTrouble)
 	}
 	s.end(w, r, nil)

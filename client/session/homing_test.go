@@ -10,16 +10,27 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// firstSurvey returns when a new scanner dials a second zone, if its own node answers pings so.
-func firstSurvey(t *testing.T, roundTrip time.Duration, retryAfterMicros uint32) time.Duration {
+// scannerInTwoZones returns one that has the map from n1, whose handshake took so long.
+func scannerInTwoZones(t *testing.T, handshake time.Duration) (*Session, *void, *Link) {
 	shards := &api.ShardMap{Shards: 1, Nodes: []*api.NodeAddress{{Id: 1, Address: "n1", Zone: "a"}, {Id: 2, Address: "n2", Zone: "b"}}}
 	host := &void{}
 	s := New(Config{Name: "scanner", Addrs: []string{"n1"}, MaxInFlight: 4, MaxQueued: 4, Rand: rand.New(rand.NewPCG(1, 2))}, host)
 	first := &Call{Kind: Map}
 	require.NoError(t, s.Submit(1, first))
-	link := s.Dialled(1, host.dial, host, time.Second)
+	link := s.Dialled(1, host.dial, host, handshake)
 	s.Received(1, link, &api.Response{Tag: first.Request.Tag, Now: epoch, Response: &api.Response_Map{Map: shards}})
-	for host.dial.Addr == "n1" {
+	return s, host, link
+}
+
+// firstSurvey returns when a new scanner dials a second zone, if its own node answers pings so.
+func firstSurvey(t *testing.T, roundTrip time.Duration, retryAfterMicros uint32) time.Duration {
+	s, host, link := scannerInTwoZones(t, time.Second)
+	return nextDial(t, s, host, link, roundTrip, retryAfterMicros)
+}
+
+// nextDial answers the pings on link until another address is dialled, and returns when that is.
+func nextDial(t *testing.T, s *Session, host *void, link *Link, roundTrip time.Duration, retryAfterMicros uint32) time.Duration {
+	for host.dial.Addr == link.node.addr {
 		require.Less(t, s.now, time.Minute)
 		if v := s.homing.visit; v != nil {
 			pong := &api.Response_Pong{Pong: &api.Pong{}}
@@ -35,4 +46,22 @@ func TestOtherZonesAreMeasuredAtLeisureUnlessHasteCanHelp(t *testing.T) {
 	require.Less(t, firstSurvey(t, 50*time.Millisecond, 0), firstVisit)
 	require.Greater(t, firstSurvey(t, 50*time.Millisecond, 5e5), lastVisit/2, "the cluster is overloaded")
 	require.Greater(t, firstSurvey(t, 2*near, 0), lastVisit/2, "no zone can be much nearer")
+}
+
+// firstVisitHome returns when a scanner dials its near node again, which has sent it away and told this time.
+func firstVisitHome(t *testing.T, told uint64) time.Duration {
+	s, host, home := scannerInTwoZones(t, time.Millisecond)
+	w := new(Call)
+	w.Init(Write, "", 0, 0, "parcel", nil)
+	require.NoError(t, s.Submit(2, w))
+	s.Received(3, home, &api.Response{Tag: w.Request.Tag, Now: told, Response: &api.Response_Answer{Answer: api.Refusal(api.Cause_NO_OWNER, "")}})
+	require.Equal(t, "n2", host.dial.Addr)
+	abroad := s.Dialled(4, host.dial, host, 12*time.Millisecond)
+	s.Received(5, abroad, &api.Response{Tag: w.Request.Tag, Now: epoch, Response: &api.Response_Answer{Answer: &api.Answer{Outcome: api.Outcome_APPLIED}}})
+	return nextDial(t, s, host, abroad, 12*time.Millisecond, 0)
+}
+
+func TestAScannerSoonLooksWhetherItsDarkRegionIsBack(t *testing.T) {
+	require.Less(t, firstVisitHome(t, 0), firstVisit)
+	require.Greater(t, firstVisitHome(t, epoch), troubleMemory, "its pongs would not show that it still refuses")
 }

@@ -56,7 +56,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		cutOff := cause == api.Cause_NO_OWNER && !parked
 		// The first redirect is followed at once. So is one that leads to a dial, which has a backoff of its own.
 		w.avoid, failures = link.node, w.refusals
-		if s.links.leave(s.cluster.nodes, link, cutOff, s.now) {
+		if s.links.leave(s.cluster.nodes, link, cutOff, r.Now == 0, s.now) {
 			failures = 0
 		}
 		s.refreshWithin(refreshAfterTrouble)

@@ -168,7 +168,9 @@ func (ls *links) hastenOwners(now time.Duration) {
 
 // leave is for a node that has sent a call elsewhere. A client with no other connection looks
 // for one, if it may. It reports whether it is doing so.
-func (ls *links) leave(nodes []*node, link *Link, cutOff bool, now time.Duration) (moving bool) {
+//
+// A node that is timeless, as one is whose region is dark, shows that in its pongs too. So visits can tell when it is back.
+func (ls *links) leave(nodes []*node, link *Link, cutOff, timeless bool, now time.Duration) (moving bool) {
 	n, until := link.node, now+troubleMemory
 	if cutOff {
 		if troubleByZone(nodes, now)[n.zone] <= until {
@@ -177,6 +179,9 @@ func (ls *links) leave(nodes []*node, link *Link, cutOff bool, now time.Duration
 		until += troubleMemory
 	}
 	n.troubledTo, n.refusedTo, ls.home = max(n.troubledTo, until), now+troubleMemory, nil
+	if timeless {
+		n.refusedTo = now + maxBackoff
+	}
 	if len(ls.open) == 1 && now >= ls.search.holdTo && now >= ls.nextDialAt() {
 		ls.search.holdTo = now + 2*firstBackoff
 		ls.dialAnother(nodes, now)

@@ -113,7 +113,7 @@ func TestAHubServerForwardsThroughANodeThatHasJustAnswered(t *testing.T) {
 		ls.served(n.link, cut)
 	}
 	for _, slow := range nodes[1:3] {
-		ls.leave(nodes, slow.link, true, cut)
+		ls.leave(nodes, slow.link, true, false, cut)
 	}
 	ls.served(nodes[4].link, found-100*time.Millisecond)
 	ls.close(nodes[0].link)
