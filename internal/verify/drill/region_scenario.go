@@ -80,7 +80,7 @@ func (s *strike) lostRegion() int {
 	return slices.DeleteFunc(s.ownerRegions(), func(region int) bool { return region == s.Regions.Home })[0]
 }
 
-// loseRegion takes away one that owns shards, and returns once it has them again. The drill's own probes are in another.
+// loseRegion takes away one that owns shards, and returns once it has them again and its clients count again. The drill's own probes are in another.
 func (s *strike) loseRegion(harm func(...*node) error) error {
 	region := s.lostRegion()
 	nodes := s.nodesIn(region)
@@ -95,8 +95,10 @@ func (s *strike) loseRegion(harm func(...*node) error) error {
 	if err = s.cluster.WaitReady(s.ctx); err == nil {
 		err = s.awaitShards(func(admin.Shard) bool { return true })
 	}
+	s.note("had its shards again after %.1fs", time.Since(s.fault.End).Seconds())
+	// A quick return must not keep the region's own clients from being judged.
+	err = errors.Join(err, sleep.For(s.ctx, time.Until(s.fault.End.Add(backlogTime))))
 	s.turn = time.Now()
-	s.note("had its shards again after %.1fs", s.turn.Sub(s.fault.End).Seconds())
 	return err
 }
 
