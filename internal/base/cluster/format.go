@@ -55,6 +55,7 @@ var revisions = [...]string{
 	"nodes ask each other for lists of records",
 	"a record of the shared log may be compressed",
 	"the long log compresses its blocks",
+	"a copy goes in frames, and may be braided",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.

@@ -19,10 +19,6 @@ import (
 const (
 	// distant is the least round trip at which a link is braided. Within a data centre one connection is enough, whatever it loses.
 	distant = 2 * time.Millisecond
-	// maxStrands carry about 60 MB a second at that loss and distance.
-	maxStrands = 32
-	// Where one segment in congested is lost, more strands would only lose more.
-	congested = 20
 	// A route that has grown looks like a queue for as long as the kernel remembers the old one, which is 5 minutes.
 	// So a queue keeps a full link from widening only for trustQueueFor. A new strand then measures the route afresh.
 	trustQueueFor = time.Second
@@ -31,6 +27,23 @@ const (
 	// While all strands are full, the kernel is asked again after each pollGap. After maxPolling it is the receiver that
 	// takes nothing, or nobody is there. The bytes then wait in the kernel, where the watchdog can tell which.
 	pollGap, maxPolling = time.Millisecond, timeout.Heartbeat
+)
+
+// girth bounds a braid.
+type girth struct {
+	// Each of the strands carries about 2 MB a second at that loss and distance.
+	strands int
+	// No more are added where one segment in congested is lost.
+	congested uint64
+	// yields means that none are added for as long as the route seems to queue.
+	yields bool
+}
+
+var (
+	// Past a link's limit, more strands would only lose more.
+	linkGirth = girth{strands: 32, congested: 20}
+	// A node sends eight streams at once, and they must leave the route to its links.
+	streamGirth = girth{strands: 8, congested: 100, yields: true}
 )
 
 // braid is the sending end of a link. It belongs to the goroutine that sends.
@@ -63,8 +76,8 @@ type strand struct {
 	forget func() bool
 }
 
-func (l *Links) newBraid(k *link) *braid {
-	return &braid{links: l, link: k, strands: []*strand{{watchdog: watch(k.conn, k.end)}}}
+func (l *Links) newBraid(k *link, silent func(error)) *braid {
+	return &braid{links: l, link: k, strands: []*strand{{watchdog: watch(k.conn, silent)}}}
 }
 
 func (b *braid) stop() {
@@ -173,11 +186,11 @@ func (b *braid) widen() {
 		queued = queued && (s.state.roundTrip > s.state.distance*3/2+2*distant || s.state.receiverFull)
 		receiverFull = receiverFull && s.state.receiverFull
 	}
-	if receiverFull || resent*congested > sent || queued && b.trustsQueue() {
+	l, k := b.links, b.link
+	if receiverFull || resent*k.girth.congested > sent || queued && (k.girth.yields || b.trustsQueue()) {
 		return
 	}
-	l, k := b.links, b.link
-	for range min((len(b.strands)+1)/2, maxStrands-len(b.strands)) {
+	for range min((len(b.strands)+1)/2, k.girth.strands-len(b.strands)) {
 		started := l.spawn(func() {
 			conn, err := l.dial(k.ctx, k.node, strandPath, k.id, timeout.Dial, timeout.Stuck)
 			if err != nil && k.ctx.Err() == nil {

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"io"
 	"sync"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // A busy link needs large buffers to make few system calls, and a node has
@@ -17,6 +19,37 @@ var (
 	writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, largeBuffer) }}
 	readBuffers  = sync.Pool{New: func() any { return new([largeBuffer]byte) }}
 )
+
+// writeBuffered lends write a buffer, and returns the first error.
+func writeBuffered(to io.Writer, write func(*bufio.Writer)) error {
+	out := writeBuffers.Get().(*bufio.Writer)
+	out.Reset(to)
+	write(out)
+	err := out.Flush()
+	out.Reset(nil)
+	writeBuffers.Put(out)
+	return err
+}
+
+// pieceReader reads as the pieces that next returns, and recycles them.
+type pieceReader struct {
+	next          func() ([]byte, error)
+	piece, unread []byte
+}
+
+func (r *pieceReader) Read(p []byte) (n int, err error) {
+	for len(r.unread) == 0 {
+		if r.piece, err = r.next(); err != nil {
+			return 0, err
+		}
+		r.unread = r.piece
+	}
+	n = copy(p, r.unread)
+	if r.unread = r.unread[n:]; len(r.unread) == 0 {
+		recycle.Put(r.piece)
+	}
+	return n, nil
+}
 
 // elasticReader buffers its source. It holds a large buffer only for as long
 // as reads bring more than the small one could take.

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"errors"
 	"io"
 	"net"
 	"time"
@@ -32,14 +31,6 @@ func (c *idleConn) Write(p []byte) (written int, err error) {
 		}
 	}
 	return written, err
-}
-
-// CloseWrite ends this direction only: the other end reads io.EOF.
-func (c *idleConn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return errors.ErrUnsupported
 }
 
 // socket returns the connection under TLS, if there is any.

@@ -86,8 +86,7 @@ func (l *Links) deliver(k *link) error {
 				err = l.loans.lend(k, &frames)
 			}
 		}
-		if err == errBraided && frames.in == source && l.spawn(func() { k.weave().gather(source) }) {
-			frames.in = k.weave()
+		if err == errBraided && l.beginWeaving(k, &frames) {
 			continue
 		} else if err != nil {
 			return err

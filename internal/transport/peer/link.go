@@ -23,6 +23,7 @@ type link struct {
 	conn *idleConn
 	// weave returns where the node's chunks meet, if it braids the link.
 	weave func() *weave
+	girth girth
 	// dialed is set if this node opened it.
 	dialed bool
 	// ticket rises from link to link.
@@ -37,9 +38,9 @@ type link struct {
 
 // newLink returns a link that ends with trust, at the latest.
 func (l *Links) newLink(trust context.Context, name linkName, conn *idleConn, dialed bool) *link {
-	k := &link{linkName: name, conn: conn, dialed: dialed, ticket: l.tickets.Add(1)}
+	k := &link{linkName: name, conn: conn, girth: linkGirth, dialed: dialed, ticket: l.tickets.Add(1)}
 	k.ctx, k.end = context.WithCancelCause(trust)
-	k.weave = sync.OnceValue(func() *weave { return newWeave(k.ctx) })
+	k.weave = sync.OnceValue(func() *weave { return newWeave(k.ctx, k.girth) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.mu.open[name] = k

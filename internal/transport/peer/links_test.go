@@ -169,11 +169,8 @@ func TestStreamCarriesBytesBothWays(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	sent := bytes.Repeat([]byte("snapshot"), 1<<18)
-	go func() {
-		conn.Write(sent)
-		conn.(interface{ CloseWrite() error }).CloseWrite()
-	}()
-	echoed, err := io.ReadAll(conn)
+	go conn.Write(sent)
+	echoed, err := io.ReadAll(io.LimitReader(conn, int64(1+len(sent))))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(append([]byte{7}, sent...), echoed))
 }

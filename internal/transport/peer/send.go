@@ -12,7 +12,7 @@ import (
 
 // serve sends packets until the link breaks or falls out of use, and returns why it ended.
 func (o *outbound) serve(k *link) error {
-	out := o.links.newBraid(k)
+	out := o.links.newBraid(k, k.end)
 	err := o.pump(k, out)
 	out.stop()
 	k.end(err)
@@ -64,17 +64,14 @@ func (o *outbound) pump(k *link, conn *braid) error {
 
 // flush writes packets with as few system calls as their size allows.
 func (o *outbound) flush(conn io.Writer, packets []queued) error {
-	out := writeBuffers.Get().(*bufio.Writer)
-	out.Reset(conn)
 	size := 0
-	for _, p := range packets {
-		writeFrame(out, p.packet)
-		size += len(p.packet)
-		recycle.Put(p.packet)
-	}
-	err := out.Flush()
-	out.Reset(nil)
-	writeBuffers.Put(out)
+	err := writeBuffered(conn, func(out *bufio.Writer) {
+		for _, p := range packets {
+			writeFrame(out, p.packet)
+			size += len(p.packet)
+			recycle.Put(p.packet)
+		}
+	})
 	clear(packets)
 	o.lastUsed = time.Now()
 

@@ -1,9 +1,12 @@
 package peer
 
 import (
+	"bufio"
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -17,19 +20,23 @@ const maxUnsent = 32 << 10
 
 // OpenStream opens a connection of its own to a node's Handler.Stream. ctx
 // bounds only the opening. At both ends, a read or write that makes no progress
-// for 30 seconds fails, whatever deadline is set; and the connection has a
-// CloseWrite method. The caller closes it.
+// for 30 seconds fails, whatever deadline is set. The caller closes it.
+//
+// What the caller writes goes in frames, and is braided where a link would be. So only one goroutine may write at a time.
 func (l *Links) OpenStream(ctx context.Context, to cluster.NodeID) (net.Conn, error) {
 	if l.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	trust := l.trust(to)
-	conn, err := l.dial(ctx, to, streamPath, 0, timeout.Dial, l.streamIdle)
+	trust, name := l.trust(to), linkName{to, rand.Uint64()}
+	conn, err := l.dial(ctx, to, streamPath, name.id, timeout.Dial, l.streamIdle)
 	if err != nil {
 		return nil, err
 	}
 	limitUnsent(socket(conn.Conn), maxUnsent)
-	return l.newStream(trust, conn), nil
+	k := l.newLink(trust, name, conn, true)
+	k.girth = streamGirth
+	// It is for the caller to say how long the first connection may be silent.
+	return &openedStream{stream{conn, k}, l.newBraid(k, func(error) {})}, nil
 }
 
 func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
@@ -45,7 +52,9 @@ func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
 		<-l.streams
 		return
 	}
-	conn := l.newStream(trust, &idleConn{Conn: raw, in: raw, limit: l.streamIdle})
+	k := l.newLink(trust, linkName{from, linkIn(r)}, &idleConn{Conn: raw, in: raw, limit: l.streamIdle}, false)
+	k.girth = streamGirth
+	conn := l.newAcceptedStream(k)
 	finish := func() {
 		conn.Close()
 		<-l.streams
@@ -63,15 +72,50 @@ func (l *Links) acceptStream(w http.ResponseWriter, r *http.Request) {
 
 // stream is a connection that Links.Close and Links.HangUp break.
 type stream struct {
-	*idleConn
-	forget func() bool
+	net.Conn
+	link *link
 }
 
-func (l *Links) newStream(trust context.Context, conn *idleConn) *stream {
-	return &stream{conn, context.AfterFunc(trust, func() { abort(conn.Conn) })}
+func (s stream) Close() error {
+	defer s.link.end(net.ErrClosed) // By itself this would discard what is unsent.
+	return s.Conn.Close()
 }
 
-func (s *stream) Close() error {
-	s.forget()
-	return s.idleConn.Close()
+type openedStream struct {
+	stream
+	braid *braid
 }
+
+func (s *openedStream) Write(p []byte) (int, error) {
+	if err := s.braid.prepare(); err != nil {
+		return 0, err
+	}
+	err := writeBuffered(s.braid, func(out *bufio.Writer) {
+		for piece := range slices.Chunk(p, largeBuffer) {
+			writeFrame(out, piece)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+type acceptedStream struct {
+	stream
+	frames pieceReader
+}
+
+func (l *Links) newAcceptedStream(k *link) *acceptedStream {
+	frames := frameReader{in: k.conn}
+	next := func() ([]byte, error) {
+		piece, err := frames.next()
+		if err == errBraided && l.beginWeaving(k, &frames) {
+			return frames.next()
+		}
+		return piece, err
+	}
+	return &acceptedStream{stream{k.conn, k}, pieceReader{next: next}}
+}
+
+func (s *acceptedStream) Read(p []byte) (int, error) { return s.frames.Read(p) }

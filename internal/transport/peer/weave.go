@@ -14,12 +14,15 @@ import (
 const (
 	// A chunk has a frame's header, with its number in place of the checksum: the frames inside have their own. An empty one has no number.
 	maxChunk = 64 << 10
-	// maxEarly bounds the bytes that wait for an earlier chunk, or for the reader. It is what a full braid carries while a loss is made good.
-	maxEarly = 8 << 20
+	// earlyPerStrand bounds the bytes that wait for an earlier chunk, or for the reader. It is what a strand carries while a loss is made good.
+	earlyPerStrand = 256 << 10
 )
 
 // weave is the receiving end of a braid. It reads as the bytes that were written to that.
 type weave struct {
+	pieceReader
+	maxEarly int
+
 	mu      sync.Mutex
 	changed sync.Cond
 	// early has the chunks from next on, and size what they are charged.
@@ -27,14 +30,12 @@ type weave struct {
 	size  int
 	next  uint32
 	err   error
-
-	// chunk is the one that is being read, up to unread. Both belong to the reader.
-	chunk, unread []byte
 }
 
 // newWeave returns one that fails once ctx ends.
-func newWeave(ctx context.Context) *weave {
-	w := &weave{early: make(map[uint32][]byte)}
+func newWeave(ctx context.Context, g girth) *weave {
+	w := &weave{maxEarly: g.strands * earlyPerStrand, early: make(map[uint32][]byte)}
+	w.pieceReader = pieceReader{next: w.take}
 	w.changed.L = &w.mu
 	context.AfterFunc(ctx, func() { w.fail(context.Cause(ctx)) })
 	return w
@@ -74,7 +75,7 @@ func (w *weave) gather(strand io.Reader) {
 func (w *weave) add(number uint32, chunk []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for w.size >= maxEarly && number != w.next && w.err == nil {
+	for w.size >= w.maxEarly && number != w.next && w.err == nil {
 		w.changed.Wait()
 	}
 	w.early[number] = chunk
@@ -85,36 +86,31 @@ func (w *weave) add(number uint32, chunk []byte) error {
 	return w.err
 }
 
-func (w *weave) Read(p []byte) (int, error) {
-	if len(w.unread) == 0 {
-		if err := w.advance(); err != nil {
-			return 0, err
-		}
-	}
-	n := copy(p, w.unread)
-	if w.unread = w.unread[n:]; len(w.unread) == 0 {
-		recycle.Put(w.chunk)
-	}
-	return n, nil
-}
-
-func (w *weave) advance() error {
+// take waits for the next chunk.
+func (w *weave) take() ([]byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for w.early[w.next] == nil {
 		if w.err != nil {
-			return w.err
+			return nil, w.err
 		}
 		w.changed.Wait()
 	}
-	w.chunk, w.unread = w.early[w.next], w.early[w.next]
+	chunk := w.early[w.next]
 	delete(w.early, w.next)
 	w.next++
-	if w.size >= maxEarly {
+	if w.size >= w.maxEarly {
 		w.changed.Broadcast()
 	}
-	w.size -= cap(w.chunk) + packetOverhead
-	return nil
+	w.size -= cap(chunk) + packetOverhead
+	return chunk, nil
+}
+
+// beginWeaving has frames come from the link's weave, and reports whether it could.
+func (l *Links) beginWeaving(k *link, frames *frameReader) bool {
+	source := frames.in
+	frames.in = k.weave()
+	return source != frames.in && l.spawn(func() { k.weave().gather(source) })
 }
 
 // acceptStrand adds a connection to the link that the request names.
