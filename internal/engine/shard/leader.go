@@ -34,7 +34,7 @@ type leader struct {
 func (l *leader) init(roster roster, raft *consensus.Raft, sideline *sideline) {
 	l.roster, l.raft = roster, raft
 	l.ownership = ownership{roster: roster, raft: raft}
-	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership}
+	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership, repair: &l.repair}
 	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer, sideline: sideline}
 	l.repair = repair{roster: roster, raft: raft, move: &l.move}
 	l.tally = tally{roster: roster, raft: raft}

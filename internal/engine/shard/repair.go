@@ -20,11 +20,11 @@ type repair struct {
 	asked, awaitsTurn, fetching bool
 	// replayingTo is a member whose replay has yet to reach the end of the log, or 0.
 	replayingTo membership.ReplicaID
-	// sending has the members that a snapshot is wished for or on its way to.
-	sending []membership.ReplicaID
+	// sending has the members that a snapshot is wished for or on its way to, and begun only the latter.
+	sending, begun []membership.ReplicaID
 }
 
-func (r *repair) endTerm() { r.sending, r.replayingTo = nil, 0 }
+func (r *repair) endTerm() { r.sending, r.begun, r.replayingTo = nil, nil, 0 }
 
 // wantFetch reports whether the replica must join Env.Fetchers.
 func (r *repair) wantFetch() bool {

@@ -63,7 +63,11 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := *r.state
 	summary.Replica = w.To
-	return summary, r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m) && !r.move.sideline.shutsOut(w.To, nil)
+	needed := r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m) && !r.move.sideline.shutsOut(w.To, nil)
+	if needed {
+		r.begun = append(r.begun, w.To)
+	}
+	return summary, needed
 }
 
 // Done reports how far the member's disk is now known to reach, or 0 after a
@@ -73,7 +77,8 @@ func (w SnapshotWish) Done(index uint64) {
 	if !r.raft.Leads() {
 		return
 	}
-	r.sending = slices.DeleteFunc(r.sending, func(id membership.ReplicaID) bool { return id == w.To })
+	isReceiver := func(id membership.ReplicaID) bool { return id == w.To }
+	r.sending, r.begun = slices.DeleteFunc(r.sending, isReceiver), slices.DeleteFunc(r.begun, isReceiver)
 	if index != 0 {
 		r.raft.SnapshotInstalled(w.To, index)
 		r.move.hurry()

@@ -16,6 +16,7 @@ type transfer struct {
 	roster
 	raft      *consensus.Raft
 	ownership *ownership
+	repair    *repair
 
 	// until is set while Raft tries one.
 	until time.Duration
@@ -72,6 +73,10 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 	// Two nodes that see the catalog at different moments may prefer each other.
 	justInherited := t.raft.Term() == t.inherited && ticksLed < int(timeout.Probation/timeout.Tick)
 	if justInherited || t.now() < t.yieldAt {
+		return
+	}
+	// The next owner would send its own copy, from the start.
+	if len(t.repair.begun) > 0 && !t.isSlow(t.state.Replica.Node()) {
 		return
 	}
 	// A node that answers or syncs late would take so long that a transfer cost more than it gained.

@@ -52,6 +52,24 @@ func TestSnapshotOutlastsAHiccup(t *testing.T) {
 	})
 }
 
+func TestOwnerEndsItsCopyBeforeItYields(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, follower, heir := s.cast()
+		held, copiedTwice := true, false
+		s.awaitSnapshot(func(*stream) bool { return held })
+		heir.holdsStream = func(*stream) bool {
+			copiedTwice = true
+			return false
+		}
+		s.place(0, heir.id, owner.id, follower.id)
+		s.runFor(10 * time.Second)
+		held = false
+		s.awaitThat("the shard has changed owners after one copy", func() bool { return s.owner(0) == heir && !copiedTwice })
+		s.runFor(5 * time.Second)
+		owner.holdsStream, heir.holdsStream = nil, nil
+	})
+}
+
 // Each try takes longer than the time from one absence to the next.
 func TestSnapshotOutlastsAbsencesThatRecur(t *testing.T) {
 	tellOn(t, keepingNoLog(), func(s script) {
