@@ -14,7 +14,8 @@ func newDoWithoutCommand() *cobra.Command {
 		Use:   "do-without NAME... [--accept-loss]",
 		Short: "Let rebooted nodes go on without the word of absent ones",
 		Long: "After a reboot a node can't show that its disk has not gone back in time, so each of its replicas waits for all its peers.\n" +
-			"This lets those that wait now for the named nodes go on. If their disks are sound, nothing is lost. If one is an old copy,\n" +
+			"This lets those that wait for the named nodes go on, now and for a few seconds.\n" +
+			"If their disks are sound, nothing is lost. If one is an old copy,\n" +
 			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
 			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n" +
 			"Without --anyway it also refuses one that remembers more of a waiting disk than that does, or whose address gives no answer.\n" +
@@ -32,9 +33,6 @@ func newDoWithoutCommand() *cobra.Command {
 	_ = cmd.Flags().SetAnnotation("anyway", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		found, err := client.DoWithout(cmd.Context(), admin.DoWithoutRequest{Nodes: names, AcceptLoss: *accept, Anyway: *anyway})
-		if err != nil {
-			return err
-		}
 		out, does := cmd.OutOrStdout(), "waits for"
 		if *accept {
 			does = "goes on without"
@@ -43,6 +41,8 @@ func newDoWithoutCommand() *cobra.Command {
 			fmt.Fprintf(out, "%s %s %s, in %d shards\n", w.Node, does, w.For, w.Shards)
 		}
 		switch {
+		case err != nil:
+			return err
 		case len(found) == 0:
 			fmt.Fprintf(out, "no node waits for %s\n", strings.Join(names, " or "))
 		case !*accept:

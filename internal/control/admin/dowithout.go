@@ -7,10 +7,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
@@ -200,9 +203,25 @@ func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
 	return waits
 }
 
-// DoWithout lists the nodes that wait for the word of the named ones, and lets them go on if the request accepts a loss.
-func (c *Client) DoWithout(ctx context.Context, req DoWithoutRequest) ([]Waiting, error) {
-	var found []Waiting
-	err := c.submit(ctx, "POST", "nodes/do-without", req, &found)
-	return found, err
+// A node keeps leave only while it names a wait, and between two of its waits it may name none for up to lull.
+const lull = timeout.Ownerless + timeout.Tick
+
+// DoWithout lists the nodes that wait for the word of the named ones. If the request accepts a loss, it lets them go on, and does so
+// again until none has begun to wait for a lull. Each time is checked as the first is, so there may be both a list and an error.
+func (c *Client) DoWithout(ctx context.Context, req DoWithoutRequest) (all []Waiting, err error) {
+	for quietAt := (time.Time{}); err == nil; err = sleep.For(ctx, pollEvery) {
+		var found []Waiting
+		if err := c.submit(ctx, "POST", "nodes/do-without", req, &found); err != nil {
+			return all, err
+		}
+		for _, w := range found {
+			if !slices.ContainsFunc(all, func(had Waiting) bool { return had.Node == w.Node && had.For == w.For }) {
+				all, quietAt = append(all, w), time.Now().Add(lull)
+			}
+		}
+		if !req.AcceptLoss || time.Now().After(quietAt) {
+			break
+		}
+	}
+	return all, err
 }

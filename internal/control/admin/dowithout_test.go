@@ -1,6 +1,9 @@
 package admin
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 
@@ -85,4 +88,19 @@ func TestStatusTellsAWaitToReinstateFromOneAfterAReboot(t *testing.T) {
 	require.Contains(t, describeWaits(state, seen), "can't be reinstated")
 	seen.Reports[3] = cluster.Report{Node: 3, Waits: []cluster.Wait{{For: 1}}}
 	require.Contains(t, describeWaits(state, seen), "may hold writes that no other node has")
+}
+
+func TestLeaveReachesANodeThatWasBetweenTwoWaits(t *testing.T) {
+	t.Parallel()
+	first, second := Waiting{Node: "n1", For: "n3", Shards: 8}, Waiting{Node: "n2", For: "n3", Shards: 8}
+	answers := make(chan []Waiting, 3)
+	answers <- []Waiting{first}
+	answers <- []Waiting{first, second}
+	close(answers)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(<-answers) }))
+	defer server.Close()
+	client := &Client{Addr: server.Listener.Addr().String()}
+	found, err := client.DoWithout(t.Context(), DoWithoutRequest{Nodes: []string{"n3"}, AcceptLoss: true})
+	require.NoError(t, err)
+	require.Equal(t, []Waiting{first, second}, found)
 }
