@@ -23,9 +23,6 @@ const (
 	// A node begins to wait only if it uses busyCores itself, and stops below idleCores. Waiting may save most of that.
 	idleCores, busyCores = 0.08, 0.2
 
-	// A node waits for nothing until that use passes hasty, and again below calm. Not waiting may double or treble the use.
-	calm, hasty = 0.22, 0.62
-
 	period = 100 * time.Millisecond
 	// The delay rises faster than it falls, as too little waiting builds queues.
 	rise, fall = 0.5, 0.05
@@ -46,9 +43,7 @@ type Pacer struct {
 	pacing atomic.Pointer[Pacing]
 	// pressure goes from 0 to 1.
 	pressure float64
-	// share is the smoothed use of the processors, and thrifty is set while that calls for waits.
-	share   float64
-	thrifty bool
+	thrift   thrift
 }
 
 // Pacing returns the present pacing.
@@ -75,15 +70,18 @@ func (p *Pacer) Run(ctx context.Context) {
 }
 
 func (p *Pacer) observe(use use) {
-	if target := min(max((use.share-easy)/(tight-easy), 0), 1); target > p.pressure {
+	target := min(max((use.share-easy)/(tight-easy), 0), 1)
+	if p.thrift.trying() {
+		target = 0 // Any shortage may be the try's own doing, and ends it.
+	}
+	if target > p.pressure {
 		p.pressure += rise * (target - p.pressure)
 	} else {
 		p.pressure += fall * (target - p.pressure)
 	}
-	p.share += smoothing * (use.share - p.share)
-	p.thrifty = p.share > hasty || use.share > tight || p.thrifty && p.share > calm
+	p.thrift.observe(use.share)
 	var pacing Pacing
-	if p.thrifty && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
+	if p.thrift.on && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
 		pacing = pacingFor(cores.Count(), p.pressure)
 	}
 	p.pacing.Store(&pacing)

@@ -39,3 +39,33 @@ func TestOneCoreWaitsForRoundsRatherThanForClients(t *testing.T) {
 	require.Greater(t, one.Round, two.Round)
 	require.Less(t, one.Delay+3*one.Round, two.Delay+3*two.Round)
 }
+
+// afterABurst plays ten minutes of a load that takes one share in haste and another in thrift.
+func afterABurst(inHaste, inThrift float64) (waiting, delayed time.Duration) {
+	var p Pacer
+	p.observe(use{cores: 4, share: 1})
+	for range 10 * time.Minute / period {
+		share := inHaste
+		if p.Pacing().Round > 0 {
+			share, waiting = inThrift, waiting+period
+		}
+		if p.Pacing().Delay > time.Millisecond {
+			delayed += period
+		}
+		p.observe(use{cores: 4 * share, share: share})
+	}
+	return waiting, delayed
+}
+
+func TestABurstDoesNotLeaveANodeWaitingForGood(t *testing.T) {
+	waiting, _ := afterABurst(0.55, 0.3)
+	require.Less(t, waiting, 5*time.Second)
+}
+
+func TestHasteThatHasNoRoomIsSeldomTried(t *testing.T) {
+	waiting, delayed := afterABurst(0.85, 0.35)
+	require.Greater(t, waiting, 10*time.Minute-4*time.Second)
+	require.Less(t, delayed, 6*time.Second, "only the burst has raised the delay")
+	waiting, _ = afterABurst(0.95, 0.5)
+	require.Equal(t, 10*time.Minute, waiting)
+}
