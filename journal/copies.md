@@ -35,7 +35,20 @@ A node is refilled by all the owners of its shards at once. These are single run
 | 600 MB in 32, half of it long log | 25 ms | 9,000 | 5 s | 353 MB/s |
 | The same | 25 ms | 1,500 | 6 s | 248 MB/s, and later 194 |
 
-## Not done
+## Routes that lose packets
 
-- A copy has one connection, and is not braided as links are. On a route that loses packets, cubic should hold it to a few MB/s, as it did them. That was not measured.
-- If a shard changes owners while it is being copied, the new owner sends a copy of its own.
+Cubic holds one connection to about 3 MB/s at 25 ms and a loss of 0.1%, so a shard of 24 GB would take over two hours. A copy's connection is now [braided](lossy-links.md) by the same code as a link, for which its bytes go in frames.
+
+| MB/s, in single runs of `-bench Copies/mtu=1500 -benchtime 64x` | One connection | Braided |
+|---|--:|--:|
+| One copy of 64 MiB, at a loss of 0.1% | 3.0 | 37 |
+| 64 of 1 MiB, eight at a time | 54 | 74 |
+| The same two without loss | 63, 109 | 75, 112 |
+
+Runs this short flatter both, as a new connection is quick until its first loss.
+A node sends eight copies at once, and they must not crowd out its links. So each has at most 8 strands, against a link's 32, and adds none on a route that queues or loses over 1%. We did not measure them beside links on a thin route.
+
+## A change of owners
+
+A new owner sends a copy of its own, from the start. So an owner that has begun one no longer yields to a preferred node until it is done. A copy that only waits for its turn holds nothing up.
+An owner that stops, is slow or is deposed still costs its copies, as writes must not wait for them. To let its copy go on instead, the new owner would have to trust a node that has just failed.

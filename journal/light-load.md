@@ -6,6 +6,9 @@ and a poller that was owed a reply slept for a millisecond. Go's timers are up t
 **The choice.** A node waits for nothing until its processors are 62% busy, and again once they are under 22%. Meanwhile a reply wakes its poller.
 The gap between the two is wide because haste itself uses the processors. A pause that grows smoothly from zero was not built, as Go can't sleep for less than a millisecond.
 
+**A burst used to decide for good.** A node whose load takes 55% in haste and 30% otherwise never came back under 22%. That fits what [an independent test](runs/sidelining.md) saw when 2,000 shards sidelined a voter at once: the median doubled, the CPU halved, and both stayed so. We did not repeat that run.
+Now a node under 40% tries haste again after 3 s. If that passes 62% within 10 s, the next try is four times as far off, up to 3 minutes. A try does not raise the batching delay. A busier node makes none.
+
 **The numbers.** Three nodes on 12 cores of a quiet machine, `waybill bench --duration 10s`, three runs each, in turn. Times are in ms.
 
 | Writes a second | Median before | after | p99 before | after | Cores before | after |
