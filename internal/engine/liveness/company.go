@@ -9,5 +9,6 @@ import "github.com/parcelwise/waybill/internal/base/cluster"
 func (t *Table) AwaitsCompany(to cluster.NodeID) bool {
 	p := t.lookUp(to)
 	onLink, inInbox := p.lateness.by, p.pace.Round-lagFactor*t.self.pace.Round-lagMargin
-	return p.inContact && t.now < p.lastSent+min(max(onLink/4, inInbox/2), queueTime/packetsPerWindow)
+	// Both figures outlast a stall. A node that has had our last packet has no queue, whatever they say.
+	return p.inContact && p.ack < p.lastSent && t.now < p.lastSent+min(max(onLink/4, inInbox/2), queueTime/packetsPerWindow)
 }

@@ -9,6 +9,7 @@ import (
 
 // gap returns how long a's next packet waits.
 func (p *pair) gap() (waited time.Duration) {
+	p.wait(time.Millisecond)
 	for p.a.heartbeat(); p.a.AwaitsCompany(2); waited += time.Millisecond {
 		p.wait(time.Millisecond)
 	}
@@ -20,6 +21,8 @@ func TestPacketsForALateLinkWaitForCompany(t *testing.T) {
 	p.Zero(p.gap())
 	p.talkLate(3*time.Second, 400*time.Millisecond)
 	p.Equal(25*time.Millisecond, p.gap())
+	p.talk()
+	p.False(p.a.AwaitsCompany(2), "the queue has gone")
 }
 
 func TestPacketsWaitForCompanyOnlyIfTheirReceiverIsTheSlowerNode(t *testing.T) {
