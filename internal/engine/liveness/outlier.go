@@ -19,6 +19,8 @@ const (
 	// A node lags if it takes over lagFactor times as long as its peers, and at least lagMargin longer. Less would not double a write's wait.
 	lagFactor = 2
 	lagMargin = 5 * time.Millisecond
+	// An overloaded node's rounds take under swampFactor times those of one that is nearly so.
+	swampFactor = 6
 	// A node is robbed if others take robbedMargin more percent of its processors than of its peers'.
 	// Its own load moves that by less: the kernel's work for its packets, or its neighbours' on a machine that nodes share.
 	robbedMargin = 30

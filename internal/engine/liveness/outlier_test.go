@@ -42,17 +42,18 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		own, peers Pace
 		slow       bool
 	}{
-		"a slow disk":             {slowDisk, sound, true},
-		"short processors":        {slowCPU, sound, true},
-		"all disks slow":          {slowDisk, slowDisk, false},
-		"all processors short":    {slowCPU, slowCPU, false},
-		"more load than the rest": {hot, sound, false},
-		"a little more load":      {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
-		"a little too much load":  {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
-		"a robbed hot owner":      {robbedHot, sound, true},
-		"all robbed":              {robbedHot, unharmed, false},
-		"rivals that do no harm":  {unharmed, sound, false},
-		"idle peers":              {Pace{Round: 40 * ms}, Pace{}, false},
+		"a slow disk":              {slowDisk, sound, true},
+		"short processors":         {slowCPU, sound, true},
+		"all disks slow":           {slowDisk, slowDisk, false},
+		"all processors short":     {slowCPU, slowCPU, false},
+		"more load than the rest":  {hot, sound, false},
+		"a little more load":       {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
+		"a little too much load":   {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
+		"swamped by a little more": {Pace{Round: 40 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, true},
+		"a robbed hot owner":       {robbedHot, sound, true},
+		"all robbed":               {robbedHot, unharmed, false},
+		"rivals that do no harm":   {unharmed, sound, false},
+		"idle peers":               {Pace{Round: 40 * ms}, Pace{}, false},
 	} {
 		var j judged
 		require.False(t, j.run(timeout.Lag-timeout.Heartbeat, test.own, test.peers), name)

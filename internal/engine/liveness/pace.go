@@ -33,8 +33,9 @@ func (p Pace) doesMoreThan(other Pace) bool { return p.Work > other.Work+other.W
 
 // loadExplainsLag reports whether load alone could make p's rounds lag. Once calls queue, a little more does, and Work shows only a part of it.
 // Before that, a quarter more does not double a round, and nor does chance, by which a count of calls varies by about its square root.
+// Nor does a quarter more swamp a node, if it leaves the others so quick.
 func (p Pace) loadExplainsLag(other Pace) bool {
-	if p.Overloaded {
+	if p.Overloaded && p.Round < swampFactor*other.Round {
 		return p.doesMoreThan(other)
 	}
 	return p.Work > other.Work+other.Work/4+uint64(math.Sqrt(float64(other.Work)))
