@@ -199,6 +199,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
+- [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -36,6 +40,8 @@ type ownership struct {
 	requests      int
 	load          float64
 	confirmations confirmations
+	// laggards are the live members that lacked an old last entry at the last tick, and wereLaggards those of the tick before.
+	laggards, wereLaggards []membership.ReplicaID
 }
 
 func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
@@ -82,6 +88,7 @@ func (o *ownership) resume() {
 func (o *ownership) endTerm() {
 	o.resign()
 	o.requests, o.load, o.confirmations = 0, 0, confirmations{}
+	o.laggards, o.wereLaggards = nil, nil
 }
 
 func (o *ownership) submit(c *call.Call) bool {
@@ -140,6 +147,26 @@ func (o *ownership) logTimeForReturned() {
 	}
 }
 
+// logTimeForCaughtUp does the same for a member that got the last entry long after it was made.
+func (o *ownership) logTimeForCaughtUp() {
+	if o.laggards, o.wereLaggards = o.wereLaggards[:0], o.laggards; o.owner.AtStake() < timeout.Tick {
+		return
+	}
+	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		if progress.Match < o.raft.Last().Index && o.env.Peers.Live(id.Node()) {
+			o.laggards = append(o.laggards, id)
+		}
+	})
+	if len(o.laggards) < len(o.wereLaggards) {
+		o.logTime()
+	}
+}
+
+// awaitsTime reports whether a member has yet to be sent that entry.
+func (o *ownership) awaitsTime(id membership.ReplicaID) bool {
+	return slices.Contains(o.laggards, id) || slices.Contains(o.wereLaggards, id)
+}
+
 func (o *ownership) tick() {
 	const smoothing = 0.25
 	o.load += smoothing * (float64(o.requests)/timeout.Tick.Seconds() - o.load)
@@ -147,6 +174,7 @@ func (o *ownership) tick() {
 	if o.owns() {
 		o.owner.Tick()
 		o.answerQuestions(true)
+		o.logTimeForCaughtUp()
 		o.logTimeForReturned()
 		o.openIfRestored()
 		if !o.owner.Serves() {

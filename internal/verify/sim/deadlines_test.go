@@ -424,3 +424,21 @@ func TestADeadlineHoldsUpNoFollowUp(t *testing.T) {
 		})
 	})
 }
+
+// It gets the idle shard's last entry seconds after that was made.
+func TestAnOwnerThatCaughtUpLatePutsOffNoDeadline(t *testing.T) {
+	tellOn(t, keepingNoLog(), func(s script) {
+		owner, laggard, third := s.cast()
+		held := true
+		holds := func(*stream) bool { return held }
+		s.awaitSnapshot(holds)
+		owner.holdsStream, third.holdsStream = holds, holds
+		s.place(0, laggard.id, owner.id, third.id)
+		s.runFor(time.Second)
+		wr := s.applyFor(owner, time.Minute)
+		s.runFor(3 * time.Second)
+		held = false
+		s.lives(third, wr, time.Minute, 0)
+		s.Same(laggard, s.owner(0))
+	})
+}
