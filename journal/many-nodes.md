@@ -5,6 +5,9 @@ The aim was 250,000 writes a second on twelve nodes of one core each, at a p99 o
 
     waybill bench --nodes 12 --rate 250000 --duration 17s --server-cpus 0-11 --load-cpus 12-31
 
+Nine trial builds had a p99 of 188 to 428 ms, in one run each. The code before them applied only 213,000 a second, but that run met fresh memory and a host that withheld 13%, so it proves no gain.
+**The changes that were kept have not been run together on twelve cores.**
+
 ## What grows with the cluster
 
 A round costs a sync and a packet to each peer, however little is in it. So the cost of a write goes by how few writes a node has for each round.
