@@ -28,6 +28,7 @@ func main() {
 	pin(cpus[0])
 	measureMisses()
 	measureBytes()
+	measureSealing()
 	measureHandOffs(cpus[1:])
 	measureWaking(cpus[1])
 	measurePackets(cpus[1])

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -89,6 +91,21 @@ func measureBytes() {
 	report("copying a KiB", cpuTime(func() { copy(to, from) })/(size>>10))
 	table := crc32.MakeTable(crc32.Castagnoli)
 	report("the checksum of a KiB", cpuTime(func() { sink += crc32.Checksum(to, table) })/(size>>10))
+}
+
+// measureSealing times TLS's usual cipher. To open a record costs as much.
+func measureSealing() {
+	const records = 20_000
+	gcm := must(cipher.NewGCM(must(aes.NewCipher(make([]byte, 16)))))
+	nonce, header := make([]byte, gcm.NonceSize()), make([]byte, 5)
+	for _, size := range []int{512, 16 << 10} {
+		record := make([]byte, size, size+gcm.Overhead())
+		report(fmt.Sprintf("sealing %d bytes", size), cpuTime(func() {
+			for range records {
+				gcm.Seal(record[:0], nonce, record, header)
+			}
+		})/records)
+	}
 }
 
 // measureHandOffs passes a line to and fro between this processor and each other one.

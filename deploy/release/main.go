@@ -33,7 +33,7 @@ func main() {
 	if flag.NArg() != 1 || !versions.MatchString(flag.Arg(0)) {
 		log.Fatal("usage: go run -C deploy/release . [-out DIR] VERSION, such as 1.2.3 or 1.2.3-rc.1")
 	}
-	r := release{version: flag.Arg(0), dir: filepath.Join(*out, flag.Arg(0))}
+	r := release{version: flag.Arg(0), dir: filepath.Join(*out, flag.Arg(0)), profile: "cmd/waybill/cpu.pgo"}
 	if err := r.build("amd64", "arm64"); err != nil {
 		log.Fatal(err)
 	}
@@ -42,6 +42,8 @@ func main() {
 
 type release struct {
 	version, dir string
+	// profile guides the compiler, or is "off". With one, all dependencies are compiled anew.
+	profile string
 }
 
 func (r release) program(arch string) string { return r.file("linux_" + arch) }
@@ -74,7 +76,7 @@ func (r release) compile(arch string) error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", "-C", root, "-trimpath", "-buildvcs=false",
+	command := exec.Command("go", "build", "-C", root, "-trimpath", "-buildvcs=false", "-pgo", r.profile,
 		"-ldflags", "-s -w -X main.version="+r.version, "-o", program, "./cmd/waybill")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+arch)
 	command.Stderr = os.Stderr

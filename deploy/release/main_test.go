@@ -13,7 +13,7 @@ import (
 )
 
 // built is a release for this machine's processor.
-var built = release{version: "1.2.3"}
+var built = release{version: "1.2.3", profile: "off"}
 
 func TestMain(m *testing.M) {
 	var err error
