@@ -11,6 +11,8 @@ const (
 	slowParts          = 50
 	// shortFor is long, as only more slow syncs can show that it is still so.
 	shortFor = time.Minute
+	// A batching delay below slightDelay means that the processors have room.
+	slightDelay = maxDelay / 8
 )
 
 // Disk tells whether it is worth spending processor time to write less.
@@ -31,5 +33,7 @@ func (d *Disk) Synced(now, took time.Duration) {
 	}
 }
 
-// Short may be called from any goroutine.
-func (d *Disk) Short(now time.Duration) bool { return int64(now) < d.shortUntil.Load() }
+// Short may be called from any goroutine. While processors are short, syncs are slow for that reason, and more work would only add to it.
+func (d *Disk) Short(now time.Duration, pacing Pacing) bool {
+	return int64(now) < d.shortUntil.Load() && pacing.Delay < slightDelay
+}
