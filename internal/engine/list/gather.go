@@ -102,7 +102,7 @@ func (g *Gathering) next(guide Guide, shard uint32) cluster.NodeID {
 // Refusal is the answer if the page has not become whole.
 func (g *Gathering) Refusal() *api.Answer {
 	return api.Refusal(api.Cause_TIMED_OUT, fmt.Sprintf(
-		"a list needs all shards, and %d of %d, such as shard %d, have no owner or are on nodes that are too busy: ask again",
+		"a list needs all shards, and %d of %d, such as shard %d, have no owner, are being restored, or are on nodes that are too busy: ask again",
 		len(g.query.shards), g.layout.Shards, slices.Min(g.query.shards)))
 }
 
