@@ -67,6 +67,11 @@ func printHarmlessJSON(w io.Writer, value any) error {
 	if err != nil {
 		return err
 	}
+	return printEscaped(w, encoded)
+}
+
+// printEscaped prints JSON with an escape for each character that is not printable.
+func printEscaped(w io.Writer, encoded []byte) error {
 	var text strings.Builder
 	for _, r := range string(encoded) {
 		if r == '\n' || strconv.IsPrint(r) {
@@ -77,7 +82,7 @@ func printHarmlessJSON(w io.Writer, value any) error {
 			fmt.Fprintf(&text, `\u%04x`, unit)
 		}
 	}
-	_, err = fmt.Fprintln(w, text.String())
+	_, err := fmt.Fprintln(w, text.String())
 	return err
 }
 

@@ -205,5 +205,8 @@ func printMessageJSON(out io.Writer, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(out).Encode(json.RawMessage(encoded))
+	if encoded, err = json.Marshal(json.RawMessage(encoded)); err != nil {
+		return err
+	}
+	return printEscaped(out, encoded)
 }
