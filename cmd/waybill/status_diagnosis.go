@@ -20,6 +20,8 @@ func printDiagnosis(w io.Writer, d diagnosis.Diagnosis) {
 	for i, p := range d.Places {
 		if p.Slow {
 			fmt.Fprintf(w, "writes wait\t%s: median %s, p99 %s\n", describePlace(p), milliseconds(p.Median), milliseconds(p.P99))
+		} else if p.Distant {
+			fmt.Fprintf(w, "writes wait\tfor the distance between zones, which is no fault: %s on the %s\n", milliseconds(p.Median), describePlace(p))
 		} else if i == 0 {
 			fmt.Fprintln(w, "writes wait\tnowhere for long")
 		}

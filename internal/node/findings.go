@@ -28,9 +28,9 @@ func (n *Node) serveFindings(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	n.front.NameSenders(readers)
-	findings := diagnosis.Find(seen, readers)
-	self, _ := n.catalog.Map().NodeNamed(n.config.Catalog.Name)
-	findings.Cluster, findings.Node = n.catalog.Map().ID, self.ID
+	m := n.catalog.Map()
+	self, _ := m.NodeNamed(n.config.Catalog.Name)
+	findings := diagnosis.Find(m, self, seen, readers)
 	if disk := n.fullness.Load(); disk != nil {
 		findings.Disk = *disk
 	}

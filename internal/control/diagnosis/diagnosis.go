@@ -13,7 +13,7 @@ import (
 // Path is where a node's peer port has its Findings.
 const Path = "/findings"
 
-// Findings are one node's part. Their size does not grow with the load or the cluster.
+// Findings are one node's part. Their size grows with the zones, but not with the load or the nodes.
 type Findings struct {
 	Cluster string         `json:"cluster"`
 	Node    cluster.NodeID `json:"node"`
@@ -22,14 +22,16 @@ type Findings struct {
 	Keys    []Source      `json:"keys"`
 	Clients []Source      `json:"clients"`
 	Waits   observe.Waits `json:"waits"`
+	Nearest Nearest       `json:"nearest"`
 	Disk    Disk          `json:"disk"`
 }
 
 // Find sums up what a node has seen. A read has no client, so it counts under its token's name.
-func Find(seen observe.Seen, tokens map[call.Sender]string) Findings {
+func Find(m *cluster.Map, self cluster.Node, seen observe.Seen, tokens map[call.Sender]string) Findings {
 	// A node tells of more than are listed, as what is twentieth on every node may be first in all.
 	const told = 3 * listed
-	findings := Findings{Waits: withSlowestLinks(seen.Waits)}
+	nearest := nearestOf(m, self, seen.Quickest)
+	findings := Findings{Cluster: m.ID, Node: self.ID, Waits: withWorstLinks(m, seen.Waits, nearest), Nearest: nearest}
 	var keys, clients []Source
 	for _, sample := range seen.Samples {
 		client := Source{Name: sample.Client, Rate: sample.Rate, Samples: 1}

@@ -37,7 +37,8 @@ func mixedLoad(node cluster.NodeID) (seen observe.Seen) {
 }
 
 func TestOnlyWhatStandsOutIsNamed(t *testing.T) {
-	d := Of(mapOf(3), map[cluster.NodeID]Findings{1: Find(mixedLoad(1), nil), 3: Find(mixedLoad(3), nil)})
+	m := mapOf(3)
+	d := Of(m, map[cluster.NodeID]Findings{1: Find(m, m.Nodes[0], mixedLoad(1), nil), 3: Find(m, m.Nodes[2], mixedLoad(3), nil)})
 	hub := Source{Name: "hub/*", Rate: 512, Samples: 256}
 	require.Equal(t, []Source{hub}, d.Clients)
 	require.Equal(t, []Source{{Name: "depot/7", Rate: 512, Samples: 256, Clients: []Source{hub}}}, d.Keys)
@@ -87,13 +88,59 @@ func TestManyDistantLinksHideNothing(t *testing.T) {
 		if node.ID == 99 {
 			waits.Sync, waits.Trips[57] = always(30*ms), always(300*ms)
 		}
-		all[node.ID] = Find(observe.Seen{Waits: waits}, nil)
+		all[node.ID] = Find(m, node, observe.Seen{Waits: waits}, nil)
 	}
 	d := Of(m, all)
 	require.Len(t, d.Places, mostSlow+3)
 	require.Equal(t, []string{"n57", "n99"}, d.Places[0].Nodes)
 	require.True(t, d.Places[mostSlow].Kind == Sync && d.Places[mostSlow].Slow)
 	require.Positive(t, d.MoreSlow)
+}
+
+func TestDistanceIsNoFault(t *testing.T) {
+	type links = map[string]time.Duration
+	regions := links{"ab": 70 * ms, "ac": 140 * ms, "bc": 240 * ms}
+	for name, c := range map[string]struct {
+		// Trips take those of their zones, and those of their nodes: from the start, and of late.
+		zones, ever, lately links
+		want                []string
+	}{
+		"three regions":             {zones: regions, lately: links{"n1n2": 15 * ms}, want: []string{"distant[n2 n3]"}},
+		"one far zone":              {zones: links{"ac": 70 * ms, "bc": 70 * ms}, want: []string{"distant[n1 n3]"}},
+		"a far link that got worse": {zones: regions, lately: links{"n1n2": 40 * ms}, want: []string{"slow[n1 n2]"}},
+		"a far link that was bad":   {zones: regions, ever: links{"n1n2": 40 * ms}, want: []string{"slow[n1 n2]"}},
+		"a link within a region":    {zones: regions, ever: links{"n1n4": 30 * ms}, want: []string{"slow[n1 n4]"}},
+		"near zones, a bad route":   {zones: links{"ab": 70 * ms}, want: []string{"slow[n1 n2]", "slow[n1 n5]"}},
+	} {
+		m, all := mapOf(18), map[cluster.NodeID]Findings{}
+		for i := range m.Nodes {
+			m.Nodes[i].Zone = string(rune('a' + i%3))
+		}
+		pair := func(a, b string) string { return min(a, b) + max(a, b) }
+		for _, node := range m.Nodes {
+			var o observe.Observer
+			for now := time.Second; now < 30*time.Second; now += time.Second {
+				o.Begin(observe.Round{Now: now})
+				for _, peer := range m.Nodes {
+					trip := ms + c.zones[pair(node.Zone, peer.Zone)] + c.ever[pair(node.Name, peer.Name)]
+					if now > 5*time.Second {
+						trip += c.lately[pair(node.Name, peer.Name)]
+					}
+					o.Trip(peer.ID, trip)
+				}
+			}
+			all[node.ID] = Find(m, node, o.Seen(), nil)
+		}
+		var named []string
+		for _, p := range Of(m, all).Places[:2] {
+			if p.Slow {
+				named = append(named, fmt.Sprintf("slow%v", p.Nodes))
+			} else if p.Distant {
+				named = append(named, fmt.Sprintf("distant%v", p.Nodes))
+			}
+		}
+		require.Equal(t, c.want, named, name)
+	}
 }
 
 func TestForecast(t *testing.T) {
@@ -124,7 +171,7 @@ func TestForecast(t *testing.T) {
 func BenchmarkFind(b *testing.B) {
 	seen := mixedLoad(1)
 	for b.Loop() {
-		_, err := json.Marshal(Find(seen, nil))
+		_, err := json.Marshal(Find(mapOf(1), cluster.Node{}, seen, nil))
 		require.NoError(b, err)
 	}
 }

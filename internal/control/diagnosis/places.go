@@ -37,6 +37,8 @@ type Place struct {
 	P99    float64 `json:"p99_seconds"`
 	// Slow means that they are long, and not just because the nodes were too busy to notice their ends.
 	Slow bool `json:"slow"`
+	// Distant is set instead for a link whose trips are long only because its zones are far apart.
+	Distant bool `json:"distant,omitempty"`
 
 	// mean is roughly what it adds to the mean wait.
 	mean time.Duration
@@ -52,6 +54,19 @@ func newPlace(kind Kind, nodes []string, wait observe.Wait, rounds ...observe.Wa
 		wait[i], p.Slow = max(own, 0), p.Slow || own >= slowAt[i]
 	}
 	p.mean = wait[observe.Median]/2 + wait[observe.P90]/10 + wait[observe.P99]/100
+	return p
+}
+
+// newLink judges what the trips take beyond the distance. That gets an eighth more, as both are only known so nearly.
+func newLink(nodes []string, trip observe.Wait, distance time.Duration, rounds ...observe.Wait) Place {
+	p := newPlace(Link, nodes, trip, rounds...)
+	for i := range trip {
+		trip[i] -= distance + distance/8
+	}
+	beyond := newPlace(Link, nodes, trip, rounds...)
+	if p.Slow, p.Distant = beyond.Slow, p.Slow && !beyond.Slow && distance >= slowAt[observe.Median]/2; p.Slow {
+		p.mean = beyond.mean
+	}
 	return p
 }
 
@@ -71,6 +86,7 @@ func trueFirst(a, b bool) int {
 }
 
 func placesOf(m *cluster.Map, all map[cluster.NodeID]Findings) (places []Place) {
+	zones := distancesOf(m, all)
 	for i, node := range m.Nodes {
 		findings, answered := all[node.ID]
 		if !answered {
@@ -82,7 +98,8 @@ func placesOf(m *cluster.Map, all map[cluster.NodeID]Findings) (places []Place) 
 			// Without the peer's word, a long trip may as well be the peer's own fault.
 			theirs, answered := all[peer.ID]
 			if trip := longer(its.Trips[peer.ID], theirs.Waits.Trips[node.ID]); answered && trip != (observe.Wait{}) {
-				places = append(places, newPlace(Link, []string{node.Name, peer.Name}, trip, its.Rounds, theirs.Waits.Rounds))
+				distance := zones.between(node.Zone, peer.Zone)
+				places = append(places, newLink([]string{node.Name, peer.Name}, trip, distance, its.Rounds, theirs.Waits.Rounds))
 			}
 		}
 	}
@@ -110,9 +127,12 @@ func worstPlaces(all []Place) (worst []Place, moreSlow int) {
 	return worst, moreSlow
 }
 
-func withSlowestLinks(waits observe.Waits) observe.Waits {
+func withWorstLinks(m *cluster.Map, waits observe.Waits, nearest Nearest) observe.Waits {
 	all := waits.Trips
-	link := func(peer cluster.NodeID) Place { return newPlace(Link, nil, all[peer]) }
+	link := func(id cluster.NodeID) Place {
+		peer, _ := m.Node(id)
+		return newLink(nil, all[id], nearest[peer.Zone])
+	}
 	peers := slices.SortedFunc(maps.Keys(all), func(a, b cluster.NodeID) int { return worseFirst(link(a), link(b)) })
 	waits.Trips = map[cluster.NodeID]observe.Wait{}
 	for _, peer := range peers[:min(len(peers), mostSlow)] {

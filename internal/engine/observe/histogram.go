@@ -2,6 +2,7 @@ package observe
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -53,6 +54,11 @@ func (h *histogram) total() (sum float32) {
 		sum += weight
 	}
 	return sum
+}
+
+// least is never 0. The histogram must have some weight.
+func (h *histogram) least() time.Duration {
+	return middleOf(slices.IndexFunc(h[:], func(weight float32) bool { return weight > 0 }))
 }
 
 // wait returns the lengths that were reached by more than each share of the weight, and by more than least.

@@ -7,6 +7,8 @@
 package observe
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +28,8 @@ type Observer struct {
 	began, now time.Duration
 	seconds    [Seconds]second
 	random     rand.PCG
+	// quickest is of the seconds that have been forgotten.
+	quickest map[cluster.NodeID]time.Duration
 }
 
 // second is what was seen in one second of the monotonic clock.
@@ -67,10 +71,12 @@ func (o *Observer) Begin(r Round) {
 	elapsed := float32((r.Now - o.now).Seconds())
 	if o.now == 0 {
 		o.began, elapsed = r.Now, 0 // The start of the process is no slow round.
+		o.quickest = map[cluster.NodeID]time.Duration{}
 	}
 	o.now = r.Now
 	s := o.current()
 	if number := r.Now / time.Second; s.number != number {
+		s.lower(o.quickest)
 		*s = second{number: number}
 	}
 	s.served += r.Served
@@ -121,6 +127,14 @@ func (s *second) tripsTo(peer cluster.NodeID) *histogram {
 	return h
 }
 
+// lower brings each peer's quickest trip down to this second's.
+func (s *second) lower(quickest map[cluster.NodeID]time.Duration) {
+	for peer, trips := range s.trips {
+		trip := trips.least()
+		quickest[peer] = min(cmp.Or(quickest[peer], trip), trip)
+	}
+}
+
 // Waits are those of one node.
 type Waits struct {
 	// Rounds is taken at rarer shares than the rest, so that it covers what rounds have added to those.
@@ -136,6 +150,8 @@ type Waits struct {
 type Seen struct {
 	Samples []Sample
 	Waits   Waits
+	// Quickest has the shortest round trip to each peer since the node started.
+	Quickest map[cluster.NodeID]time.Duration
 }
 
 // Seen sums up the last Seconds.
@@ -143,9 +159,10 @@ func (o *Observer) Seen() Seen {
 	oldest := o.now/time.Second - (Seconds - 1)
 	span := max(o.now-max(oldest*time.Second, o.began), time.Second)
 	var all second
+	quickest := maps.Clone(o.quickest)
 	for i := range o.seconds {
 		s := &o.seconds[i]
-		if s.number < oldest {
+		if s.lower(quickest); s.number < oldest {
 			continue
 		}
 		for _, sample := range s.samples {
@@ -172,5 +189,5 @@ func (o *Observer) Seen() Seen {
 	for peer, trips := range all.trips {
 		waits.Trips[peer] = trips.wait(shares, chance)
 	}
-	return Seen{Samples: all.samples, Waits: waits}
+	return Seen{Samples: all.samples, Waits: waits, Quickest: quickest}
 }

@@ -34,14 +34,16 @@ function drawSources({ keys, clients, rate }) {
 }
 
 const placeName = ({ kind, nodes }) => (kind === "link" ? `link between ${nodes.join(" and ")}` : `${kind} on ${nodes[0]}`);
+const verdictOn = (place) => ["slow", "distant"].find((word) => place[word]) ?? "";
 
 function drawPlaces({ places, more_slow: more = 0 }) {
   const slow = places.filter((place) => place.slow).length + more;
-  $("cause").textContent = slow > 0 ? `slow: ${placeName(places[0])}${slow > 1 ? `, and ${slow - 1} more` : ""}` : "nowhere for long";
+  const otherwise = places.some((place) => place.distant) ? "only for the distance between zones" : "nowhere for long";
+  $("cause").textContent = slow > 0 ? `slow: ${placeName(places[0])}${slow > 1 ? `, and ${slow - 1} more` : ""}` : otherwise;
   $("cause").className = `end ${slow > 0 ? "warn" : "good"}`;
   drawRows("places", ["Slowest places", "Median", "p99", ""], places.map((place) =>
     html("tr", { class: place.slow ? "warn" : "" }, nameCell(placeName(place)),
-      plainCell(duration(place.median_seconds)), plainCell(duration(place.p99_seconds)), plainCell(place.slow ? "slow" : ""))), "No node has answered.");
+      plainCell(duration(place.median_seconds)), plainCell(duration(place.p99_seconds)), plainCell(verdictOn(place)))), "No node has answered.");
 }
 
 function longSpan(seconds) {
