@@ -15,6 +15,11 @@ The price is that the parts don't add up to any one write's wait, and that time 
 The core reads the clock once a round, so a starved node sees slow syncs, reads and links too, and so do its peers. Two rounds of each node involved are therefore taken off before a place is called slow.
 The rounds' figure comes from a rarer share than the wait's (p99.9 for p99), as one is weighted by time and the other by packets.
 
+## Distance
+
+At first every link between regions was called slow, all the time, and those links could push a real fault off the list. A link's own past would not do as its measure, as one that is bad from the start would pass.
+So the measure is the quickest trip between the two zones, on any of their links. Where each zone has one node, the way through the third is the only other witness.
+
 ## Which keys
 
 A sketch such as Space-Saving would touch every key. A reservoir of 256 a second touches about 1,800 of 100,000, and keeps each key with its client. It is taken where requests enter, so forwarding counts nothing twice, and stale reads count.
@@ -54,4 +59,4 @@ Together that was over 1%, so the console now asks every 4 s. A look costs the s
 ## Disks
 
 Merges take room and give it back, so the forecast compares the medians of the first and last thirds of six hours. That would notice a flood hours late, so the last five minutes rule if they give under an hour.
-It is tested on made-up curves. No real disk was watched until it was full, and the two alerts have not been run in Prometheus.
+It is tested on made-up curves, and [one small disk](runs/lists-and-diagnosis.md) was watched until it was full. The two alerts have not been run in Prometheus.

@@ -60,9 +60,12 @@ The guess had been a tenth, but the first shards still read far, and the bookkee
 
 - Lists first got a tenth of the processors whenever those ran short. They made them run short by themselves, and a node without writes took 600 ms at p90. It must now have writes too.
 - A node whose readers were all taken let the query time out, and was then avoided as a dead one. That piled its shards on the others. It now declines after a second.
+- Pages waited in one queue, so one token's flood kept all others out. Each name now has a line of its own, of which only the first waits for a place. A limit of one page for each name would have left places empty behind a gateway.
+
+[An independent test](runs/lists-and-diagnosis.md) has figures for that, for a slow disk, and for the writes beside lists.
 
 ## Not measured
 
 - Up to four readers share a query on a calm node with eight cores. No node here had more than one.
-- What lists cost the writes beside them. At 3,000 writes a second, the p99 was 89 and 167 ms alone, and 137 and 32 ms beside four listers: all noise.
+- What lists cost the writes beside them on a quiet machine. At 3,000 writes a second, the p99 was 89 and 167 ms alone, and 137 and 32 ms beside four listers: all noise.
 - A store far beyond memory on a slow disk. There a page from a new place needs thousands of reads on each node, and a filter of prefixes in each table would be the next step.
