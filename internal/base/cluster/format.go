@@ -56,6 +56,7 @@ var revisions = [...]string{
 	"a record of the shared log may be compressed",
 	"the long log compresses its blocks",
 	"a copy goes in frames, and may be braided",
+	"a node's findings have its quickest round trip to each zone",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.
