@@ -21,6 +21,8 @@ const (
 	lagMargin = 5 * time.Millisecond
 	// An overloaded node's rounds take under swampFactor times those of one that is nearly so.
 	swampFactor = 6
+	// A node whose rounds take busyRound has hardly any time to spare. Admission fills none beyond that.
+	busyRound = 10 * time.Millisecond
 	// A node is robbed if others take robbedMargin more percent of its processors than of its peers'.
 	// Its own load moves that by less: the kernel's work for its packets, or its neighbours' on a machine that nodes share.
 	robbedMargin = 30

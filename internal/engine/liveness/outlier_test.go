@@ -50,6 +50,7 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		"a little more load":       {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
 		"a little too much load":   {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
 		"swamped by a little more": {Pace{Round: 40 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, true},
+		"all nearly full":          {Pace{Round: 50 * ms, Work: 31}, Pace{Round: 20 * ms, Work: 30}, false},
 		"a robbed hot owner":       {robbedHot, sound, true},
 		"all robbed":               {robbedHot, unharmed, false},
 		"rivals that do no harm":   {unharmed, sound, false},

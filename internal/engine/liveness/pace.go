@@ -31,13 +31,15 @@ func (p Pace) delay() time.Duration { return 2*p.Round + p.Sync }
 
 func (p Pace) doesMoreThan(other Pace) bool { return p.Work > other.Work+other.Work/10 }
 
-// loadExplainsLag reports whether load alone could make p's rounds lag. Once calls queue, a little more does, and Work shows only a part of it.
-// Before that, a quarter more does not double a round, and nor does chance, by which a count of calls varies by about its square root.
-// Nor does a quarter more swamp a node, if it leaves the others so quick.
+// loadExplainsLag reports whether load alone could make p's rounds lag. The less time the nodes have to spare, the less load that takes.
 func (p Pace) loadExplainsLag(other Pace) bool {
-	if p.Overloaded && p.Round < swampFactor*other.Round {
+	switch alike := p.Round < swampFactor*other.Round; {
+	case alike && other.Round >= busyRound:
+		return p.Work >= other.Work
+	case alike && p.Overloaded:
 		return p.doesMoreThan(other)
 	}
+	// A count of calls varies by about its square root.
 	return p.Work > other.Work+other.Work/4+uint64(math.Sqrt(float64(other.Work)))
 }
 
