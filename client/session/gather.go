@@ -45,14 +45,15 @@ type peak struct {
 
 // reached notes the number of open calls, and reports whether no more are to be expected.
 //
-// An application that has just passed its peak does not wait for answers. All such pass it whenever a node
-// stalls. If they then sent each request alone, the nodes would have the most packets when they can least afford them.
-func (p *peak) reached(open int, wait, now time.Duration) bool {
+// An application that passes its peak while an answer is overdue does not wait for answers. All such do
+// so whenever a node stalls. If they then sent each request alone, the nodes would
+// have the most packets when they can least afford them.
+func (p *peak) reached(open int, overdue bool, wait, now time.Duration) bool {
 	if now-p.since > peakMemory {
 		p.since, p.before, p.latest = now, p.latest, 0
 	}
 	most := max(p.latest, p.before, 1)
-	if p.latest = max(p.latest, open); open > most {
+	if p.latest = max(p.latest, open); open > most && overdue {
 		p.risesUntil = now + wait
 	}
 	return open >= most && now >= p.risesUntil
@@ -69,7 +70,8 @@ func (s *Session) dispatch(w *Call, link *Link) {
 		return
 	}
 	wait, open := link.flow.wait(s.now), s.calls.inFlight()
-	if !s.peak.reached(open, wait, s.now) || open > leastWindow && s.pace.queues() {
+	overdue := open > 0 && s.now-s.calls.lists[active].first.firstSentAt > wait
+	if !s.peak.reached(open, overdue, wait, s.now) || open > leastWindow && s.pace.queues() {
 		link.conn.Send(&w.Request, wait)
 		s.links.gathering = s.links.gathering || wait > 0
 		return
