@@ -69,18 +69,35 @@ func (s *Session) dispatch(w *Call, link *Link) {
 		link.conn.Send(&w.Request, 0)
 		return
 	}
-	wait, open := link.flow.wait(s.now), s.calls.inFlight()
-	overdue := open > 0 && s.now-s.calls.lists[active].first.firstSentAt > wait
-	if !s.peak.reached(open, overdue, wait, s.now) || open > leastWindow && s.pace.queues() {
+	wait := link.flow.wait(s.now)
+	if s.expectsMore(wait) {
 		link.conn.Send(&w.Request, wait)
 		s.links.gathering = s.links.gathering || wait > 0
 		return
 	}
 	link.conn.Send(&w.Request, 0)
+	s.flushGathered()
+}
+
+// noteUnsent is for a new call that can't be sent yet. It may be the last all the same, and be waiting for one that gathers.
+func (s *Session) noteUnsent() {
+	if !s.expectsMore(0) {
+		s.flushGathered()
+	}
+}
+
+// expectsMore reports whether requests may wait so long for company.
+func (s *Session) expectsMore(wait time.Duration) bool {
+	open, oldest := s.calls.inFlight(), s.calls.lists[active].first
+	overdue := wait > 0 && oldest != nil && oldest.Attempts > 0 && s.now-oldest.firstSentAt > wait
+	return !s.peak.reached(open, overdue, wait, s.now) || open > leastWindow && s.pace.queues()
+}
+
+func (s *Session) flushGathered() {
 	if s.links.gathering {
 		s.links.gathering = false
-		for _, other := range s.links.open {
-			other.conn.Flush()
+		for _, link := range s.links.open {
+			link.conn.Flush()
 		}
 	}
 }

@@ -121,7 +121,9 @@ func (s *Session) admit() bool {
 		s.refreshNow()
 		return false
 	}
-	s.start(w)
+	if s.start(w); w.Attempts == 0 {
+		s.noteUnsent()
+	}
 	return true
 }
 
