@@ -112,7 +112,7 @@ func (s *Session) send(w *Call) bool {
 		w.behind = true
 	case s.throttled(link) && w.takesPlace():
 		link.throttle.held.add(w, 0)
-		s.wakeAt(link.throttle.cutAt + regrowth)
+		s.awaitRegrowth(&link.throttle)
 	case link.conn.Full(), w.Kind == Retry && s.links.out()-s.calls.waiting[active] >= s.window.size(s.now),
 		s.calls.bench.seated() > 0 && w.takesPlace() && !s.hasPlace():
 		s.sendAt(w, s.now+shortPause)

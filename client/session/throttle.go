@@ -5,6 +5,8 @@ import "time"
 const (
 	// leastOut is sent to a node however far behind it is. One is then being answered while the next is read.
 	leastOut = 2
+	// mostOut is a little under what a node lets one connection have open. It would refuse more, and they would be sent again.
+	mostOut = 4000
 	// promptly is how soon an answer must come to open a place. So the queue at a node grows no longer than
 	// this, however many clients share it, unless their leastOut alone makes it so.
 	promptly = 2 * time.Second
@@ -75,7 +77,7 @@ func (w *Call) takesPlace() bool { return w.Kind != Map && !w.awaitsEvent() }
 
 func (s *Session) throttled(link *Link) bool {
 	size, bounded := link.throttle.size(s.config.MaxInFlight, s.now)
-	return bounded && link.placesTaken() >= size
+	return bounded && link.placesTaken() >= size || link.out.size >= mostOut
 }
 
 // release sends the held calls that now have places. Each picks its link anew, as its shard may have moved.
@@ -85,6 +87,13 @@ func (s *Session) release(link *Link) {
 		s.sendFrom(t.held.take())
 	}
 	if t.held.first() != nil {
+		s.awaitRegrowth(t)
+	}
+}
+
+// awaitRegrowth is for a throttle that holds calls. Without a cut, only answers make room.
+func (s *Session) awaitRegrowth(t *throttle) {
+	if _, bounded := t.size(s.config.MaxInFlight, s.now); bounded {
 		s.wakeAt(t.cutAt + regrowth)
 	}
 }

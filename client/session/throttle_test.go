@@ -108,6 +108,19 @@ func TestAThrottleNeverShutsAndEndsByItself(t *testing.T) {
 	require.Equal(t, 100, h.links[0].out.size)
 }
 
+func TestALinkGetsNoMoreThanANodeWouldTake(t *testing.T) {
+	h := newHubWith(t, 3*mostOut)
+	h.now = 2 * regrowth
+	h.write(0, mostOut+10)
+	h.write(1, 50)
+	require.Equal(t, mostOut, h.links[0].out.size)
+	require.Equal(t, 50, h.links[1].out.size)
+	require.Greater(t, h.alarm, h.now)
+
+	h.answer(h.links[0], 30, nil)
+	require.Equal(t, mostOut-20, h.links[0].out.size)
+}
+
 func TestAScannerIsNotThrottled(t *testing.T) {
 	h := newHubOfTwo(t)
 	h.config.MaxInFlight = 4
