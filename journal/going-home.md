@@ -23,3 +23,4 @@ The Go library visits zones, which the map tells it (`session/homing.go`). The o
 - **Distance ahead of a node's own trouble.** Two near addresses that both refused then kept a client from ever trying the third. Distance now only breaks ties.
 - **30 s away from any node that had sent the client elsewhere.** A dark region's node does that to all of its own clients. When the region returned, their dials to other regions came through first, and they sent their whole backlog by way of those.
   [That made writes wait for seconds](runs/region-returns.md). Such a node has no cluster time, and its pongs say so. So a client now visits it after a second, and the 30 s are only for a node whose pongs would look well.
+  At first one scanner in ten still stayed away. Its last refusal had come in the moment when the node had found the time and did not yet serve.

@@ -32,6 +32,7 @@ type node struct {
 	dialAt     time.Duration // the earliest next dial of it as an owner
 	troubledTo time.Duration // when its last trouble is forgotten
 	refusedTo  time.Duration // the same, for sending calls elsewhere, which a ping does not show
+	darkTo     time.Duration // a while after it last sent one elsewhere and had no time
 }
 
 func (n *node) gone() bool { return !n.listed && !n.seed }

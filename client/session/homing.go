@@ -196,7 +196,11 @@ func (s *Session) takeVisitors(link *Link, r *api.Response) (taken bool) {
 	serves := r.GetPong() != nil && r.Now != 0
 	s.homing.leisureAt, s.homing.overloaded = s.now+s.spread(lastVisit), r.RetryAfterMicros != 0
 	if serves && !s.homing.overloaded && v.pongs < visitPings && there.far() >= near {
-		s.pingVisited()
+		if s.pingVisited(); !v.own {
+			// One pong is measure enough if the next is lost. The visit home waits for this one.
+			s.homing.at = min(s.homing.at, s.now+firstBackoff+visitPings*there.far())
+			s.wakeAt(s.homing.at)
+		}
 		return taken
 	}
 	if serves && s.Connected() && there.nearerThan(cmp.Or(s.links.home, s.links.open[0]).node.place) {

@@ -48,20 +48,44 @@ func TestOtherZonesAreMeasuredAtLeisureUnlessHasteCanHelp(t *testing.T) {
 	require.Greater(t, firstSurvey(t, 2*near, 0), lastVisit/2, "no zone can be much nearer")
 }
 
-// firstVisitHome returns when a scanner dials its near node again, which has sent it away and told this time.
-func firstVisitHome(t *testing.T, told uint64) time.Duration {
+// firstVisitHome returns when a scanner dials its near node again, which has sent it away and told these times.
+func firstVisitHome(t *testing.T, told ...uint64) time.Duration {
+	s, host, abroad := scannerSentAbroad(t, told...)
+	return nextDial(t, s, host, abroad, 12*time.Millisecond, 0)
+}
+
+func scannerSentAbroad(t *testing.T, told ...uint64) (*Session, *void, *Link) {
 	s, host, home := scannerInTwoZones(t, time.Millisecond)
-	w := new(Call)
-	w.Init(Write, "", 0, 0, "parcel", nil)
-	require.NoError(t, s.Submit(2, w))
-	s.Received(3, home, &api.Response{Tag: w.Request.Tag, Now: told, Response: &api.Response_Answer{Answer: api.Refusal(api.Cause_NO_OWNER, "")}})
+	calls := make([]Call, len(told))
+	for i := range calls {
+		calls[i].Init(Write, "", 0, 0, "parcel", nil)
+		require.NoError(t, s.Submit(2, &calls[i]))
+	}
+	for i := range calls {
+		s.Received(3, home, &api.Response{Tag: calls[i].Request.Tag, Now: told[i], Response: api.Refusal(api.Cause_NO_OWNER, "").Response().Response})
+	}
 	require.Equal(t, "n2", host.dial.Addr)
 	abroad := s.Dialled(4, host.dial, host, 12*time.Millisecond)
-	s.Received(5, abroad, &api.Response{Tag: w.Request.Tag, Now: epoch, Response: &api.Response_Answer{Answer: &api.Answer{Outcome: api.Outcome_APPLIED}}})
-	return nextDial(t, s, host, abroad, 12*time.Millisecond, 0)
+	for i := range calls {
+		s.Received(5, abroad, &api.Response{Tag: calls[i].Request.Tag, Now: epoch, Response: &api.Response_Answer{Answer: &api.Answer{Outcome: api.Outcome_APPLIED}}})
+	}
+	return s, host, abroad
 }
 
 func TestAScannerSoonLooksWhetherItsDarkRegionIsBack(t *testing.T) {
 	require.Less(t, firstVisitHome(t, 0), firstVisit)
+	require.Less(t, firstVisitHome(t, 0, epoch), firstVisit, "a node finds the time a moment before it serves")
 	require.Greater(t, firstVisitHome(t, epoch), troubleMemory, "its pongs would not show that it still refuses")
+}
+
+func TestAMissingPongDoesNotKeepAScannerAbroad(t *testing.T) {
+	s, host, abroad := scannerSentAbroad(t, 0)
+	for s.homing.visit == nil {
+		s.Tick(s.alarm)
+	}
+	s.Received(s.now+12*time.Millisecond, abroad, &api.Response{Tag: pingTag | uint64(s.now), Now: epoch, Response: &api.Response_Pong{Pong: &api.Pong{}}})
+	for host.dial.Addr == "n2" {
+		s.Tick(s.alarm)
+		require.Less(t, s.now, firstVisit)
+	}
 }

@@ -180,6 +180,9 @@ func (ls *links) leave(nodes []*node, link *Link, cutOff, timeless bool, now tim
 	}
 	n.troubledTo, n.refusedTo, ls.home = max(n.troubledTo, until), now+troubleMemory, nil
 	if timeless {
+		n.darkTo = now + longBackoff // It will find the time a moment before it serves.
+	}
+	if now < n.darkTo {
 		n.refusedTo = now + maxBackoff
 	}
 	if len(ls.open) == 1 && now >= ls.search.holdTo && now >= ls.nextDialAt() {
