@@ -57,6 +57,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 |---|---|
 | [One design for load and failure](load.md) | Judging waits where no machine has a say |
 | [Less in flight](less-in-flight.md) | Five causes of long waits in an overload, and a bar that moves |
+| [A failure at peak](failure-at-peak.md) | Notices, handshakes and heartbeats that grew as the cluster fell behind |
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
 | [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
 | [The longest waits](waits.md) | Five that missed their limits, and why |

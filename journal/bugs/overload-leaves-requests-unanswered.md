@@ -25,7 +25,10 @@ The queue of admission gets what the other calls leave of the memory, and at lea
 
 The real runs were side by side on a crowded host, at equal rates, and before the notices were spaced. With that too, the third row was 12.1 s and 5.4 s. No order of reading can mend the last row.
 
-**Cost.** A client whose stream has waited for over 2 s may notice its node's death up to 2 s later. Systems other than Linux have no second queue.
+Notices still took most of a node with 2,700 waiting streams. They now [come about once a lap](../failure-at-peak.md), and those hub servers all have their answers in 10 s.
+With 5,400, one request from each is 8 s of work. A request then lies for 12 s, but the cluster catches up, as a hub server no longer leaves one long queue for another.
+
+**Cost.** A client whose stream has waited for over 2 s, or whose node's laps take as long, may notice its node's death up to 2 s later. Systems other than Linux have no second queue.
 
 **What was tried.** Without the bound on the second queue, the last row was a fifth worse. Notices 1, 2 and 3 s apart took the 2,700 hub servers to 10 s,
 but only as clients then stayed for 9 s with a node that answers nothing, where 7 s leave another time to answer.
@@ -37,4 +40,4 @@ and [longer waits with less goodput](refusals-lengthen-the-longest-wait.md). Men
 The simulator's port showed none of the first three: it knows each request's true arrival, keeps pongs in order, and has no chores.
 
 **Test.** `TestAStreamThatHasWaitedLongIsReadWithinTheLap`, `TestAFloodIsOwedNoMoreThanItsWaitHasEarned` and `TestNoticesGetRarerAsAStreamWaits` in `server`, `TestCallsThatWaitShareTheirMemoryWithAllOthers`,
-and the simulator's `TestHardScenariosKeepTheLimitsThatAlwaysHold`. `test/known/overload-leaves-requests-unanswered` has the 2,700 hub servers, and is expected to fail.
+and the simulator's `TestHardScenariosKeepTheLimitsThatAlwaysHold` and `TestThousandsOfHubServersInAnOverloadAreAllAnswered`. `test/known/overload-leaves-requests-unanswered` has the 5,400 hub servers, and is expected to fail.
