@@ -20,6 +20,8 @@ type created struct {
 	newer, older map[uint64]struct{}
 	// Nothing is missing once checkpoints has reached wholeAt.
 	wholeAt uint64
+	// inVain rises while most keys that the store is asked about are old. passed counts those that it could be.
+	inVain, passed int
 }
 
 // covered returns the count of checkpoints at which a finished one has all that is applied now.
@@ -56,5 +58,23 @@ func (o *Owner) isNew(h *head) bool {
 	}
 	_, newer := c.newer[h.id.Hash]
 	_, older := c.older[h.id.Hash]
-	return !newer && !older && o.env.Lacks(o.shard, codec.ViewString(h.key))
+	return !newer && !older && c.isWorthAsking() && c.noteAnswer(o.env.Lacks(o.shard, codec.ViewString(h.key)))
+}
+
+// The read of an old key tries the store's filters once more. So where two keys in three are old, as on an old
+// store, it is cheaper to read the new ones with them. Only a few are then asked about, to notice when that ends.
+const mostInVain, askedEvery = 64, 16
+
+func (c *created) isWorthAsking() bool {
+	c.passed++
+	return c.inVain < mostInVain*3/4 || c.passed%askedEvery == 0
+}
+
+func (c *created) noteAnswer(lacks bool) bool {
+	if lacks {
+		c.inVain = max(c.inVain-2, 0)
+	} else {
+		c.inVain = min(c.inVain+1, mostInVain)
+	}
+	return lacks
 }
