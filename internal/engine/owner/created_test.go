@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 )
 
 // noCache forgets everything.
@@ -30,6 +31,9 @@ func TestOnlyAKeyThatIsSurelyNewTakesNoLoad(t *testing.T) {
 		require.Len(t, r.loads, loads, why)
 		require.Equal(t, total, r.settled(sent).total(), why)
 	}
+	check("first", 1, 0, "the shard has had no write")
+	r.owner = owner.New(r.env, 0, r.applied)
+	check("first", 2, 1, "an earlier owner has made it")
 	r.env.CheckpointBegins()
 	check("a", 1, 1, "an earlier owner may have made it")
 	r.env.CheckpointBegins()

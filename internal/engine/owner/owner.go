@@ -105,8 +105,11 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		held:      make(map[once.ClientKey][]*task),
 		reach:     reach{swept: env.Now.Mono},
 
-		deadlineSet:    env.Now.Mono,
-		inheritedUntil: env.created.covered(),
+		deadlineSet: env.Now.Mono,
+	}
+	// A shard that has had neither a write nor a follow-up has no records. Nearly all its first keys are new.
+	if applied.Highest != 0 || applied.Private {
+		o.inheritedUntil = env.created.covered()
 	}
 	if applied.Private {
 		o.loadFollowUps()
