@@ -25,6 +25,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The roofline](roofline.md) | What the machine charges, and the least that a write can cost |
 | [Laying work on processors](threads.md) | Pinned lanes and one loop lost. Fewer threads, more pollers and the pacer |
 | [Replicating by the packet](by-the-packet.md) | It saved little. Overlapping the waits for memory saved more |
+| [Towards half a million writes a second](write-cost.md) | Shards that take turns, a profile for the compiler, and compression that did harm |
 | [What replicating one write costs](replication-cost.md) | Lines, copies and visits counted, and three ways in which Go waits for memory unasked |
 | [Committing ahead of the owner's disk](own-disk.md) | Two followers are a majority too |
 | [What an owner touches for one write](owners-data.md) | Flat calls, one visit to the head, and new keys without a read |

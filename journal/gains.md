@@ -109,6 +109,8 @@ Each benchmark sees one part of a write. `Rounds` is the engine of three nodes, 
 | f364895 | A request's memory is used again | 16% (15 to 18), and from 8 allocations to 4 | `WriteAsync` |
 | 1c181f5 | The generator's first collection stays in the warm-up | Not measured alone | |
 
+[A later page](write-cost.md#what-each-change-gained) goes on with this table.
+
 What was measured and never built, or built and never kept, is on each page: [writing an event once](events-once.md), [replicating by the packet](by-the-packet.md#the-last-step-built),
 [pinned lanes and one loop](threads.md#what-lost), and [one connection for a hub server](fuller-packets.md#one-connection-for-a-hub-server).
 

@@ -44,7 +44,8 @@ The standard load, on three nodes, in µs a write. Counts of lines and instructi
 | Rounds | a sync, two packets and six wakes are 240 µs; 400 and 500 rounds a second on each node | 0.65 | 1.8 |
 | **The floor** | | **8.6** | **15.4** |
 
-The disk takes 270 MB/s of log at the higher rate, and about as much again for the store. Memory carries under 10 GB/s of the 15 that one core can copy. Neither is the limit.
+The disk takes about 2,600 bytes a write, over three replicas: the shared log, the long log, checkpoints and merges. That is 1.2 GB/s at the higher rate, where one such disk was two thirds busy at 950 MB/s.
+Memory carries under 10 GB/s of the 15 that one core can copy.
 
 The floor on a wait is one sync and two trips over loopback, about 0.6 ms. All the rest is either bought, to fill packets and rounds, or lost to stalls.
 
@@ -61,3 +62,23 @@ At 250,000 a second, before the work that this page guided (c9479b7):
 | The log, the links and the runtime | 5.3 | 1.2 |
 
 The kernel's part was at its floor, and only a longer wait makes it smaller. Our own code was ten times above its floor, nearly all in misses that were waited for one by one.
+
+## Where a write goes now
+
+The long log has since added five copies and three checksums, and TLS was left out above. To seal a record takes 0.15 µs for 512 bytes, and 3.0 for 16 KiB, and to open it as long.
+A write has about 0.4 packets each way with its client, and 480 bytes are sealed and opened between nodes. So **TLS adds 0.3 µs to the floor**, where a run at 400,000 a second paid 2.5.
+
+One profile of 7 s, with 500,000 a second offered to 12 cores and about 394,000 done. [Another page](write-cost.md) has the command.
+
+| | µs a write | Its floor at 500,000 |
+|---|--:|--:|
+| Clients' packets, in the kernel. The overload filled them beyond what a wait of 15 ms does | 2.7 | 5.3 |
+| The port's own code | 2.2 | 0.5 |
+| The rounds and their lanes | 7.5 | 1.1 |
+| Checkpoints, merges and the long log | 4.3 | 0.9 |
+| Compressing both logs, which a saturated node no longer does | 1.6 | 0 |
+| The collector and huge pages | 1.5 | 0 |
+| Syncs, links and the scheduler | 2.4 | 0.6 |
+| **In all**, without TLS | **22.2** | **8.4** |
+
+The prices above are those of a processor that runs alone. On the saturated machine, compression took about 1.5 times what its own benchmark had shown on another. So the floor of a saturated machine may be nearer 12 µs.
