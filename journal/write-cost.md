@@ -2,7 +2,7 @@
 
 The aim was 500,000 writes a second for 60 s on 12 cores at a p99 of 50 ms, which leaves a write about 17 µs, and a million from eight gateways at 10 µs. **We missed both.**
 At those loads a write cost 22 to 25 µs, and 18 to 22 from gateways. The profile is flat: outside the kernel's sockets and compression, no function has 3%. So we looked for work to leave out, and not for work to do faster.
-Three changes paid a little. Compressing the shared log did harm where it was meant to help, and is now kept for disks that are truly short.
+A few changes paid a little. Compressing the shared log did harm where it was meant to help, and is now kept for disks that are truly short.
 
     bench/profile ./waybill --rate 500000 --duration 60s --server-cpus 0-11 --load-cpus 12-31
 
@@ -19,6 +19,7 @@ Pairs ran at the same time on the same processor of a crowded machine, as in [ga
 | A profile guides the compiler | 5% of the engine (3 to 8), and 2% of a checkpoint. Whole clusters at 30,000 a second did not differ | Three pairs each of `Rounds` and `Stages`; four pairs of clusters |
 | An entry has room for eight writes, and a long one fetches its calls ahead | Not measured alone. Those calls were 0.12 µs of a profile | |
 | The Go library takes its lock once for 32 responses | Not measured alone. With a pacer for each client, the generator offers a million a second 1.4 ms late at p99, and not 27 s | One run each |
+| The Go library keeps within what a connection may have open | One overloaded gateway got 105,000 and 73,000 writes a second through, against 53,000 and 62,000 | Two runs each of a trial build, with 8,192 in flight to one node on two crowded cores |
 | The shared log is compressed | 32% of its bytes, for 1.0 µs a write | s2 on a real log; a profile on 12 cores |
 
 ## Turns
@@ -69,5 +70,6 @@ The simulator does not compress, as one of its checks looks for an entry's bytes
 ## What is left
 
 - **Overload does not heal.** 500,000 a second was carried for 22 s, at a p99 of about 300 ms, with compression still on. Then waits grew, with collection at 1.2 µs a write and replicas off the fast path, and the run ended at 394,000.
-- **Gateways leave cores idle.** With 8,192 calls in flight each, a connection passes the port's 4,096. The refusals and resends then cost the pollers over 1 µs a write, and the cluster did 360,000 to 460,000 on eight or nine of its cores.
+- **Eight gateways** did 360,000 to 460,000, on only eight or nine of the cores. With 8,192 calls in flight each, their connections passed the port's 4,096, and were refused.
+  The library now holds such calls back. We have not run that on 12 cores.
 - **The store's 4 µs**, for checkpoints and merges, are spent three times over on the same writes.
