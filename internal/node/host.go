@@ -85,7 +85,7 @@ func (h *host) runSyncs() {
 		}
 		h.synced.Store(synced)
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
-		h.disk.Synced(n.mono(), time.Since(began))
+		h.disk.Synced(n.mono(), time.Since(began), n.pacer.Pacing())
 		n.timings.syncs.Observe(time.Since(began).Seconds())
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// The disk is short once syncs that are slow have taken more than one part in slowParts of the time, and forgiven besides.
-	slowSync, forgiven = 10 * time.Millisecond, 40 * time.Millisecond
+	slowSync, forgiven = 25 * time.Millisecond, 100 * time.Millisecond
 	slowParts          = 50
 	// shortFor is long, as only more slow syncs can show that it is still so.
 	shortFor = time.Minute
@@ -23,8 +23,9 @@ type Disk struct {
 }
 
 // Synced takes how long a sync of the log has just taken. Only one goroutine may call it.
-func (d *Disk) Synced(now, took time.Duration) {
-	if took < slowSync {
+// While processors are short, syncs are slow for that reason.
+func (d *Disk) Synced(now, took time.Duration, pacing Pacing) {
+	if took < slowSync || pacing.Delay >= slightDelay {
 		return
 	}
 	d.excusedAt = min(max(d.excusedAt, now)+slowParts*took, now+slowParts*forgiven)
@@ -33,7 +34,7 @@ func (d *Disk) Synced(now, took time.Duration) {
 	}
 }
 
-// Short may be called from any goroutine. While processors are short, syncs are slow for that reason, and more work would only add to it.
+// Short may be called from any goroutine. It is false while processors are short too.
 func (d *Disk) Short(now time.Duration, pacing Pacing) bool {
 	return int64(now) < d.shortUntil.Load() && pacing.Delay < slightDelay
 }
