@@ -24,8 +24,11 @@ Two other runs never recovered from falling behind, though the first was at a ra
 ## The faults
 
 **A client took any stall for a closed loop.** It sent at once whenever it had as many calls open as it lately had, since an application that waits for its answers will send no more.
-But late answers bring every application to that number, and then to the end of its window. Now one that has just *passed* its peak goes on gathering, as a closed loop never does pass it.
+But late answers bring every application to that number, and then to the end of its window. Now one that *passes* its peak while an answer is overdue goes on gathering.
 So does one with many calls open whose answers take 75 ms longer than they could: a wait adds little to that.
+
+Our first version held up a closed loop as it started, and its test failed half the time. One run in a hundred still failed after that was mended, through an older gap:
+if the call that reached the peak had to wait behind another, nothing sent those that had gathered.
 
 **A node let a reply wait 4.5 ms, however far apart its answers came.** In a queue, the calls of one packet are answered many rounds apart. The wait now grows with the time that calls have lately taken.
 
@@ -33,6 +36,8 @@ So does one with many calls open whose answers take 75 ms longer than they could
 
 **A read counted as 24 KiB**, the largest record, for as long as it awaited its confirmation. So a node with the default memory had at most 4,400 in progress, which at 200,000 a second is 22 ms of them.
 The owner has the record from the read's arrival, and now counts that. We found this by reading, and did not measure it apart.
+
+**A gateway sent more than a connection may have open**, and sent each refusal again. The library now keeps the excess. This was not measured apart either.
 
 ## What each change gained
 
@@ -49,6 +54,24 @@ These ran on a crowded machine, so only counts are given. The cluster had two co
 
 A forwarded read's record is now passed on as bytes. Decoding and encoding it had been about 1% of the nodes' time, with three reads a write.
 Confirming reads was under 2%, so we left that as it is.
+
+## All together
+
+These are single runs on the quiet machine. They include the same hour's work on the engine and the store, and a build guided by a profile.
+
+    waybill bench --rate 200000 --reads 3 --duration 40s --server-cpus 0-11 --load-cpus 12-31
+
+| | At 597a1cb8 | Now |
+|---|---|---|
+| 200,000 writes and 600,000 strong reads | 153,000 served, 67 µs a write, p99 6.6 s | all served for 40 s, 49 µs, p50 31 ms, p99 125 |
+| 400,000 writes, for about 12 s | 24.7 µs, p99 206 ms | 23.8 µs, p99 112 |
+| 340,000 with TLS | 29.8 µs, p99 199 ms | 27.9 µs, p99 53 |
+
+**Neither aim is met**: 17 µs a write, and a p99 of 50 ms with reads. There the first 32 seconds had a p99 of 43 to 87 ms each, and the last eight 89 to 178, for a cause that we did not find.
+In steady running the port got no cheaper. At 400,000 a second it went from 9.4 µs to 10.2, as the lap now takes a third of the delay.
+
+We also changed the split of the delay each second, under the load with reads. Laps of 0, 5 and 9 ms within 27 used the same CPU, within 1%. Delays of 14 to 18 ms used 1 to 3% more.
+The same trial at 380,000 writes a second fell seconds behind with a quarter of the processors idle, so something else held it up.
 
 ## What lost, or was not built
 
