@@ -91,7 +91,7 @@ We also took out Connect's flush and each call's two deadlines, to see the most 
 | HTTP, which none of it touches | 121 | 126 | 124 |
 | The stream, the same | 52 | 58 | 57 |
 
-None is kept. A lone write costs 55 µs even on the stream, so the aims of 75 µs for HTTP and 120 for gRPC need servers without a goroutine for each request.
+None is kept, though [the corking](runs/corked-grpc.patch) is saved. A lone write costs 55 µs even on the stream, so the aims of 75 µs for HTTP and 120 for gRPC need servers without a goroutine for each request.
 gRPC's own library might come near the second. But it answers a message that is too large with a status, and reads it where [our bounds on memory](grpc.md) can't count it. We did not try it.
 
 In batches of 256, HTTP cost 1.0 times what the stream did, and gRPC 0.9 to 1.1 times, in two runs.
