@@ -18,7 +18,7 @@ The build was a1c536ff, with a generator that changed its rate every 25 s. Parce
 Later steps, at 150,000 and at 50,000 with three reads, began in that state and show nothing.
 
 The run was stopped before its summary, and had counted wrong answers. Its fill had left nodes behind. A smaller run with a paused node had them too:
-[deadlines that were seconds late](bugs/laggard-puts-off-deadlines.md). That is mended, but we did not see the large run's messages.
+[deadlines that were seconds late](bugs/laggard-puts-off-deadlines.md). Most of that is mended. We did not see the large run's messages.
 
 ## The slow disk
 
@@ -71,3 +71,10 @@ The 10.7 s of an earlier restart had included the search for damage.
 
 With ten events a parcel, `BenchmarkAged` at segments of 2 MB wrote 574 bytes a write for 150,000 parcels, and 601 for 1.5 million. Growth comes in steps, one for each level, so [other sizes](old-store.md) gave 30%.
 Its memory was 5.3 and 5.0 bytes a key, above our aim of 4. A node just after a fill had 2.6 to 3.9. We left that: fewer bits or wider packs both cost reads.
+
+## Histories, refills and room
+
+- **A cold history** of up to ten events, written in ten passes, took 3.6 ms at the median and 9.9 at the p99. One node of 300 MiB had 1.5 million parcels, and 500 such reads a second.
+- **A refill** of about 1.3 GB took 11 and 16 s, with the start and the search for damage. That is about 100 MB/s, against 250. Three nodes, their slow disks and the load shared four or five cores.
+- **Room.** One node took 35,000 writes a second for 290 s, while 615,000 of 1.6 million parcels expired and as many arrived. Its store grew from 1.55 to 2.3 GB, and stayed there for the last 80 s.
+  So a store that is level holds up to half more than one just filled.

@@ -35,6 +35,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
+- [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md). Fixed, but for a remnant. No release has it.
 - [long-history-keeps-its-room](long-history-keeps-its-room.md). Fixed, but for a remnant. No release has it.
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md). Fixed, but for writes whose claims are on a dead shard.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
@@ -199,7 +200,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
-- [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)

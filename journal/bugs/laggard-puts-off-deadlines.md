@@ -1,6 +1,6 @@
 # laggard-puts-off-deadlines
 
-**State.** Fixed. No release has it.
+**State.** Fixed in part. No release has it.
 
 **Found by** [the aged load](../cold-costs.md), whose fill left a node behind.
 
@@ -8,6 +8,9 @@
 
 **Cause.** A new owner counts the time since it got the shard's last entry. This one got that entry seconds after it was made. An owner logged the time afresh only for a member that had just returned.
 
-**Fix.** It also does once a live member that lacked an old last entry has caught up, and hands the shard over a tick later. If the owner dies within that tick, the seconds are still lost.
+**Fix.** It also does once a live member that lacked an old last entry has caught up, and hands the shard over a tick later.
+
+**What is left.** We paused one of three nodes for 12 s in the fill of `waybill bench --aged 1500000 --shards 200 --rate 3000 --reads 1 -- --retained-log 128MiB`. The late deadlines that it counted fell from 34,603 to 253, which is about one shard.
+Those were 2 to 3 s late, and we have not found why. No test shows them. `bench` counts each as a wrong answer.
 
 **Test.** `TestAnOwnerThatCaughtUpLatePutsOffNoDeadline` in `verify/sim`.

@@ -40,8 +40,10 @@ type ownership struct {
 	requests      int
 	load          float64
 	confirmations confirmations
-	// laggards are the live members that lacked an old last entry at the last tick, and wereLaggards those of the tick before.
+	// laggards are the live members that were short of lacked at the last tick, and wereLaggards those of the tick before.
 	laggards, wereLaggards []membership.ReplicaID
+	// lacked is the last entry after which the shard was idle, with deadlines at stake.
+	lacked uint64
 }
 
 func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
@@ -149,11 +151,13 @@ func (o *ownership) logTimeForReturned() {
 
 // logTimeForCaughtUp does the same for a member that got the last entry long after it was made.
 func (o *ownership) logTimeForCaughtUp() {
-	if o.laggards, o.wereLaggards = o.wereLaggards[:0], o.laggards; o.owner.AtStake() < timeout.Tick {
+	if o.laggards, o.wereLaggards = o.wereLaggards[:0], o.laggards; o.owner.AtStake() >= timeout.Tick {
+		o.lacked = o.raft.Last().Index
+	} else if len(o.wereLaggards) == 0 {
 		return
 	}
 	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if progress.Match < o.raft.Last().Index && o.env.Peers.Live(id.Node()) {
+		if progress.Match < o.lacked && o.env.Peers.Live(id.Node()) {
 			o.laggards = append(o.laggards, id)
 		}
 	})
