@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 
 	"github.com/parcelwise/waybill/internal/base/byname"
+	"github.com/parcelwise/waybill/internal/base/escape"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -61,28 +60,12 @@ func showAs[T any](cmd *cobra.Command, get func(*admin.Client, context.Context) 
 	return cmd
 }
 
-// printHarmlessJSON also escapes what JSON allows, but a terminal would act on or hide. That is only ever within strings.
 func printHarmlessJSON(w io.Writer, value any) error {
 	encoded, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return printEscaped(w, encoded)
-}
-
-// printEscaped prints JSON with an escape for each character that is not printable.
-func printEscaped(w io.Writer, encoded []byte) error {
-	var text strings.Builder
-	for _, r := range string(encoded) {
-		if r == '\n' || strconv.IsPrint(r) {
-			text.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&text, `\u%04x`, unit)
-		}
-	}
-	_, err := fmt.Fprintln(w, text.String())
+	_, err = fmt.Fprintf(w, "%s\n", escape.JSON(encoded))
 	return err
 }
 

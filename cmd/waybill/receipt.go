@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/escape"
 )
 
 const exitStatusHelp = "\n\nThe exit status is 0 for APPLIED, 3 for NOT_APPLIED, 4 for UNKNOWN, 5 for EXPIRED,\n" +
@@ -208,5 +209,6 @@ func printMessageJSON(out io.Writer, message proto.Message) error {
 	if encoded, err = json.Marshal(json.RawMessage(encoded)); err != nil {
 		return err
 	}
-	return printEscaped(out, encoded)
+	_, err = fmt.Fprintf(out, "%s\n", escape.JSON(encoded))
+	return err
 }

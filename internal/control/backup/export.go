@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelwise/waybill/internal/base/escape"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -91,6 +92,7 @@ func (e *exporter) resume(ctx context.Context, shard uint32, last *[]byte) error
 
 func (e *exporter) write(line []byte) error {
 	e.records.Add(1)
+	line = escape.JSON(line)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	_, _ = e.out.Write(line) // The next reports the error.
