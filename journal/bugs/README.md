@@ -22,7 +22,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
-- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -422,6 +421,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
+- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)

@@ -118,7 +118,6 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	t.stamps, t.latestCut, t.next.LogBytes = append(t.stamps[stale:], m.Cut), m.Cut, 0
 	t.recap.Add(&m)
 	t.cuts++
-	t.unchecked = t.unchecked && (!t.listed || t.readingSince.IsZero() || time.Since(t.readingSince) < longestReadBack)
 	t.renewImagesIfDue()
 	sound := !t.unchecked && t.spoilt == nil && t.damaged == nil && t.isCurrent(m.Cut)
 	if sound {

@@ -95,11 +95,9 @@ type taker struct {
 	// proven means that an earlier run or another worker follows to here, and refused that the destination failed the last write.
 	proven, refused bool
 
-	// unchecked is set until what an earlier run saved has been read back. Cuts rest on it, but none is called saved.
-	unchecked bool
-	// listed is set once all that has been found to be there. readingSince is when the reading began, unless it has failed.
-	listed       bool
-	readingSince time.Time
+	// unchecked is set while a start looks over what earlier runs saved (readback.go). Cuts rest on it, but none is called saved.
+	// listed is set once all that has been found to be there.
+	unchecked, listed bool
 	// saved is the last cut that was.
 	saved uint64
 	// spoilt is why no more cuts may rest on the series, and starts counts the times that it has started again.

@@ -79,9 +79,7 @@ func TestCutsAfterARestartAreKeptAtOnceAndCalledSavedLater(t *testing.T) {
 	require.False(t, isSaved(), "nothing has been looked for")
 	taker.listed = true
 	require.False(t, isSaved(), "the reading has not begun")
-	taker.readingSince = time.Now()
-	require.False(t, isSaved(), "it is being read back")
-	taker.readingSince = taker.readingSince.Add(-longestReadBack)
+	taker.unchecked = false
 	require.True(t, isSaved())
 	taker.shards[0].current = false
 	require.False(t, isSaved(), "it is catching up")

@@ -25,9 +25,6 @@ var (
 	reading = check{least: time.Minute, rest: 200, reads: true}
 )
 
-// longestReadBack is how long the reading after a restart keeps cuts from being called saved. For terabytes it would be a day, with an alarm that the backup has stopped.
-const longestReadBack = time.Minute
-
 func (t *taker) keepChecking(ctx context.Context, c check) error {
 	for {
 		began := time.Now()
@@ -54,16 +51,11 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 		return nil
 	}
 	plan, err := t.series.PlanOf(ctx, last)
-	if err == nil {
-		if reads {
-			t.setReadingSince(time.Now())
-			defer t.setReadingSince(time.Time{})
-		}
-		err = plan.Audit(ctx, reads, func(image *archive.Image, cause error) {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.damaged = append(t.damaged, damagedImage{image, cause})
-		})
+	needs := last.Needs
+	if err == nil && reads {
+		needs, err = t.readBack(ctx, plan)
+	} else if err == nil {
+		err = plan.Audit(ctx, t.noteDamaged)
 	}
 
 	t.mu.Lock()
@@ -72,7 +64,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	case t.starts != starts:
 	case err == nil:
 		t.unchecked, t.listed = t.unchecked && !reads, true
-	case t.dropping > last.Needs:
+	case t.dropping > needs:
 		return errors.New("the cut was dropped while it was read")
 	case errors.Is(err, archive.ErrBroken):
 		t.spoilt = err
@@ -82,10 +74,10 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	return nil
 }
 
-func (t *taker) setReadingSince(since time.Time) {
+func (t *taker) noteDamaged(image *archive.Image, cause error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.readingSince = since
+	t.damaged = append(t.damaged, damagedImage{image, cause})
 }
 
 type damagedImage struct {
@@ -98,7 +90,7 @@ func (t *taker) replaceDamaged() {
 	var causes []error
 	t.mu.Lock()
 	for _, d := range t.damaged {
-		if s := &t.shards[d.Shard]; s.image != nil && s.image.Time == d.Time && s.image.Stamp == d.Stamp {
+		if s := &t.shards[d.Shard]; d.Is(s.image) {
 			s.breakOff()
 			causes = append(causes, d.cause)
 		}

@@ -5,10 +5,11 @@
 //	CLUSTER/SERIES/saved/CUT-NEEDS-HASH   an empty receipt for the last manifest, by which its loss shows
 //	CLUSTER/SERIES/offers/STAMP-HASH      an image that no manifest lists yet
 //	CLUSTER/SERIES/marks/NAME             an empty object, by which workers know that they share the destination
+//	CLUSTER/SERIES/bookmark               how far --follow has read the series back (readback.go)
 //
 // A series stands alone. A single backup makes one with one cut, and --follow adds to the one
-// named "follow". Every object is compressed with zstd, then encrypted with age if there is a key, is named after its
-// SHA-256, and never changes. A manifest is written after all that it lists, so whatever is interrupted spoils nothing.
+// named "follow". Every object is compressed with zstd, then encrypted with age if there is a key. All but the bookmark are named after their
+// SHA-256, and never change. A manifest is written after all that it lists, so whatever is interrupted spoils nothing.
 //
 // An object's stamp is the series' last cut when the object was begun. A cut needs no object
 // with a stamp before its NEEDS, so old ones can be dropped by their names alone.

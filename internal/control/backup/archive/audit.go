@@ -5,16 +5,11 @@ import (
 	"errors"
 )
 
-// Audit looks for all that the plan needs, and reads it too if reads is set. It tells bad of
-// each image that is broken, as a new one of that shard would mend it, and returns any other fault.
-func (p *Plan) Audit(ctx context.Context, reads bool, bad func(*Image, error)) (err error) {
-	check := func(name string) error {
-		_, err := p.Series.CheckPart(ctx, name)
-		return err
-	}
-	if reads {
-		err = p.Replay(ctx, func(int) {}, TakeNothing)
-	} else if check, err = p.Series.lister(ctx); err == nil {
+// Audit looks for all that the plan needs, at its full size. It tells bad of each
+// image that is broken, as a new one of that shard would mend it, and returns any other fault.
+func (p *Plan) Audit(ctx context.Context, bad func(*Image, error)) error {
+	check, err := p.Series.lister(ctx)
+	if err == nil {
 		err = checkEach(p.Log, check)
 	}
 	if err != nil {

@@ -144,6 +144,12 @@ func eachOf(ctx context.Context, count, atOnce int, do func(context.Context, int
 	return group.Wait()
 }
 
+// Needs returns the stamp before which the plan's cut needs no object.
+func (p *Plan) Needs() uint64 {
+	cut, _ := parseCut(p.Name)
+	return cut.Needs
+}
+
 // Parts returns the names of all the images' parts.
 func (p *Plan) Parts() (names []string) {
 	for _, image := range p.Images {
