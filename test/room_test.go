@@ -2,6 +2,9 @@ package test
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -141,4 +144,48 @@ func TestVoterThatIsMovingAwayIsNotReadyOnANewDisk(t *testing.T) {
 	c.restart(target, c.Node("n2"))
 	move.succeeds()
 	c.requireOriginal(leaving, w, original)
+}
+
+func TestNodeRunsOnWhenItsOwnShardFillsItsDisk(t *testing.T) { overfill(t, false) }
+
+func TestNodeRunsOnWhenCatchingUpFillsItsDisk(t *testing.T) { overfill(t, true) }
+
+// overfill writes 11 MB to a shard of which one replica has 8 MiB free.
+func overfill(t *testing.T, paused bool) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Shards: 1})
+	n1, small := c.Node("n1"), c.Node("n3")
+	c.onSmallDisk(small)
+	c.fillDisk(small, 8<<20)
+	starts := func() int {
+		log, err := os.ReadFile(small.Log)
+		require.NoError(t, err)
+		return bytes.Count(log, []byte("msg=starting"))
+	}
+	before, photo := starts(), make([]byte, 45_000)
+	require.Positive(t, before)
+	if paused {
+		c.freeze(small)
+	}
+	for i := range 60 {
+		w := write{Client: fmt.Sprint("camera-", i), Seq: c.now(n1), Key: fmt.Sprint("photos/", i)}
+		for range 3 {
+			rand.Read(photo)
+			w.Ops = append(w.Ops, event(base64.StdEncoding.EncodeToString(photo)))
+		}
+		require.Equal(t, "APPLIED", c.write(n1, w).Outcome)
+	}
+	require.NoError(t, small.Resume())
+	c.awaitStatus("its disk was full")
+	w, original := c.collect(n1, parcel)
+	var disk syscall.Statfs_t
+	require.Eventually(t, func() bool {
+		return syscall.Statfs(small.Dir, &disk) == nil && int(disk.Bavail)*int(disk.Bsize) < 3<<20
+	},
+		patience, 100*time.Millisecond, "it stopped with room to spare")
+
+	require.NoError(t, os.Remove(filepath.Join(small.Dir, "filler")))
+	c.awaitStatus("healthy")
+	c.requireOriginal(small, w, original)
+	require.Equal(t, before, starts())
 }

@@ -57,7 +57,7 @@ func (n *Node) runRounds() {
 		in.Mono, in.Wall = n.clocks.read()
 		in.Boot = sinceBoot()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
-		in.Lap = pacing.Lap()
+		in.Lap, in.Space = pacing.Lap(), n.room.Load()
 		in.ReadWait, in.DiskShort = n.disk.reads.wait(in.Mono), n.host.disk.Short(in.Mono, pacing)
 		if err := n.core.Round(&in); err != nil {
 			n.fail(err)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
 // spaceGauge measures the store's files and the free disk, in the background: a report must not wait for a disk that has stalled.
@@ -51,4 +54,29 @@ func measureSpace(dir string) (space cluster.Space) {
 	}
 	space.Free = usage.AvailBytes
 	return space
+}
+
+// roomInterval is how often the core is told what is free. In between, it counts what it logs.
+const roomInterval = 100 * time.Millisecond
+
+func (n *Node) followRoom() {
+	for {
+		n.room.Store(measureRoom(n.config.Dir))
+		if sleep.For(n.failed, roomInterval) != nil {
+			return
+		}
+	}
+}
+
+func measureRoom(dir string) *core.DiskSpace {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return nil
+	}
+	free := usage.AvailBytes
+	if os.Geteuid() == 0 {
+		free = usage.TotalBytes - usage.UsedBytes // That includes the blocks that are kept for root.
+	}
+	// Some network file systems call themselves endless.
+	return &core.DiskSpace{Size: usage.TotalBytes, Free: min(free, math.MaxInt64)}
 }

@@ -19,7 +19,15 @@
   The full node keeps all that it holds. For two minutes it gets only what no other node can take.
 
 **Cost.** A copy that would just have fitted now waits. A snapshot's size is not known ahead, so each try sends as much as there is room for: the evening out of a full node costs that every two minutes.
-A disk that its own shards' writes fill still makes its node fail.
 
-**Test.** `room_test.go` in `store`, `node` and `placement`, and `TestCopyLeavesTheLastOfADiskAndItsMoveWaits` in `test`, which needs root.
+**A disk that its own shards fill** made its node fail and start again, over and over. Now the node counts as congested, and so takes no entries and no calls, while the free space would not hold a small reserve and the next checkpoint (`core/room.go`).
+A goroutine measures the disk ten times a second, and the core subtracts what it has logged since, so a sync costs no more. Checkpoints come sooner as room runs out. On disks of 60 and 200 MB under `bench`, nodes stopped with 1 to 3 MB free, and were ready 3 s after room was made.
+
+- To hold the syncs, as a stalled disk does, was not tried. A checkpoint waits for a sync, and the long log gives way only when no checkpoint waits.
+- To decide once a round was not enough. A replica that catches up is sent many megabytes at once, and both such runs met the last byte. So a round's entries may take an eighth of the room.
+- The node does not report `DiskStuck`, which would [have it emptied](one-full-node-fills-the-others.md).
+
+**What is left.** A node still fails at the last byte. Another program can take the reserve, and so can the node's own notes: about 400 bytes a second with one of three nodes full, and about 20 kB with two, at 64 shards. An owner's own burst of large writes is bounded only by admission.
+
+**Test.** `room_test.go` in `store`, `node` and `placement`, in the simulator, and in `test`, which needs root.
 `test/known/move-waits-for-a-full-disk` shows what is left, and is expected to fail.

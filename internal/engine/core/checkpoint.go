@@ -49,7 +49,8 @@ func (c *Core) startStoreJob() {
 
 func (c *Core) checkpointDue() bool {
 	jobs, size := &c.storeJobs, c.config.CheckpointSize
-	if c.config.Store.Buffered() >= size || c.log.End()-jobs.restatedAt >= jobs.restatedSize+uint64(size) {
+	buffered, logged := c.config.Store.Buffered(), int64(c.log.End()-jobs.restatedAt-jobs.restatedSize)
+	if max(buffered, logged) >= size || c.standing.room.wantsCheckpoint(buffered, logged) {
 		return true
 	}
 	return c.now.Mono-jobs.at >= checkpointInterval && (c.entriesApplied() != jobs.entriesApplied || c.log.Renewing())
@@ -75,12 +76,15 @@ func (c *Core) checkpoint() {
 	summaries := make([][]state.Summary, len(c.lanes))
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
+	c.standing.room.flushing = c.config.Store.Buffered()
 	checkpoint.Beside = c.long.BeginCheckpoint()
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
-	c.afterSync(func() { c.host.Go(finish, func() { c.tellDropped(); c.truncateLog() }) })
+	c.afterSync(func() {
+		c.host.Go(finish, func() { c.standing.room.checkpointEnded(); c.tellDropped(); c.truncateLog() })
+	})
 }
 
 // nextReplayFrom returns where recovery is to start, once a checkpoint that begins now has ended.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -41,12 +42,14 @@ func (c *Core) Report() cluster.Report {
 	report.Copies = c.snapshots.copies()
 	report.Slow, report.Waits = c.Slow(), c.waits()
 	if report.Slow {
-		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk answered no reads, or fell too far behind to take writes")
+		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk was full, answered no reads, or fell too far behind to take writes")
 	}
 	if a := c.standing.accusation; a.err != nil {
 		report.Accuser = a.by
 	}
-	report.DiskStuck = c.syncs.stalled || c.standing.stuck.reason != nil
+	// A stuck node is replaced, and a full one's shards might fill the other disks.
+	reason := c.standing.stuck.reason
+	report.DiskStuck = c.syncs.stalled || reason != nil && !errors.Is(reason, errFull)
 	for _, l := range c.lanes {
 		report.Traffic.Duplicates += l.shards.Owners.Stats.Duplicates
 	}

@@ -28,6 +28,8 @@ type Input struct {
 	Lap time.Duration
 	// DiskShort means that the disk is scarcer than the processors.
 	DiskShort bool
+	// Space is the latest measurement, or nil if the disk can't tell.
+	Space *DiskSpace
 
 	// Calls must have passed Check, and have a key.
 	Calls   []*call.Call
@@ -74,6 +76,7 @@ func (c *Core) Round(in *Input) error {
 	if in.Map != nil {
 		c.takeMap(in.Map)
 	}
+	c.noteSpace(in.Space)
 	c.noteSynced(in.Synced)
 	for _, done := range in.Done {
 		done()

@@ -28,7 +28,7 @@ type stuck struct {
 	slowUntil time.Duration
 }
 
-func (s *stuck) update(now, readWait, patience time.Duration, congested bool) {
+func (s *stuck) update(now, readWait, patience time.Duration, congested, full bool) {
 	if !congested || s.clearAt == 0 {
 		s.clearAt = now
 	}
@@ -36,6 +36,8 @@ func (s *stuck) update(now, readWait, patience time.Duration, congested bool) {
 	switch {
 	case readWait > patience:
 		s.reason = errNoReads
+	case now-s.clearAt > patience && full:
+		s.reason = errFull
 	case now-s.clearAt > patience:
 		s.reason = errCongested
 	default:

@@ -118,6 +118,7 @@ func (p *process) round() {
 	}
 	w.beginRound(p)
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
+	in.Space = p.machine.space
 	in.Boot = in.Mono + p.machine.slept()
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
