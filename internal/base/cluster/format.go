@@ -57,6 +57,7 @@ var revisions = [...]string{
 	"the long log compresses its blocks",
 	"a copy goes in frames, and may be braided",
 	"a node's findings have its quickest round trip to each zone",
+	"a backup that follows has a bookmark",
 }
 
 // Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.
