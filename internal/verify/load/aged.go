@@ -187,7 +187,9 @@ func (f *filler) send(w ledger.Fill) {
 
 // issue makes a write again if it waited out the window, which is short in a bench and may pass while the store is busy.
 func (f *filler) issue(w ledger.Fill) {
+	began := time.Now()
 	done := func(receipt client.Receipt, err error) {
+		f.ledger.Took(time.Since(began))
 		if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Cause == api.Cause_NEVER_ARRIVED {
 			f.issue(w)
 			return

@@ -59,6 +59,7 @@ func (o *openWrite) end(receipt client.Receipt, err error) {
 
 func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt client.Receipt, err error) {
 	r := s.run
+	s.took(call)
 	wait := call.ended - a.due()
 	if err == nil {
 		r.ledger.Applied(w, receipt.ID, receipt.Results)
@@ -112,6 +113,7 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 			request.GetRecord().MaxStaleMillis = api.StaleMillis(r.MaxStale)
 			s.record(a, call, 0, request, recordResponse(record, err))
 		}
+		s.took(call)
 		wait := meter.Never
 		if err == nil || errors.Is(err, client.ErrNotFound) {
 			r.ledger.EndRead(read, record)
@@ -126,6 +128,12 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 	}
 	if err := m.client.MaxStale(r.MaxStale).GetAsync(context.Background(), key, done); err != nil {
 		done(nil, err)
+	}
+}
+
+func (s *seat) took(call span) {
+	if !s.bad {
+		s.run.ledger.Took(call.ended - call.began)
 	}
 }
 

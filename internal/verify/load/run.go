@@ -81,6 +81,7 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 		return nil, err
 	}
 	sequels, failed := r.timeSequels(ctx)
+	r.ledger.CheckPutOffs()
 	result.Wrong = r.findings.Wrong()
 	if err = result.finish(); err == nil && r.Aged.Parcels > 0 {
 		result.Aging = r.aging(result)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -170,10 +171,13 @@ func (l *Ledger) checkDeadline(r Read, record *api.Record) error {
 	open, latest := l.parcels.get(r.target.index).open, l.deadline(r.target)
 	got := time.UnixMicro(int64(record.GetExpiresAt())).Unix()
 	switch {
-	case got == 0 || got < r.deadline || got > latest && !open:
+	case got == 0 || got < r.deadline || latest == 0 && !open:
 		return fmt.Errorf("it expires at %d, but %d was acknowledged", got, r.deadline)
 	case r.began > got+int64(clockSlack.Seconds()):
 		return fmt.Errorf("it is still there %d s after its deadline", r.began-got)
+	case got > latest && !open:
+		life := int64(cmp.Or(l.config.KeepParcels, Life).Seconds())
+		l.delays.add(r.target, putOff{set: latest - life, shown: time.Now().Unix(), by: got - latest})
 	}
 	return nil
 }

@@ -101,6 +101,7 @@ func TestWrongAnswersOfAnAgedStoreAreCaught(t *testing.T) {
 	caught := func(what string, answer func()) {
 		before := findings.Wrong().Count
 		answer()
+		l.CheckPutOffs()
 		assert.Equal(t, before+1, findings.Wrong().Count, what)
 	}
 	leave := func(n int, life time.Duration) (Target, *stored) {

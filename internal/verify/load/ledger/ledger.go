@@ -68,6 +68,7 @@ type Ledger struct {
 	counters *counters
 	drivers  drivers
 	findings *Findings
+	delays   delays
 	// farewell sets Config.KeepParcels.
 	farewell client.Op
 }
@@ -80,6 +81,7 @@ func New(config Config, findings *Findings) *Ledger {
 		counters: newCounters(config),
 		drivers:  newDrivers(config),
 		findings: findings,
+		delays:   delays{stalled: map[int64]bool{}, putOffs: map[putOff][]Target{}},
 		farewell: client.ExpireAfter(config.KeepParcels),
 	}
 	l.parcels.endAtDelivery = config.KeepParcels > 0
