@@ -57,7 +57,7 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		e.invalid = a // That speaks of one copy. A node of another version may have taken an earlier one.
 	case e.invalid != nil && (a.Cause == "CANCELLED" || a.Cause == "NEVER_ARRIVED" && !e.invalid.OutOfScope || a.Outcome == "INVALID"):
 		// A dead id does not end a write that is out of scope. A copy of the file may have given it another, under a wider token.
-		e.answer = e.invalid
+		e.answer, e.cancelled = e.invalid, a.Cause == "CANCELLED"
 	case a.Cause == "NEVER_ARRIVED" && m.justExpired(e):
 		e.expired = true
 		return false

@@ -29,6 +29,8 @@ type entry struct {
 	// These are about its present id. answer is the last word, and invalid a refusal of the write, which a cancel must bear out.
 	answer, invalid *Answer
 	expired         bool
+	// cancelled says that this cancel has left a record.
+	cancelled bool
 
 	result *Answer
 }

@@ -121,7 +121,7 @@ func brokenAt(l *lane) (seq int64) {
 			break
 		}
 		failed, seq = failed || !isDecision(e.answer), 0
-		if e.Client == "" && (e.answer.Cause == "AFTER_FAILED" || e.answer.Cause == "CANCELLED") {
+		if e.Client == "" && (e.answer.Cause == "AFTER_FAILED" || e.answer.Cause == "CANCELLED" || e.cancelled) {
 			seq = e.Seq
 		}
 	}

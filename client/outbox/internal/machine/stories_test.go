@@ -339,6 +339,13 @@ var stories = []story{
 		d.rows[1].scan.outOfScope, d.rows[2].scan.outOfScope = true, true
 		d.open()
 	}, "APPLIED FORBIDDEN APPLIED"},
+	{"out-of-scope-twice", "The first and third writes are refused, and the first's cancel fails the second. The fourth is sent behind the third's cancel, and so none waits for the window.", func(w *world, d *device) {
+		withIDs(d, here, here, here, here)
+		d.rows[1].scan.outOfScope, d.rows[3].scan.outOfScope = true, true
+		w.holdWaitingWrites(func(item Item) bool { return item.Number == 2 })
+		d.open()
+		w.drain(5 * second)
+	}, "FORBIDDEN APPLIED FORBIDDEN APPLIED"},
 	{"out-of-scope-cancel", "A cancel that is refused as out of scope says nothing of its write.", func(w *world, d *device) {
 		withIDs(d, here)
 		w.write((&entry{Write: d.rows[1].Write}).item(0), d.rows[1].scan)

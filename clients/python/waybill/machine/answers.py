@@ -59,7 +59,7 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
     elif outcome == "INVALID" and kind == "send" and cause != "ID_REUSED":
         e.invalid = answer  # That speaks of one copy. A node of another version may have taken an earlier one.
     elif e.invalid and (cause == "CANCELLED" or cause == "NEVER_ARRIVED" and not e.invalid.out_of_scope or outcome == "INVALID"):
-        e.answer = e.invalid
+        e.answer, e.cancelled = e.invalid, cause == "CANCELLED"
     elif cause == "NEVER_ARRIVED" and _just_expired(m, e):
         e.expired = True
         return False

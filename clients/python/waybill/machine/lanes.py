@@ -34,7 +34,7 @@ class Record:
 class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
-    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired")
+    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired", "cancelled")
 
     def __init__(self, w: Write, record: Record) -> None:
         super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former)
@@ -51,6 +51,8 @@ class Entry(Save):
         self.answer: Answer | None = None
         self.invalid: Answer | None = None
         self.expired = False
+        # That cancel has left a record.
+        self.cancelled = False
 
     def is_listed(self) -> bool:
         """Whether the record has an id for it that it has not taken."""

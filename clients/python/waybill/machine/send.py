@@ -67,7 +67,7 @@ def _broken_at(lane: Lane) -> int:
         if not e.answer:
             return seq if failed and seq < e.seq else 0
         failed = failed or not e.answer.is_decision()
-        seq = e.seq if not e.client and e.answer.cause in ("AFTER_FAILED", "CANCELLED") else 0
+        seq = e.seq if not e.client and (e.answer.cause in ("AFTER_FAILED", "CANCELLED") or e.cancelled) else 0
     return 0
 
 

@@ -65,7 +65,7 @@ function take(m: Machine, f: Flight, e: Entry, a: Answer): boolean {
   } else if (a.outcome === "INVALID" && f.call.kind === "send" && a.cause !== "ID_REUSED") {
     e.invalid = a; // That speaks of one copy. A node of another version may have taken an earlier one.
   } else if (e.invalid && (a.cause === "CANCELLED" || (a.cause === "NEVER_ARRIVED" && !e.invalid.outOfScope) || a.outcome === "INVALID")) {
-    e.answer = e.invalid;
+    [e.answer, e.cancelled] = [e.invalid, a.cause === "CANCELLED"];
   } else if (a.cause === "NEVER_ARRIVED" && justExpired(m, e)) {
     e.expired = true;
     return false;

@@ -47,6 +47,8 @@ export class Entry implements Write {
   answer?: Answer;
   invalid?: Answer;
   expired = false;
+  /** That cancel has left a record. */
+  cancelled = false;
   result?: Answer;
 
   constructor(write: Write, readonly stream: Stream) {

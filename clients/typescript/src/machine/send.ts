@@ -98,12 +98,12 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
 /** If an id has failed, returns the seq before the first unanswered one, if that has the record of a refusal. A write behind it is refused at once. */
 function brokenAt(l: Lane): number {
   let [failed, seq] = [false, 0];
-  for (const { answer, state } of l.writes) {
+  for (const { answer, state, cancelled } of l.writes) {
     if (!answer) {
       return failed && seq < state.seq ? seq : 0;
     }
     failed ||= !isDecision(answer);
-    seq = !state.client && (answer.cause === "AFTER_FAILED" || answer.cause === "CANCELLED") ? state.seq : 0;
+    seq = !state.client && (answer.cause === "AFTER_FAILED" || answer.cause === "CANCELLED" || cancelled) ? state.seq : 0;
   }
   return 0;
 }

@@ -66,6 +66,7 @@ final class Answers {
         } else if (write.invalid != null
                 && (answer.because("CANCELLED") || answer.because("NEVER_ARRIVED") && !write.invalid.outOfScope || answer.is("INVALID"))) {
             write.answer = write.invalid;
+            write.cancelled = answer.because("CANCELLED");
         } else if (answer.because("NEVER_ARRIVED") && hasJustExpired(write)) {
             write.expired = true;
             return false;

@@ -25,6 +25,8 @@ final class Pending extends Queued {
     /** These are about its present id. The first is the last word, and the second a refusal of the write, which a cancel must bear out. */
     Answer answer, invalid;
     boolean expired;
+    /** That cancel has left a record. */
+    boolean cancelled;
 
     Pending(Queued write, Stream record) {
         super(write);

@@ -101,7 +101,7 @@ final class Sending {
                 return failed && seq < write.seq ? seq : 0;
             }
             failed |= !write.answer.isDecision();
-            seq = write.client.isEmpty() && (write.answer.because("AFTER_FAILED") || write.answer.because("CANCELLED")) ? write.seq : 0;
+            seq = write.client.isEmpty() && (write.answer.because("AFTER_FAILED") || write.answer.because("CANCELLED") || write.cancelled) ? write.seq : 0;
         }
         return 0;
     }

@@ -158,7 +158,7 @@ final class Settling {
         write.client = "";
         write.floor = floor;
         write.answer = write.invalid = null;
-        write.expired = false;
+        write.expired = write.cancelled = false;
         machine.save(write);
     }
 
