@@ -17,6 +17,7 @@ import (
 var scopeCases = []testCase{
 	{"narrow-token", time.Hour, narrowToken},
 	{"outbox-token-narrows", time.Hour, outboxTokenNarrows},
+	{"outbox-many-refused", time.Hour, outboxManyRefused},
 	{"outbox-narrow-and-renamed", time.Hour, outboxNarrowAndRenamed},
 }
 
@@ -87,6 +88,47 @@ func outboxTokenNarrows(t *testing.T, r *rig) {
 	require.Empty(t, got.Results)
 	requireForbidden(t, d.wait(refused))
 	r.requireStored(depot(), "wide")
+}
+
+// outboxManyRefused has the first and third of four writes refused. The first's cancel fails the second, and the owner does not hold the fourth.
+func outboxManyRefused(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	settings["token"] = r.issueNarrow(device)
+	r.network.setOnline(false)
+	d := r.start(settings)
+	numbers := []int{d.put(depot(), "a"), d.put(parcel, "1"), d.put(depot(), "b"), d.put(parcel, "2")}
+	var mu sync.Mutex
+	var second []byte
+	var once sync.Once
+	uncancelled := map[uint64]bool{}
+	r.network.decideFates(func(i item) (f fate) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case i.kind == "cancel":
+			delete(uncancelled, i.Seq)
+			once.Do(func() {
+				if second != nil {
+					r.postAside(t, "/v1/cancel", i.body(false))
+					r.postAside(t, "/v1/write", second)
+				}
+			})
+		case i.isWrite() && i.Key != parcel:
+			uncancelled[i.Seq] = true
+		case i.isWrite() && uncancelled[i.After]:
+			if f.refusal = api.Refusal(api.Cause_WAITING, "for the write before it"); second == nil {
+				second = i.body(true)
+			}
+		}
+		return f
+	})
+	r.network.setOnline(true)
+	requireForbidden(t, d.wait(numbers[0]))
+	requireApplied(t, d.wait(numbers[1]), collected(1)...)
+	requireForbidden(t, d.wait(numbers[2]))
+	requireApplied(t, d.wait(numbers[3]), collected(2)...)
+	r.requireStored(parcel, "1", "2")
+	r.requireStored(depot())
 }
 
 // outboxNarrowAndRenamed may not even read the claims of its old name. That holds up no other shard.
