@@ -12,6 +12,9 @@ const (
 	maxItems, maxRequest, batchBytes = 1000, 2 << 20, 128 << 10
 	// maxBatches bounds the calls under way for sound lanes, and as many again for those in trouble.
 	maxBatches = 4
+	// A batch with its share of writes leaves further lanes to the next call, if there can be one.
+	// Then one is encoded or decoded while another travels.
+	batchShare = maxItems / maxBatches
 )
 
 // batch is a call for items, as it is put together.
@@ -70,7 +73,7 @@ func (m *Machine) sendLanes(lanes []*lane, apart bool) {
 			} else {
 				m.addIDs(b, l, kind)
 			}
-			if alone {
+			if alone || kind == Send && len(b.items) >= batchShare && calls+1 < maxBatches {
 				break
 			}
 		}

@@ -9,6 +9,8 @@ from .state import MAX_ITEMS, MAX_REQUEST, State
 _BATCH_BYTES = 128 << 10
 # It bounds the calls under way for sound lanes, and as many again for those in trouble.
 _MAX_BATCHES = 4
+# A batch with so many writes leaves further lanes to the next call, if there can be one. Then one is encoded or decoded while another travels.
+_BATCH_SHARE = MAX_ITEMS // _MAX_BATCHES
 
 
 def send(m: State, lanes: list[Lane]) -> None:
@@ -36,7 +38,7 @@ def _send_lanes(m: State, lanes: list[Lane], apart: bool) -> None:
                 room, size = _add_writes(batch, lane, room, size)
             else:
                 _add_ids(m, batch, lane)
-            if alone:
+            if alone or kind == "send" and len(batch.entries) >= _BATCH_SHARE and calls + 1 < _MAX_BATCHES:
                 break
         if batch.entries:
             m.launch(batch)

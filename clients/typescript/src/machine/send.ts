@@ -13,6 +13,8 @@ export const maxRequest = 2 << 20;
 const batchBytes = 128 << 10;
 /** It bounds the calls under way for sound lanes, and as many again for those in trouble. */
 const maxBatches = 4;
+/** A batch with so many writes leaves further lanes to the next call, if there can be one. Then one is encoded or decoded while another travels. */
+const batchShare = maxItems / maxBatches;
 
 class Batch implements Load {
   readonly items: Item[] = [];
@@ -61,7 +63,7 @@ function sendLanes(m: Machine, lanes: Lane[], apart: boolean): void {
       } else {
         addIDs(m, b, l, kind);
       }
-      if (alone) {
+      if (alone || (kind === "send" && b.items.length >= batchShare && calls + 1 < maxBatches)) {
         break;
       }
     }

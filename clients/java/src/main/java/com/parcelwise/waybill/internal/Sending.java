@@ -13,6 +13,8 @@ final class Sending {
     private static final int BATCH_BYTES = 128 << 10;
     /** This bounds the calls under way for sound lanes, and as many again for those in trouble. */
     private static final int MAX_BATCHES = 4;
+    /** A batch with so many writes leaves further lanes to the next call, if there can be one. Then one is encoded or decoded while another travels. */
+    private static final int BATCH_SHARE = MAX_ITEMS / MAX_BATCHES;
 
     private final Machine machine;
 
@@ -58,7 +60,7 @@ final class Sending {
                 } else {
                     addIds(batch, lane);
                 }
-                if (alone) {
+                if (alone || kind == Kind.SEND && batch.writes.size() >= BATCH_SHARE && calls + 1 < MAX_BATCHES) {
                     break;
                 }
             }
