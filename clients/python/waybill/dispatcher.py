@@ -145,14 +145,17 @@ class Dispatcher(ABC, Generic[P]):
     def _run(self) -> None:
         try:
             while not self._stopping:
-                self._waiting += self._take_offered()
-                self._now = max(self._now, micros())
+                self._gather()
                 wake_at = self._step()
                 if self._waiting and (patience_ends := self._waiting[0].since + PUT_WAIT) > self._now:
                     wake_at = min(wake_at or patience_ends, patience_ends)
                 self._take_news(wake_at)
         finally:
             self._end()
+
+    def _gather(self) -> None:
+        self._waiting += self._take_offered()
+        self._now = max(self._now, micros())
 
     def _take_news(self, wake_at: int) -> None:
         news = []

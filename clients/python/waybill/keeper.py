@@ -102,6 +102,8 @@ class Keeper(Dispatcher[FilePut]):
     def _take_puts(self, machine: Machine) -> list[FilePut]:
         puts: list[FilePut] = []
         last, count = self._queue.last_and_count() if self._waiting else (0, 0)
+        if self._waiting:  # That read let other threads run, above all those that the last commit woke.
+            self._gather()
         while self._waiting and not (puts and (puts[0].alone or self._waiting[0].alone)):
             put = self._waiting[0]
             if count + len(puts) >= self._max_writes:

@@ -147,7 +147,7 @@ class Outbox:
         return held or threading.current_thread() is self._keeper.thread
 
     def _row(self, number: int) -> Entry:
-        for row in self._queue.get([number]).values():
+        if row := self._queue.one(number):
             return row
         raise KeyError(f"the outbox has no write {number}")
 

@@ -37,6 +37,9 @@ _BATCH_ROOM = 4 << 20
 _ROWS_AT_ONCE = 500
 # A longer row has pages of its own. SQLite would write the new ones before it freed the old.
 _LARGE_ROW = 4000
+_ONE_ROW = (
+    "SELECT number, settled, entry, writes.checksum FROM writes, head, pragma_user_version WHERE number = ? AND head = ? AND user_version = ?"
+)
 
 Statement = tuple[str, list[tuple[int | str, ...]]]
 Entry = dict[str, Any]
@@ -71,6 +74,13 @@ def _parts(numbers: list[int]) -> Iterator[str]:
 
 def _checksum(*parts: object) -> int:
     return zlib.crc32(" ".join(map(str, parts)).encode())
+
+
+def _entry_of(number: int, settled: int, text: str, checksum: int) -> Entry:
+    if checksum != _checksum(number, settled, text):
+        raise Damaged(f"write {number} in the outbox is damaged")
+    entry: Entry = json.loads(text.rstrip())
+    return entry
 
 
 # SQLite forbids a forked process to use a connection of its parent's, even to close it. So none is open in a fork.
@@ -137,6 +147,14 @@ class Queue:
         """Leaves out those that the file lacks."""
         return dict(row for part in _parts(numbers) for row in self._select(f"number IN ({part})", _ROWS_AT_ONCE))
 
+    def one(self, number: int) -> Entry | None:
+        """As get. While all is well, a single query checks the head and reads the row, as each query locks the file anew."""
+        with _no_fork, self._naming_errors():
+            self._connect()
+            self._confirm()
+            rows = self._db.execute(_ONE_ROW, (number, str(self._head), _VERSION)).fetchall()
+        return _entry_of(*rows[0]) if rows else self.get([number]).get(number)
+
     def settled(self, limit: int) -> list[tuple[int, Entry]]:
         return self._select("settled = 1", limit)
 
@@ -193,10 +211,7 @@ class Queue:
     def _select(self, condition: str, limit: int) -> list[tuple[int, Entry]]:
         with _no_fork, self._checked():
             rows = self._db.execute(f"SELECT number, settled, entry, checksum FROM writes WHERE {condition} ORDER BY number LIMIT ?", (limit,)).fetchall()
-        for number, settled, text, checksum in rows:
-            if checksum != _checksum(number, settled, text):
-                raise Damaged(f"write {number} in the outbox is damaged")
-        return [(number, json.loads(text)) for number, _, text, _ in rows]
+        return [(row[0], _entry_of(*row)) for row in rows]
 
     def _used(self) -> int:
         [(used,)] = self._db.execute("SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size")
