@@ -1,6 +1,5 @@
 // A client's asynchronous writes: an outbox with no file. As it can have no copy to agree with, its claims need no node.
 
-import { micros } from "./clock.js";
 import { Dispatcher, sizeOf, type Put } from "./dispatcher.js";
 import { QueueFull } from "./errors.js";
 import { hasID, noState, type State } from "./machine/messages.js";
@@ -44,7 +43,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
     }
     this.#taken += placesOf(size);
     this.poke();
-    return new Promise((resolve) => this.waiting.push({ write, size, since: micros(), state: noState, resolve }));
+    return new Promise((resolve) => this.waiting.push({ write, size, since: Infinity, state: noState, resolve }));
   }
 
   room(): Promise<void> {

@@ -21,6 +21,7 @@ const networkPatience = 30 * second;
 export interface Put {
   write: Content;
   size: number;
+  /** It is Infinity until the next step, as the clock is slow to read. */
   since: number;
 }
 
@@ -72,7 +73,9 @@ export abstract class Dispatcher<P extends Put> {
     clearImmediate(this.#soon);
     clearTimeout(this.#later);
     this.#soon = undefined;
-    const wakeAt = Math.min(this.step(micros()) || Infinity, (this.waiting[0]?.since ?? Infinity) + putWait);
+    const now = micros();
+    this.waiting.forEach((put) => (put.since = Math.min(put.since, now)));
+    const wakeAt = Math.min(this.step(now) || Infinity, (this.waiting[0]?.since ?? Infinity) + putWait);
     if (wakeAt < Infinity || this.hasWrites()) {
       this.#later = setTimeout(() => this.run(), Math.max(Math.min(wakeAt - micros(), tick), 0) / 1000);
     }

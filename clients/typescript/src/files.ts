@@ -80,8 +80,8 @@ export class Room {
     this.#journal = `${path}-journal`;
   }
 
-  /** If it throws, it has taken nothing. */
-  keep(size: number, atMost: boolean): void {
+  /** Returns how much it then has. If it throws, it has taken nothing. */
+  keep(size: number, atMost: boolean): number {
     const kept = this.size();
     if (atMost && kept > size + 2 * roomStep) {
       this.cutTo(size);
@@ -90,6 +90,7 @@ export class Room {
       if (kept < size) {
         fs.appendFileSync(this.#path, filler(size - kept));
       }
+      return this.size();
     } catch (error) {
       this.cutTo(kept);
       throw new OutboxFull(`the disk lacks the room to send another write: ${error}`);

@@ -134,8 +134,7 @@ export class Filing extends Dispatcher<FilePut> {
 
   #call(machine: Machine, call: Call): void {
     try {
-      const entries = "items" in call ? this.queue.get(call.items.map((item) => item.number)) : [];
-      void this.call(machine, call, entries.map((entry) => entry!.write));
+      void this.call(machine, call, "items" in call ? this.queue.writes(call.items.map((item) => item.number)) : []);
     } catch (error) {
       this.#fail(error);
       this.machine = undefined; // The next step reads the file again, after the pause.

@@ -4,7 +4,6 @@ import { EventEmitter, once } from "node:events";
 
 import { integer, text } from "./checks.js";
 import { partsOf, type Client } from "./client.js";
-import { micros } from "./clock.js";
 import { sizeOf } from "./dispatcher.js";
 import type { Entry } from "./entry.js";
 import { Filing, type FilePut } from "./filing.js";
@@ -111,7 +110,7 @@ export class Outbox {
     if (this.#closed) {
       throw new Error("the outbox is closed");
     }
-    this.#filing.put({ write, size: sizeOf(write), since: micros(), note: text(note), ...ends });
+    this.#filing.put({ write, size: sizeOf(write), since: Infinity, note: text(note), ...ends });
   }
 
   /** It throws for a write that will not be settled. */
@@ -119,7 +118,7 @@ export class Outbox {
     if (this.#filing.isSending(number)) {
       return undefined;
     }
-    const [entry] = this.#queue.get([number]);
+    const entry = this.#queue.get(number);
     if (!entry) {
       throw new RangeError(`the outbox has no write ${number}`);
     }

@@ -6,7 +6,7 @@ import Database from "better-sqlite3";
 import { checksum, entryOf, rowOf, rowSize, type Entry, type Row } from "./entry.js";
 import { Damaged, InDoubt, Locked, OutboxFull } from "./errors.js";
 import * as files from "./files.js";
-import type { Save } from "./machine/messages.js";
+import { hasID, type Save } from "./machine/messages.js";
 import type { Content } from "./ops.js";
 import { resultOf } from "./outcomes.js";
 
@@ -32,6 +32,7 @@ const batchRoom = 256 << 10;
 const rowsAtOnce = 100;
 const update = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
 const columns = "SELECT number, settled, entry, checksum FROM writes";
+const oneRow = `${columns} WHERE number = ?`;
 // A longer row has pages of its own. SQLite would write the new ones before it freed the old.
 const largeRow = 4000;
 
@@ -54,11 +55,12 @@ export interface Batch {
   commit(saves: readonly Save[]): Entry[];
 }
 
-/** A write that is yet to have its row, of so many bytes. */
+/** What never changes of a write, with the bytes of its row. */
 type Admitted = Pick<Entry, "write" | "note"> & { size: number };
 
 const textOf = ({ last, count, change, owner }: Head) => `${last} ${count} ${change} ${owner}`;
 const newChange = () => randomBytes(8).toString("hex");
+const missing = (number: number) => new Damaged(`write ${number} is missing from the outbox`);
 const fromSQLite = (error: unknown, code = /./) => error instanceof Database.SqliteError && code.test(error.code);
 
 /** For a put that finds an earlier change in doubt, and is in none itself. */
@@ -71,6 +73,8 @@ export class Queue {
   readonly #lock: Database.Database;
   readonly #most: number;
   readonly #statements = new Map<string, Database.Statement>();
+  /** The writes that have ids. The others are read from the file when they are needed. */
+  readonly #atHand = new Map<number, Admitted>();
   #db!: Database.Database;
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */
@@ -102,7 +106,7 @@ export class Queue {
 
   batch(): Batch {
     const admitted = new Map<number, Admitted>();
-    let [used, kept] = [0, 0];
+    let [used, kept, keeps] = [0, 0, 0];
     const admit = (write: Content, note: string): number => {
       if (admitted.size === 0) {
         [used, kept] = [this.#usedBytes(), this.#room.size()];
@@ -112,7 +116,10 @@ export class Queue {
         throw new OutboxFull(`the outbox holds ${this.#most} writes`);
       }
       // Rows that grow split their pages, so they may come to take twice as many.
-      this.#room.keep(commitRoom + used + 2 * size + writeRoom * count, count === 1);
+      const needed = commitRoom + used + 2 * size + writeRoom * count;
+      if (needed > keeps) {
+        keeps = this.#room.keep(needed, count === 1);
+      }
       used += size;
       admitted.set(number, { write, note, size });
       return number;
@@ -135,11 +142,14 @@ export class Queue {
     return { admit, commit };
   }
 
-  /** Returns an entry for each number, or undefined if there is none. */
-  get(numbers: readonly number[]): (Entry | undefined)[] {
-    const rows = this.#reading(() => this.#rows(`${columns} WHERE number IN (SELECT value FROM json_each(?))`, JSON.stringify(numbers)));
-    const found = new Map(rows.map((row) => [row[0], entryOf(row as Row)]));
-    return numbers.map((number) => found.get(number));
+  get(number: number): Entry | undefined {
+    const [row] = this.#reading(() => this.#rows(oneRow, number));
+    return row && entryOf(row as Row);
+  }
+
+  /** It throws Damaged if one is missing. */
+  writes(numbers: readonly number[]): Content[] {
+    return this.#reading(() => numbers.map((number) => this.#fetch(number).write));
   }
 
   settled(limit: number): Entry[] {
@@ -182,31 +192,44 @@ export class Queue {
   }
 
   #save(saves: readonly Save[], admitted: ReadonlyMap<number, Admitted>): Entry[] {
-    let entries: Entry[] = [];
+    let entries: (Entry & Admitted)[] = [];
     this.#change({ last: this.#head.last + admitted.size, count: this.#head.count + admitted.size }, () => {
       entries = saves.map(({ number, key, state, result }) => {
         const { write, note, size } = admitted.get(number) ?? this.#takeOut(number);
-        const entry = { number, write, note, state, outcome: result && resultOf(key, state, result) };
+        const entry = { number, write, note, size, state, outcome: result && resultOf(key, state, result) };
         const [, ...row] = rowOf(entry, result, size);
         const sql = admitted.has(number) ? "INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)" : update;
-        this.#prepared(sql).run(...row, number);
+        if (this.#prepared(sql).run(...row, number).changes === 0) {
+          throw missing(number);
+        }
         return entry;
       });
     });
+    entries.filter(({ state, outcome }) => hasID(state) && !outcome).forEach((entry) => this.#atHand.set(entry.number, entry));
     return entries;
   }
 
-  /** Reads a row that is about to be written again. */
+  /** This is for a row that is about to be written again. */
   #takeOut(number: number): Admitted {
-    const [row] = this.#rows(`${columns} WHERE number = ?`, number) as Row[];
-    if (!row) {
-      throw new Damaged(`write ${number} is missing from the outbox`);
-    }
-    const [{ write, note }, size] = [entryOf(row), Buffer.byteLength(row[2])];
-    if (size > largeRow) {
+    const found = this.#fetch(number);
+    this.#atHand.delete(number);
+    if (found.size > largeRow) {
       this.#prepared(update).run(0, "", 0, number);
     }
-    return { write, note, size };
+    return found;
+  }
+
+  #fetch(number: number): Admitted {
+    const atHand = this.#atHand.get(number);
+    if (atHand) {
+      return atHand;
+    }
+    const [row] = this.#rows(oneRow, number) as Row[];
+    if (!row) {
+      throw missing(number);
+    }
+    const { write, note } = entryOf(row);
+    return { write, note, size: Buffer.byteLength(row[2]) };
   }
 
   /** Only the holder of SQLite's write lock may touch its journal. */
@@ -237,11 +260,14 @@ export class Queue {
     }
   }
 
+  /** Outside a transaction, each query would lock the file anew. */
   #reading<T>(work: () => T): T {
     return this.#using(() => {
       this.#confirm();
-      this.#checkHead();
-      return work();
+      return this.#transact(() => {
+        this.#checkHead();
+        return work();
+      }, "BEGIN");
     });
   }
 
@@ -330,10 +356,10 @@ export class Queue {
     });
   }
 
-  #transact(work: () => void): void {
-    this.#db.exec("BEGIN IMMEDIATE");
+  #transact<T>(work: () => T, begin = "BEGIN IMMEDIATE"): T {
+    this.#db.exec(begin);
     try {
-      work();
+      return work();
     } finally {
       if (this.#db.inTransaction) {
         this.#db.exec("ROLLBACK");
