@@ -18,7 +18,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [refused-writes-hold-up-an-outbox](refused-writes-hold-up-an-outbox.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
@@ -360,6 +359,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
 - [refused-write-waits-for-its-followers](refused-write-waits-for-its-followers.md)
+- [refused-writes-hold-up-an-outbox](refused-writes-hold-up-an-outbox.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsals-route-stays](rehearsals-route-stays.md)
 - [rehearsed-copy](rehearsed-copy.md)

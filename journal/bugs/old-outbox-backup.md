@@ -10,7 +10,12 @@
 
 **Fix.** Each id is in the file from the put on, or in a claim, which never expires. So every copy of the file comes to the same id.
 
-**What is left.** A write that an older library sent has no claim, and a forced recovery can lose one. Once the write's outcome is gone too, no fix is possible.
-A device that was offline since the backup, and one that sent the write and was put back, have the same files and get the same answers. The first must send.
+**What is left.** A write that an older library sent has no claim, and a forced recovery can lose one. If it leaves no event, and its outcome is forgotten, no fix is possible:
+a device that was offline since the backup, while another made an equal write, has the same file and the same cluster as one that sent the write and was put back. The first must send.
+
+Two other cases could be mended, and are not:
+
+- **The outcome is still kept, but the search falls short of it.** The search halves its reach until the cluster no longer says `EXPIRED`, so it may cover only half of `--keep-outcomes`. A node would have to tell how far back it can see.
+- **The write left an event that is not trimmed.** That bears its identity. The outbox would have to read the history of each key that such a write appends to.
 
 **Test.** The conformance cases `outbox-old-backup-forgotten` and `outbox-two-copies`. `test/known/old-outbox-backup` has a write of 1.1.0, and is expected to fail.

@@ -1,6 +1,6 @@
 # refused-writes-hold-up-an-outbox
 
-**State.** Open.
+**State.** Fixed. No release has it.
 
 **Found by** [an independent test](../runs/access.md) of narrow tokens.
 
@@ -8,8 +8,13 @@
 A longer backlog can meet that again and again. No answer was wrong.
 
 **Cause.** The first is refused, and cancelled. The second is strict, so it gets `AFTER_FAILED`, and needs a new id. A lane gives none until all its ids have answers.
-But behind an id that has failed, `nextCall` in the machine's `send.go` only looks up. The third was refused at the door and left no record, so it stays `STILL_OPEN`. So does any id behind it that the owner does not hold.
+Behind an id that has failed, a write is sent only if the id before it has the record of a refusal, so that the owner is sure to refuse it too.
+The third was cancelled, and so had one. But the machine kept the token's refusal as its answer, and forgot the cancel. So it only looked the fourth up, which stayed `STILL_OPEN`.
+That showed only if the owner still held the second at the first's cancel, and no longer held the fourth at the third's.
 
-**A fix** would settle the ids behind an `AFTER_FAILED`: cancel those that were refused, and send the others strictly after the id before them. It was not tried. It changes all four machines and their transcripts, and must hold for two copies of a file.
+**Fix.** All four machines note that a refused write's cancel has left a record. From there the rule for a person's cancel holds. A refused write that ends without such a record still has nothing sent behind it.
 
-**Test.** `test/known/refused-writes-hold-up-an-outbox` shows it in Python, and is expected to fail.
+**Cost.** None. Refused writes are still cancelled one at a time, so each costs its shard up to two round trips.
+
+**Test.** The story `out-of-scope-twice`, and the conformance case `outbox-many-refused`. `TestRefusedWritesMakeNoOtherWaitForTheWindow` has random backlogs, restarts and copies of the file.
+The model's owner had never held a waiting write, which is why the random test missed this. In the new test it does so by chance.

@@ -1,6 +1,6 @@
 # revoked-token-expires-queued-write
 
-**State.** Open. A fix was tried, and doubled writes. No library can mend it alone.
+**State.** Open. A fix was tried, and doubled writes. For a write that leaves no event, no library can mend it alone.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
@@ -12,7 +12,7 @@ A busy Go outbox had up to 16 writes in flight (it may now have 1,000), and 6 to
 **Tried.** The Go outbox dropped an id that it had just made, if the token was refused after at most one copy had left. That passed the test below, and doubled writes in two ways:
 
 - The copy applied, its answer was lost, and then the token was revoked. The total was 8,000 for 4,000. The device sees the same as in the test: a copy leaves, gets no answer, and the token is refused.
-  Once outcomes are forgotten, nothing tells the two apart. So whatever a library does, it loses the write in one case or doubles it in the other.
+  Once outcomes are forgotten, only an event of the write can tell the two apart. Without one, whatever a library does, it loses the write in one case or doubles it in the other.
 - With a new token a second later, 24 writes were doubled in four revocations. By reading, the client sends a write that was given up again before the next to its shard.
 
 The second could be mended, and an id dropped only if each copy had a refusal of its own. That would help on Go's stream alone, as over HTTP a gateway may have sent the copy to another node first.
@@ -20,6 +20,8 @@ It would not pass the test, and would end the rule that only `NEVER_ARRIVED` all
 
 **What was weighed.** The cluster could let a revoked token look up its own ids. But a revocation promises that every request is refused. A stolen token could then read the results of its name's writes,
 the replacement's too, and load the owners. Nor would it help after a key is retired. Or the cluster could keep a revoked name's outcomes until it writes again, which has no bound.
+
+A write that appends could be settled by reading its history, if none of that has been trimmed, deleted or expired since. That is possible, and not built.
 
 **Meanwhile,** give a device that is still in use its next token within `--keep-outcomes`.
 

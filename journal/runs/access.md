@@ -14,7 +14,7 @@ Nothing got past a token's scope but by the limit on ids below.
 We judge it acceptable. It shows only answers to that name's own writes, changes no record, and fails for another name or the role `read`.
 
 **Outboxes.** Python's was killed with a wide token and opened with a narrow one: as it was, from a copy, after a restore, and after a forced recovery. No write was doubled or out of order, and none that had applied was called invalid.
-The restore lost those acknowledged after its backup, as it did with a wide token. But [refused writes can hold up the others](../bugs/refused-writes-hold-up-an-outbox.md):
+The restore lost those acknowledged after its backup, as it did with a wide token. But [refused writes could hold up the others](../bugs/refused-writes-hold-up-an-outbox.md):
 backlogs with 43% out of scope did not end in 100 s, so the checks after a restore and a recovery had 6%.
 
 ## Certificates

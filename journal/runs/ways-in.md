@@ -28,6 +28,22 @@ A second figure is from a second run, which was made of the trials that had miss
 | 2,000 queued, from 150 ms away, in s | 5.2; 3.7 | | | 4.2 | 4.0 | 3.6 |
 | `van`, median in ms | 39 | | | 46 | 49 | 46 |
 
+## After the quiet machine's misses
+
+[A quiet machine](quiet-machine.md#each-way-in) missed three goals. We timed each part of the drivers, on four cores of a machine with a load of 70 to 130.
+Each figure is from one run of `bench/ways`, 30 ms away, beside one of the build before. **None has been repeated on a quiet machine.**
+
+| Trial | Cause, and change | Before | After |
+|---|---|--:|--:|
+| TypeScript's `puts` | A row was read, hashed and parsed again for its batch and for its result. Now writes with ids stay in memory, as in Python. A read locked the file three times, and now does once. A put read the uptime and the room's size from the system, and now a step does. These were not timed apart. | 2,650 a second, 364 µs | 3,740, 272 µs |
+| Python's `puts` | The first thread that a commit woke began the next, and most others missed it. Now they join while the head is read: 10,000 puts take 168 commits for 223. A result takes one query for two: 47 µs for 96. | 2,020, 381 µs | 2,330, 339 µs |
+| Java's `flood` | The 1,000 ids in flight left as one or two batches, so the client, the link and the node took turns. All four machines now leave further shards to the next call once a batch has 250 writes. | 8,760 | 11,080 |
+
+Python's outbox is now bound by its interpreter: 3.4 s of processor time in 4.3 s, with no function of ours above 3%. A quarter is in the 64 threads that put.
+
+We looked for a third round trip behind TypeScript's p99 of 92 ms, and found none. It made 4 connections in all, and its longest collection took 6 ms.
+In a run with a p99 of 72 ms, that of the wait for a call was 35, and a call's median was 35. One stall of 0.1 s is enough to set the p99 of so short a trial. Nothing was changed for it.
+
 ## What is left
 
 - **A p99 of two round trips** in Java, Python and TypeScript. A shard has one call in flight, and at 250 a second on 64 shards one write in eight meets another. Go's stream has no such wait.
