@@ -98,9 +98,9 @@ func outboxManyRefused(t *testing.T, r *rig) {
 	d := r.start(settings)
 	numbers := []int{d.put(depot(), "a"), d.put(parcel, "1"), d.put(depot(), "b"), d.put(parcel, "2")}
 	var mu sync.Mutex
-	var second []byte
+	var firstCancel, second []byte
 	var once sync.Once
-	uncancelled := map[uint64]bool{}
+	uncancelled := map[uint64][]byte{}
 	r.network.decideFates(func(i item) (f fate) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -109,15 +109,15 @@ func outboxManyRefused(t *testing.T, r *rig) {
 			delete(uncancelled, i.Seq)
 			once.Do(func() {
 				if second != nil {
-					r.postAside(t, "/v1/cancel", i.body(false))
+					r.postAside(t, "/v1/cancel", firstCancel)
 					r.postAside(t, "/v1/write", second)
 				}
 			})
 		case i.isWrite() && i.Key != parcel:
-			uncancelled[i.Seq] = true
-		case i.isWrite() && uncancelled[i.After]:
+			uncancelled[i.Seq] = i.body(false)
+		case i.isWrite() && uncancelled[i.After] != nil:
 			if f.refusal = api.Refusal(api.Cause_WAITING, "for the write before it"); second == nil {
-				second = i.body(true)
+				firstCancel, second = uncancelled[i.After], i.body(true)
 			}
 		}
 		return f
