@@ -10,7 +10,7 @@
 
 **Fix.** Each id is in the file from the put on, or in a claim, which never expires. So every copy of the file comes to the same id.
 
-**What is left.** A write that an older library sent has no claim, and a forced recovery can lose one. If it leaves no event, and its outcome is forgotten, no fix is possible:
+**What is left.** A write that an older library sent has no claim, and a forced recovery can lose one. If it leaves no event, and its outcome has left both the store and the log, no fix is possible:
 a device that was offline since the backup, while another made an equal write, has the same file and the same cluster as one that sent the write and was put back. The first must send.
 
 Two other cases could be mended, and are not:

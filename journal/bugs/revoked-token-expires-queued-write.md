@@ -12,7 +12,7 @@ A busy Go outbox had up to 16 writes in flight (it may now have 1,000), and 6 to
 **Tried.** The Go outbox dropped an id that it had just made, if the token was refused after at most one copy had left. That passed the test below, and doubled writes in two ways:
 
 - The copy applied, its answer was lost, and then the token was revoked. The total was 8,000 for 4,000. The device sees the same as in the test: a copy leaves, gets no answer, and the token is refused.
-  Once outcomes are forgotten, only an event of the write can tell the two apart. Without one, whatever a library does, it loses the write in one case or doubles it in the other.
+  Once the outcome has left the store and the log, only an event of the write can tell the two apart. Without one, whatever a library does, it loses the write in one case or doubles it in the other.
 - With a new token a second later, 24 writes were doubled in four revocations. By reading, the client sends a write that was given up again before the next to its shard.
 
 The second could be mended, and an id dropped only if each copy had a refusal of its own. That would help on Go's stream alone, as over HTTP a gateway may have sent the copy to another node first.

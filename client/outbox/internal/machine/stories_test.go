@@ -82,6 +82,14 @@ var stories = []story{
 		w.drain(5 * second)
 		w.expect(Claim, 2)
 	}, strings.TrimSpace(strings.Repeat("APPLIED ", 40))},
+	{"full-window", "A large write raises the limit. A batch then has all of one shard's writes, and leaves the next shard to another call.", func(w *world, d *device) {
+		large := w.newScan(here)
+		large.size = 200_000
+		d.put(large)
+		w.drain(second)
+		d.scan(append(strings.Fields(strings.Repeat(here+" ", batchShare+1)), there)...)
+		w.expect(Send, 3)
+	}, strings.TrimSpace(strings.Repeat("APPLIED ", batchShare+3))},
 	{"restored-file", "A backup's claim fails, so it reads the record and gets the original results.", func(w *world, d *device) {
 		d.scanOffline(here, there)
 		backup := d.copy()

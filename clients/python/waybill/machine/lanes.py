@@ -34,7 +34,9 @@ class Record:
 class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
-    __slots__ = ("record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired", "cancelled")
+    __slots__ = (
+        "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired", "cancelled",
+    )
 
     def __init__(self, w: Write, record: Record) -> None:
         super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former)
