@@ -24,6 +24,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
+- [paced-median-is-late](paced-median-is-late.md)
+- [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 

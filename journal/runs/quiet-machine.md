@@ -50,7 +50,7 @@ PostgreSQL had one trial, on 30 million parcels at 10,000 a second. A write wait
 | p99 after that | 50 ms | 100 |
 | It returns: the longest wait | **3.55 s** | 0.5 |
 
-That wait fell over 15 s after the return, and is not explained.
+That wait fell over 15 s after the return, [in a scanner's backlog](region-returns.md).
 
 ## Each way in
 
