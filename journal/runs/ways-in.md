@@ -30,14 +30,17 @@ A second figure is from a second run, which was made of the trials that had miss
 
 ## After the quiet machine's misses
 
-[A quiet machine](quiet-machine.md#each-way-in) missed three goals. We timed each part of the drivers, on four cores of a machine with a load of 70 to 130.
-Each figure is from one run of `bench/ways`, 30 ms away, beside one of the build before. **None has been repeated on a quiet machine.**
+[A quiet machine](quiet-machine.md#each-way-in) missed three goals. We timed each part of the drivers, on four cores of a crowded machine.
+Each figure is the median of three runs of `bench/ways` (six for Java), 30 ms away, in turn with the libraries as they were, at a load of 20 to 35. **None has been repeated on a quiet machine.**
 
 | Trial | Cause, and change | Before | After |
 |---|---|--:|--:|
-| TypeScript's `puts` | A row was read, hashed and parsed again for its batch and for its result. Now writes with ids stay in memory, as in Python. A read locked the file three times, and now does once. A put read the uptime and the room's size from the system, and now a step does. These were not timed apart. | 2,650 a second, 364 µs | 3,740, 272 µs |
-| Python's `puts` | The first thread that a commit woke began the next, and most others missed it. Now they join while the head is read: 10,000 puts take 168 commits for 223. A result takes one query for two: 47 µs for 96. | 2,020, 381 µs | 2,330, 339 µs |
-| Java's `flood` | The 1,000 ids in flight left as one or two batches, so the client, the link and the node took turns. All four machines now leave further shards to the next call once a batch has 250 writes. | 8,760 | 11,080 |
+| TypeScript's `puts` | A row was read, hashed and parsed again for its batch and for its result. Now writes with ids stay in memory, as in Python. A read locked the file three times, and now does once. A put read the uptime and the room's size from the system, and now a step does. These were not timed apart. | 3,340 a second, 314 µs | 3,780, 281 µs |
+| Python's `puts` | The first thread that a commit woke began the next, and most others missed it. Now they join while the head is read: 10,000 puts take 168 commits for 223. A result takes one query for two: 47 µs for 96. | 2,140, 391 µs | 2,600, 346 µs |
+| Java's `flood` | The 1,000 ids in flight left as one or two batches, so the client, the link and the node took turns. All four machines now leave further shards to the next call once a batch has 250 writes. | 10,270 | 11,620 |
+
+The smaller batches have a price. With that one client the nodes took 50 µs a write for 40. Python's `flood` gained nothing (6,600), and took 144 µs for 122.
+Java's `puts` stayed near 2,500, but for one run of 1,560. What they cost a busy cluster was not measured. Single runs at a load of 100 had shown far larger gains, which were noise.
 
 Python's outbox is now bound by its interpreter: 3.4 s of processor time in 4.3 s, with no function of ours above 3%. A quarter is in the 64 threads that put.
 
