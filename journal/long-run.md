@@ -75,6 +75,6 @@ Its own gain was not measured.
   So it may be the host's cache of the virtual disk that fills. The first merges of the bottom level fall at about the same time. A minute of `fio` on such a machine would tell the two apart.
 - **A late checkpoint swells the heap.** The live heap then passes 1 GB, of which tapes are 60%, and collections come several times as often.
 - **The shorter delay cost no CPU**, and is worth a fair trial. That run had warmer memory.
-- **The last run fell into overload, and failed its checks** 1,056 times. We saw only the first: a read showed a deadline in the second after the acknowledged one. The check allows nothing for an odometer that is late, which may be all there is to it.
+- **The last run fell into overload, and failed its checks** 1,056 times. We saw only the first: a read showed a deadline in the second after the acknowledged one. The check allowed nothing for an odometer that is late, and [a test of such overloads](runs/storage-speed.md) found nothing else.
 - **The disk does stay small.** One node took 120,000 a second for ten minutes with `--small-disk`, with no wrong answer. Its store stayed between 0.9 and 1.5 GB.
 - **A node that falls behind in a fill** [for minutes](runs/quiet-machine.md) did not come again. Paused for 7 s, with 32 MiB of log, one took its 2,000 copies within 15 s.
