@@ -25,9 +25,12 @@ A goroutine measures the disk ten times a second, and the core subtracts what it
 
 - To hold the syncs, as a stalled disk does, was not tried. A checkpoint waits for a sync, and the long log gives way only when no checkpoint waits.
 - To decide once a round was not enough. A replica that catches up is sent many megabytes at once, and both such runs met the last byte. So a round's entries may take an eighth of the room.
+- To count the next checkpoint once was not enough, as [an independent test](../runs/full-disks-and-bookmarks.md) found with one writer and 16 shards. A checkpoint logs all unapplied entries again, and a full node hurried another whenever it had applied a few: 1.9 MB, then 1.8, then the last byte.
+  Now an unapplied entry counts twice, for the log and for the store, and a full node hurries no checkpoint until most is applied.
 - The node does not report `DiskStuck`, which would [have it emptied](one-full-node-fills-the-others.md).
 
-**What is left.** A node still fails at the last byte. Another program can take the reserve, and so can the node's own notes: about 400 bytes a second with one of three nodes full, and about 20 kB with two, at 64 shards. An owner's own burst of large writes is bounded only by admission.
+**What is left.** A node still fails at the last byte. Another program can take the reserve, and so can the node's own notes: about 400 bytes a second with one of three nodes full, and about 20 kB with two, at 64 shards. With 2,000 shards and all three full it is 55 kB a second, so the largest reserve lasts 20 minutes.
+With so many shards, a write to the store has also met the last byte of the smallest reserve within seconds. That was not traced. And [an owner's burst](burst-passes-the-reserve.md) is bounded only by admission.
 
 **Test.** `room_test.go` in `store`, `node` and `placement`, in the simulator, and in `test`, which needs root.
 `test/known/move-waits-for-a-full-disk` shows what is left, and is expected to fail.

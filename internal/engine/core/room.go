@@ -16,7 +16,8 @@ const (
 	reserveShare           = 1000
 	minReserve, maxReserve = 2 << 20, 64 << 20
 	// A checkpoint is due once it would take this share of the room, so that entries still fit while it runs.
-	checkpointShare = 4
+	// None is hurried for less than minCheckpoint, as each also writes a little for every shard.
+	checkpointShare, minCheckpoint = 4, minReserve / 8
 	// A round's entries from other owners may take this share, as a replica that catches up is sent many at once. With ample room, nobody counts them.
 	roundShare, ampleRoom = 8, 2 << 30
 )
@@ -32,7 +33,10 @@ type room struct {
 	spare int64
 	// flushing is the size of the checkpoint that is under way, and flushed that of those that have ended since the measurement.
 	flushing, flushed int64
-	full              bool
+	// unapplied is the size of the entries that were not yet applied when the log ended at countedAt.
+	unapplied int64
+	countedAt uint64
+	full      bool
 	// intake is shard.Env.Intake.
 	intake *atomic.Int64
 }
@@ -46,23 +50,48 @@ func (c *Core) noteSpace(measured *DiskSpace) {
 
 func (c *Core) updateRoom(buffered int64) {
 	r, measured := &c.standing.room, c.standing.room.measured
+	wasFull := r.full
 	if r.full, r.intake = false, nil; measured == nil {
 		return
 	}
 	reserve, end := min(max(measured.Size/reserveShare, minReserve), maxReserve), c.log.End()
 	r.spare = int64(measured.Free) - int64(reserve+end-r.synced) - r.flushed
-	// The next checkpoint stores what is applied, and logs the rest again.
-	left := r.spare - r.flushing - max(buffered, int64(end-c.storeJobs.restatedAt))
+	left := r.left(buffered, end)
+	if left < ampleRoom && c.round.beat || left < roundShare && !wasFull {
+		r.unapplied, r.countedAt = c.unapplied(), end
+		left = r.left(buffered, end)
+	}
 	if r.full = left < roundShare; left < ampleRoom {
 		r.intake = new(atomic.Int64)
 		r.intake.Store(left / roundShare)
 	}
 }
 
-// wantsCheckpoint is given what has been applied and logged since the last one.
+// left returns what will be spare once all is stored. An entry that is not applied counts
+// twice: the next checkpoint logs it again, and a later one stores it.
+func (r *room) left(buffered int64, end uint64) int64 {
+	return r.spare - r.flushing - buffered - 2*(r.unapplied+int64(end-r.countedAt))
+}
+
+func (c *Core) unapplied() (size int64) {
+	for _, s := range c.slots {
+		if s.replica != nil {
+			for _, e := range s.replica.Log().Unapplied() {
+				size += int64(len(e.Data))
+			}
+		}
+	}
+	return size
+}
+
+// wantsCheckpoint is given what has been applied and logged since the last one. A full
+// node waits until most is applied, or each checkpoint would log the rest again, into the reserve.
 func (r *room) wantsCheckpoint(buffered, logged int64) bool {
-	share := max(r.spare/checkpointShare, 0)
-	return r.measured != nil && (buffered > share || share > 0 && logged > share)
+	share := max(r.spare/checkpointShare, minCheckpoint)
+	if r.full {
+		return buffered > max(share, checkpointShare*r.unapplied)
+	}
+	return r.measured != nil && max(buffered, logged) > share
 }
 
 // checkpointEnded goes on counting its size, until the disk is measured again.

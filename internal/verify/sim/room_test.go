@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,5 +28,44 @@ func TestNodeWithAFullDiskTakesNoEntriesUntilThereIsRoom(t *testing.T) {
 		s.NoError(full.process.core.Ready())
 		other.stop(killed)
 		s.appliesWithin(full, 3*time.Second)
+	})
+}
+
+// forLargeWrites is a cluster whose checkpoints come early only for lack of room.
+func forLargeWrites() shape {
+	shape := calmShape(3)
+	shape.segmentSize, shape.checkpointSize, shape.retainedLog = 1<<20, 64<<20, 64<<20
+	return shape
+}
+
+const largeWrite = 60_000
+
+func (s script) submitLarge(m *machine, key string) {
+	c := s.newClient()
+	c.offset = int64(m.process.clusterTime()) - s.now.Microseconds()
+	wr := c.draft(key)
+	wr.request.Ops = wr.request.Ops[:2]
+	wr.request.Ops[0].GetAppend().Event += strings.Repeat(" ", largeWrite)
+	wr.request.Ops[1].GetAdd().Max = nil
+	s.submit(m, wr.copy(), wr, nil)
+}
+
+func TestFullNodeDoesNotLogItsUnappliedEntriesAgain(t *testing.T) {
+	shape := forLargeWrites()
+	shape.latency = 60 * time.Millisecond
+	tellOn(t, shape, func(s script) {
+		owner, full, _ := s.cast()
+		logged := func() uint64 { return full.process.core.Stats().LogBytes }
+		s.apply(owner)
+		s.runFor(time.Second)
+		before := logged()
+		for range 8 {
+			s.submitLarge(owner, s.keys[0])
+		}
+		s.until("the follower has the entries", func() bool { return logged() > before+8*largeWrite })
+		full.space, before = &core.DiskSpace{Size: 1 << 30, Free: 2 << 20}, logged()
+		s.runFor(time.Second)
+		s.Less(logged()-before, uint64(largeWrite))
+		full.space = nil
 	})
 }
