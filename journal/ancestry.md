@@ -77,7 +77,7 @@ We had meant the code for trust to shrink. It has grown, from 1,291 lines withou
 ## What is left
 
 - [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) is heeded, and only the simplest case is kept from mixing. Marks are between disks, and those have none. The cure is in the log: a random id for each term, which every append names.
-- [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it.
+- [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it. It is enough that the node is [outside one of them](bugs/old-disk-forks-from-a-fellow.md).
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300
     go test ./internal/verify/sim -run 'PlantedBugs/^fork-' -planted -v -timeout 0

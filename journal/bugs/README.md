@@ -5,6 +5,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
@@ -12,6 +13,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [left-out-disk-vouches](left-out-disk-vouches.md)
+- [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md)
 - [old-outbox-backup](old-outbox-backup.md)
@@ -21,6 +23,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -423,7 +426,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
-- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)

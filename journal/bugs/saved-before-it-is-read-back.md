@@ -1,6 +1,6 @@
 # saved-before-it-is-read-back
 
-**State.** Fixed, as far as a reader can know: damage shows only when the object is read.
+**State.** Open in part, by choice. Restarts no longer hide damage, but cuts are called saved while the reading has yet to reach it. 1.1.0 waited for the whole reading.
 
 **Found by** [an independent test of backups](../runs/backups.md).
 
@@ -20,4 +20,4 @@ So either the sound one raises the alarm for half a day, as in 1.1.0, or the dam
 
 **Cost.** A restart during a reading adds the rest of that reading. If the destination refuses the bookmark, the tool says so and reads on.
 
-**Test.** `readback_test.go` in `internal/control/backup`.
+**Test.** `readback_test.go` in `internal/control/backup`. `test/known/saved-before-it-is-read-back` shows what is left, and is expected to fail.
