@@ -214,3 +214,29 @@ func TestLateHandshakesTakeTurnsAndHoldUpNoNodeThatDials(t *testing.T) {
 		}
 	}
 }
+
+// A paused node's kernel takes the connection. If the node then drops that during a cut, the dialer never hears of it.
+func TestALostHandshakeGivesWayToTheNodesOwnLink(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	var w network
+	var tries atomic.Int64
+	a, b := w.start(t, 1), w.start(t, 2, func(n *node) {
+		n.server.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			tries.Add(1)
+			<-r.Context().Done()
+		})
+	})
+	defer a.stop()
+	eventually(t, func() bool {
+		a.Send(2, []byte("hello"))
+		return tries.Load() >= 2
+	})
+	connect(t, b, a)
+	heardAt := time.Now()
+	eventually(t, func() bool {
+		a.Send(2, []byte("hello"))
+		return a.Stats().PacketsSent > 0
+	})
+	require.Less(t, time.Since(heardAt), timeout.Handshake-timeout.Dial)
+}

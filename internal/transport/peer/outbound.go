@@ -36,6 +36,8 @@ type outbound struct {
 		suspect bool
 		// offered is the latest link that the node has dialed, until we send on it.
 		offered *link
+		// giveUp ends the latest dial, if that is still under way. It may be nil.
+		giveUp func()
 	}
 
 	// These belong to the goroutine.
@@ -72,6 +74,10 @@ func (o *outbound) offer(k *link) {
 	defer o.mu.Unlock()
 	if o.mu.offered == nil || k.ticket > o.mu.offered.ticket {
 		o.mu.offered = k
+	}
+	// The node may have dropped our own handshake unheard. To end that at once could cost two nodes that dial together both links.
+	if o.mu.giveUp != nil {
+		time.AfterFunc(timeout.Dial, o.mu.giveUp)
 	}
 }
 
@@ -126,6 +132,11 @@ func (o *outbound) run() {
 // open returns the link that the node has dialed, or else dials one.
 func (o *outbound) open() (*link, error) {
 	l, patience := o.links, timeout.Dial
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	o.mu.Lock()
+	o.mu.giveUp = func() { cancel(errSlowHandshake) }
+	o.mu.Unlock()
 	k := o.takeOffer()
 	// Handshakes that were late take turns, so that they end however many there are.
 	for k == nil && o.slow && patience == timeout.Dial {
@@ -144,7 +155,7 @@ func (o *outbound) open() (*link, error) {
 	}
 
 	trust, id := l.trust(o.node), rand.Uint64()
-	conn, err := l.dial(l.ctx, o.node, packetsPath, id, patience, timeout.Stuck)
+	conn, err := l.dial(ctx, o.node, packetsPath, id, patience, timeout.Stuck)
 	if err != nil {
 		return nil, err
 	}
