@@ -205,3 +205,23 @@ func TestNotesOfBothFormatsAreRead(t *testing.T) {
 	require.NoError(t, again.Replay(New(1, 1, new(cluster.Map), saved).Save().Append(nil)))
 	require.Equal(t, saved, again)
 }
+
+// A node that wakes from a long pause answers packets from before it, so what it passes on seems as old as those.
+func TestARowThatComesLateByAThirdNodeDisplacesNoneThatCounts(t *testing.T) {
+	f := newFleet(t, 3)
+	f.way = func(from, to int) time.Duration {
+		switch {
+		case from == 0 && to == 1:
+			return 2 * round
+		case from == 2 && to == 1:
+			return -1
+		}
+		return 0
+	}
+	f.run(5*time.Second, nil)
+	healthy, woken := f.nodes[1], f.nodes[2]
+	require.True(t, healthy.Now().Sure())
+
+	healthy.Hear(3, Note{Table: woken.appendTable(nil, 2)}, Lease(f.layout.Window)+time.Second)
+	f.run(time.Second, f.tells(0, 4*round))
+}

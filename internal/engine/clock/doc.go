@@ -10,6 +10,7 @@
 // with its heartbeats. A row's age has two parts: how long it was held in tables, and the round trips of the packets that carried it.
 // It counts while the first is within the patience and the sum is within the lease. The patience is the time-out of package
 // liveness, which grows with the load, times the scale: 1 for up to nine nodes, and otherwise 4, as rows then take several hops.
+// A row that does not count displaces none that does.
 //
 // A node tells time only while the rows of half of the nodes count, leaving out those that are listed as gone.
 // If a row tells of a newer map with more nodes, it must be half of those.

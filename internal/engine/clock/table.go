@@ -177,6 +177,8 @@ func (c *Clock) take(r row) {
 	switch {
 	case old == nil || old == c.own:
 		return
+	case c.counts(old) && !c.counts(&r):
+		return // It came by way of a node that has been paused.
 	case r.boot == old.boot && r.mono > old.mono:
 		r.tally = old.tally + r.uptime - old.uptime
 	case r.boot != old.boot && (c.age(&r) < c.age(old) || !c.counts(old)):
