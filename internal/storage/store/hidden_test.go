@@ -47,6 +47,17 @@ func TestALongHistoryGivesItsRoomBackSoon(t *testing.T) {
 					time.Sleep(2 * surveyPeriod)
 				}
 				require.InDelta(t, c.left*eventSize, fileSize(s.current().all()...), eventSize)
+
+				synctest.Wait()
+				names, err := config.FS.List(testDir)
+				require.NoError(t, err)
+				var onDisk int64
+				for _, name := range names {
+					info, err := config.FS.Stat(config.FS.PathJoin(testDir, name))
+					require.NoError(t, err)
+					onDisk += info.Size()
+				}
+				require.InDelta(t, c.left*eventSize, onDisk, 40<<10)
 			})
 		})
 	}
