@@ -116,7 +116,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 ## Diaries of runs
 
 Every figure and failure, with its commit and command: [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [batches under faults](runs/batches-under-faults.md), [the fleet](runs/fleet.md) and [audits](runs/audits.md), with those of [version 1.0](runs/audit-1.0.md) and [1.1](runs/audit-1.1.md). An independent test tried [time and the upgrade](runs/time.md). Another tried [the rules of trust](runs/trust.md).
-They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [backups](runs/backups.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). The latest figures are from [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
+They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [backups](runs/backups.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [backlogs with refused writes](runs/refused-backlogs.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). The latest figures are from [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
 
 ## Bugs
 

@@ -42,7 +42,7 @@ As one copy now decides for all, it must not give up lightly: while the lineage 
 ## What stays
 
 Each of these has two histories that look the same to the file and to all that the cluster still holds. One needs the write sent, and the other must not have it.
-An event bears its write's id, so the first three hold only where no event is left. Their pages say what could still be mended.
+An event bears its write's id, so the first three hold only where no event is left. The log bears it too, also for a follow-up, so they hold only once that is trimmed. Their pages say what could still be mended.
 
 | Bug | It must be sent | It must not |
 |---|---|---|

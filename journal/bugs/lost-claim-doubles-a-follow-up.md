@@ -20,6 +20,8 @@ A must not send in the first, and must in the second. So any rule either doubles
 
 **Where that does not hold.** A follow-up that appends an event, or is refused, leaves its write's id in the target: in a note while outcomes are kept, and in the event.
 There a fix is possible, and is not built. The target would have to say whether it has a note of any id of this stream above a floor. Its notes are by whole ids, so that needs a new format and a new look-up.
+Every follow-up also leaves that id in the target's changes, for `keep-log`. In the test below, `waybill changes` shows the stream's name before the backup is opened.
+So the two histories look the same only once the log has let go of it, which by default is after 48 hours.
 
 **What was weighed.** A search could count any follow-up that has lost its write as a sign. That would end every offline device's backlog for that shard as expired.
 It could be kept to writes that have follow-ups, and whose claims' shard was recovered too. But a recovery mostly takes many shards at once, so many scans that never left would be given up for each double.
