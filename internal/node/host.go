@@ -85,10 +85,13 @@ func (h *host) runSyncs() {
 		}
 		h.synced.Store(synced)
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
+		h.disk.Wrote(n.mono(), synced)
 		h.disk.Synced(n.mono(), time.Since(began), n.pacer.Pacing())
 		n.timings.syncs.Observe(time.Since(began).Seconds())
 	}
 }
+
+func (n *Node) diskIsShort() bool { return n.host.disk.Short(n.mono(), n.pacer.Pacing()) }
 
 func (h *host) Go(work func() error, done func()) {
 	h.working.Go(func() { h.do(work, done) })

@@ -28,7 +28,7 @@ func (n *Node) longLogConfig() (longlog.Config, error) {
 		FS:       n.disk,
 		Dir:      n.directory.LongLog(),
 		Usage:    func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(n.config.Dir) },
-		Compress: func() bool { return n.host.disk.Short(n.mono(), n.pacer.Pacing()) },
+		Compress: n.diskIsShort,
 		OnDamage: func(path string, err error) {
 			warnings.Do(func() {
 				n.config.Logger.Warn("part of the long log can't be read, and must come from other replicas", "file", path, "error", err)

@@ -59,7 +59,9 @@ type recordWriter struct {
 }
 
 func (s *Store) newRecordWriter() *recordWriter {
-	return &recordWriter{packer: packer{store: s}, censusTaker: newCensusTaker()}
+	w := &recordWriter{packer: packer{store: s}, censusTaker: newCensusTaker()}
+	w.options.Compress = s.compressesAll()
+	return w
 }
 
 func (w *recordWriter) add(r *record) {

@@ -96,7 +96,7 @@ func (r *rewrite) mayHaveOlder(record point) bool {
 func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {
 	w := r.store.newRecordWriter()
 	// A smaller one will soon be merged again.
-	w.options.Compress = totalWeight(inputs) >= r.sizes.fullCell()
+	w.options.Compress = w.options.Compress || totalWeight(inputs) >= r.sizes.fullCell()
 	err := r.store.eachRecord(inputs, r.start.slot, r.end.slot, func(record *record) error {
 		if r.keeps(record.slot, record.seq) {
 			w.add(record)

@@ -33,10 +33,13 @@ type rowWriter struct {
 	open stretch
 }
 
+func (s *Store) compressesAll() bool { return s.compress != nil && s.compress() }
+
 func (s *Store) newRowWriter(level int) *rowWriter {
 	w := &rowWriter{store: s, level: level, heads: packer{store: s}, events: packer{store: s}, censusTaker: newCensusTaker()}
 	// What lies higher will soon be merged again.
-	w.heads.options.Compress, w.events.options.Compress = level == bottomLevel, level == bottomLevel
+	compress := level == bottomLevel || s.compressesAll()
+	w.heads.options.Compress, w.events.options.Compress = compress, compress
 	// A record is in two or three segments, and fine filters for all would take too much memory. These cost one read more in twenty.
 	w.heads.options.Coarse = level != topLevel
 	return w

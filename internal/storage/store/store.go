@@ -35,6 +35,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Usage, if set, tells how full the disk is.
 	Usage func() (vfs.DiskUsage, error)
+	// Compress, if set, says whether even tables that will soon be merged are worth the processor time for that.
+	Compress func() bool
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
@@ -60,6 +62,7 @@ type Store struct {
 	simulation *Simulation
 	pace       func(context.Context, time.Duration) error
 	usage      func() (vfs.DiskUsage, error)
+	compress   func() bool
 
 	// writing is held by whoever commits or chooses a chore. It is taken before mu.
 	writing  sync.Mutex
@@ -123,16 +126,17 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 func newStore(config Config) *Store {
 	stageMemory := cmp.Or(config.StageMemory, defaultStageMemory)
 	s := &Store{
-		fs:      cmp.Or(config.FS, vfs.Default),
-		dir:     config.Dir,
-		sizes:   cmp.Or(config.sizes, sizesFor(stageMemory)),
-		log:     cmp.Or(config.Logger, slog.Default()),
-		failure: &failure{notify: config.OnFailure},
-		pace:    config.Pace,
-		usage:   config.Usage,
-		view:    &view{},
-		frozen:  newTape(),
-		wake:    make(chan struct{}, 1),
+		fs:       cmp.Or(config.FS, vfs.Default),
+		dir:      config.Dir,
+		sizes:    cmp.Or(config.sizes, sizesFor(stageMemory)),
+		log:      cmp.Or(config.Logger, slog.Default()),
+		failure:  &failure{notify: config.OnFailure},
+		pace:     config.Pace,
+		usage:    config.Usage,
+		compress: config.Compress,
+		view:     &view{},
+		frozen:   newTape(),
+		wake:     make(chan struct{}, 1),
 	}
 	if s.simulation = config.Simulation; s.simulation != nil && config.sizes == nil {
 		s.sizes = s.simulation.sizes()

@@ -13,6 +13,9 @@ const (
 	shortFor = time.Minute
 	// A batching delay below slightDelay means that the processors have room.
 	slightDelay = maxDelay / 8
+	// A node whose log takes so many bytes a second writes over 100 MB in all. Virtual disks allow
+	// that in bursts, and their syncs show nothing until it is too late: journal/disk-bytes.md.
+	heavyRate = 32 << 20
 )
 
 // Disk tells whether it is worth spending processor time to write less.
@@ -20,6 +23,23 @@ type Disk struct {
 	// excusedAt is when the slow syncs so far will be no more than their part.
 	excusedAt  time.Duration
 	shortUntil atomic.Int64
+
+	// The log ended at noted, at the time notedAt.
+	noted      uint64
+	notedAt    time.Duration
+	heavyUntil atomic.Int64
+}
+
+// Wrote takes where the log ends. Only one goroutine may call it.
+func (d *Disk) Wrote(now time.Duration, end uint64) {
+	span := now - d.notedAt
+	if span < time.Second {
+		return
+	}
+	if d.notedAt != 0 && float64(end-d.noted) > heavyRate*span.Seconds() {
+		d.heavyUntil.Store(int64(now + shortFor))
+	}
+	d.noted, d.notedAt = end, now
 }
 
 // Synced takes how long a sync of the log has just taken. Only one goroutine may call it.
@@ -34,7 +54,7 @@ func (d *Disk) Synced(now, took time.Duration, pacing Pacing) {
 	}
 }
 
-// Short may be called from any goroutine. It is false while processors are short too.
+// Short may be called from any goroutine. Slow syncs alone don't count while processors are short too.
 func (d *Disk) Short(now time.Duration, pacing Pacing) bool {
-	return int64(now) < d.shortUntil.Load() && pacing.Delay < slightDelay
+	return int64(now) < d.heavyUntil.Load() || int64(now) < d.shortUntil.Load() && pacing.Delay < slightDelay
 }

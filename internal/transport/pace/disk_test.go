@@ -27,3 +27,19 @@ func TestADiskIsShortOnlyIfSlowSyncsAreCommon(t *testing.T) {
 	require.False(t, d.Short(now, Pacing{Delay: maxDelay}), "the processors are shorter")
 	require.False(t, sync(1, shortFor, 30*time.Millisecond))
 }
+
+func TestADiskThatTakesMuchIsShortBeforeItsSyncsAreSlow(t *testing.T) {
+	var d Disk
+	now, end := time.Second, uint64(1<<40)
+	write := func(span time.Duration, rate uint64) bool {
+		for range span / time.Millisecond {
+			now, end = now+time.Millisecond, end+rate/1000
+			d.Wrote(now, end)
+		}
+		return d.Short(now, Pacing{Delay: maxDelay})
+	}
+	require.False(t, write(5*time.Second, heavyRate/2), "the log was long at the start")
+	require.True(t, write(2*time.Second, 2*heavyRate))
+	require.True(t, write(shortFor/2, heavyRate/2), "compression may be why it takes less")
+	require.False(t, write(shortFor, heavyRate/2))
+}
