@@ -35,6 +35,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
+| [The disk is the wall](disk-bytes.md) | A write's bytes made long runs worse than in 1.1.0, and what compression wins back |
 | [The long run's tail](long-run.md) | Mostly the disk: the long log's bursts, the deleting of merged tables, and what is left |
 | [Idle cores on an old store](idle-cores.md) | Goroutines that wait for the disk hold Go's processors, and what else limits the aged load |
 | [Where a cold write's cost goes](cold-costs.md) | The aged load at 20 times the memory: the collector, indexes, and the slow disk's own share |

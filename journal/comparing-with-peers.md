@@ -132,6 +132,22 @@ rate to vary the most from run to run.
 Not tried: NATS's batch publishing, which acknowledges a batch and not each id,
 and its counter streams, which can hold nothing but counters.
 
+## Valkey
+
+One script takes a batch. For each write it looks for the id, adds to the key's total, appends the event, and keeps the result for 15 minutes.
+These are trials of 15 s with Valkey 9.1. Only the one in bold kept up, and its best rate is not yet found.
+
+| Primaries × connections to each, batch | Offered, applied | CPU µs a write |
+|---|---|--:|
+| 4 × 2, 500 | 300, 237 | 29 |
+| 6 × 2, 500 | 300, 269 | 37 |
+| **12 × 1, 500** | 300, 299, with a p99 of 217 | 36 |
+| 6 × 4, 200 | 380, 271 | 35 |
+| 6 × 2, 1,000 | 380, 303 | 34 |
+| 8 × 1, 2,000 | 380, 312 | 33 |
+
+With the script, `WAIT` and `WAITAOF` in one pipeline, a connection hung in two runs of three, with a part of a command unread at the server. So the waits now go after the script's answer.
+
 ## Choices in the harness
 
 - **Peers get the benefit of every doubt.** They have no reads, no bad links and

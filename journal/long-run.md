@@ -72,7 +72,7 @@ Its own gain was not measured.
 | 300,000 for 110 s, with `--small-disk` | 38 | none | 33.2 | 79% |
 
 - **Syncs of 50 to 260 ms still come**, on all nodes, 35 to 50 s into each of those runs. That is after about 30 GB have been written, in all six runs that had them, whatever the build or the rate.
-  So it may be the host's cache of the virtual disk that fills. The first merges of the bottom level fall at about the same time. A minute of `fio` on such a machine would tell the two apart.
+  So it may be the host's cache of the virtual disk that fills. The first merges of the bottom level fall at about the same time. [It was the disk](disk-bytes.md).
 - **A late checkpoint swells the heap.** The live heap then passes 1 GB, of which tapes are 60%, and collections come several times as often.
 - **The shorter delay cost no CPU**, and is worth a fair trial. That run had warmer memory.
 - **The last run fell into overload, and failed its checks** 1,056 times. We saw only the first: a read showed a deadline in the second after the acknowledged one. The check allowed nothing for an odometer that is late, and [a test of such overloads](runs/storage-speed.md) found nothing else.

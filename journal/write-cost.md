@@ -56,7 +56,7 @@ It ran at 0.7 to 1.0 GB/s, and MinLZ no faster. A lagging follower needs single 
 
 At first, slow syncs alone switched it on. On 12 saturated cores it then ran all the time, and with the long log's it took 2.1 µs a write, or 9%, while the disk had room. We take it that syncs were slow for want of a processor.
 At 300,000 a second, that build was worse than the one before all of this work, in one run each: 33 µs against 30, and a p99 of 88 ms against 59.
-So both now also need the processors to have room (`pace/disk.go`). We have not measured the gain on a disk that is short of bandwidth.
+So both now also need the processors to have room (`pace/disk.go`). That was half wrong in its turn: [the disk was the limit after all](disk-bytes.md).
 
 The simulator does not compress, as one of its checks looks for an entry's bytes on the disks. We ran 300 seeds once with tiny blocks and without that check, and a drill of kills and pauses with compression forced on. Both passed.
 

@@ -39,8 +39,8 @@ func All() []*System {
 			Settings: Settings{"conns": "4", "window": "8", "batch": "128", "gogc": "400", "--backend-batch-limit": "1000"}},
 		{Name: "postgres", Rate: 220_000, Run: peer(startPostgres), Install: installPostgres,
 			Settings: Settings{"conns": "24", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--commit_delay": "1000"}},
-		{Name: "valkey", Rate: 300_000, Run: peer(startValkey), Install: findValkey,
-			Settings: Settings{"primaries": "6", "conns": "2", "batch": "500"}},
+		{Name: "valkey", Rate: 240_000, Run: peer(startValkey), Install: findValkey,
+			Settings: Settings{"primaries": "12", "conns": "1", "batch": "500"}},
 	}
 }
 

@@ -37,6 +37,7 @@ func TestEverythingAtOnce(t *testing.T) {
 	b := &busyStore{disk: newMemDisk(), model: state.NewMemory()}
 	config := testConfig(b.disk)
 	config.FilterMemory = 256
+	config.Compress = func() bool { return rand.IntN(2) == 0 }
 	b.store, _ = mustOpen(t, config)
 	defer b.store.Close()
 	for shard := range b.writers {

@@ -222,3 +222,23 @@ func TestSnapshotOfAQuietShardReadsNoMoreAsOthersGrow(t *testing.T) {
 		require.Len(t, events, int(last))
 	}
 }
+
+func TestACheckpointIsCompressedOnlyIfTheDiskIsShort(t *testing.T) {
+	saved := func(short bool) (size int64) {
+		s := openMetered(t)
+		s.compress = func() bool { return short }
+		for i := range 1000 {
+			s.write(0, fmt.Sprint("parcel/", i), entry.Event{Field: []byte("scans"), Position: 1, Text: []byte(strings.Repeat("delivered ", 50))})
+		}
+		s.save()
+		names, err := s.fs.List(s.dir)
+		require.NoError(t, err)
+		for _, name := range names {
+			info, err := s.fs.Stat(s.fs.PathJoin(s.dir, name))
+			require.NoError(t, err)
+			size += info.Size()
+		}
+		return size
+	}
+	require.Less(t, saved(true), saved(false)/2)
+}
