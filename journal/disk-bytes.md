@@ -1,7 +1,7 @@
 # The disk is the wall
 
 After the work on processors, a minute at 300,000 writes a second was far worse than in 1.1.0, with a quarter of the cores idle. **The cause is the bytes that go to the disk.**
-Compression ends the collapse, but does not bring back 1.1.0's p99.
+Compression brings back 1.1.0's p99 at that rate, for a tenth more CPU than 1.1.0 takes.
 
 All runs are of `waybill bench --server-cpus 0-11 --load-cpus 12-31`, on quiet virtual machines of 32 cores whose memory had been written once. The three nodes shared one disk. None gave a wrong answer.
 
@@ -46,7 +46,23 @@ Single runs at 300,000 for 60 s, on another such machine:
 Until then, slow syncs switched compression on, and only if processors had room. But syncs are quick until the host's cache is full, and a node that has fallen behind has no room.
 So a node now compresses all three while its log takes over 32 MiB a second (`pace/disk.go`). On a disk with bandwidth to spare, that costs 1 to 2 µs a write for nothing.
 
+Three more pairs ran in turn, on a third machine:
+
+| | Written, GiB | p99, ms | µs a write |
+|---|---|---|---|
+| 1.1.0 | 28, 28, 28 | 77, 33, 44 | 29.1, 28.2, 28.5 |
+| e91fd601, with that rule | 34, 35, 34 | 47, 45, 41 | 31.8, 31.3, 31.1 |
+
+The machines differ: the trial of the same compression above had 153 ms.
+
 ## What is left
+
+These are single runs of e91fd601, for 60 s on the disk:
+
+- Eight gateways at 500,000 a second fell behind after 45 s, with a p99 of 2.6 s. They wrote 48 GiB.
+- 200,000 writes with 600,000 strong reads were carried, at a p99 of 97 ms.
+- A drill of kills and pauses at 170,000 a second, which is enough to compress, **broke the promise of an answer within 10 s**, and no other. Writes waited 37 s.
+  Its host withheld 1,180 s of processor time, beside 1,420 given. We have not repeated it.
 
 Each replica still writes a write four times: to the shared log, the long log, a checkpoint and a merge.
 To keep the shared log's files as the newest part of the long log would save one of those, but a reader of one shard would then need an index of them. We have not tried it.

@@ -40,6 +40,7 @@ var cases = []testCase{
 	{"outbox-offline", window, outboxOffline},
 	{"outbox-misused", time.Hour, outboxMisused},
 	{"outbox-killed", window, outboxKilled},
+	{"outbox-killed-in-touch", window, outboxKilledInTouch},
 }
 
 // ruleCases hold a library to the six rules of docs/clients/libraries.md, in their order. They are slow in sum.

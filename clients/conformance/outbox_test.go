@@ -68,6 +68,24 @@ func outboxMisused(t *testing.T, r *rig) {
 	r.requireStored(parcel, applied...)
 }
 
+// outboxKilledInTouch kills the program as a write is answered that got its id when it was put, so that no claim lists that.
+func outboxKilledInTouch(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	d := r.start(settings)
+	d.do("put", object{"key": parcel, "ops": collect("first"), "note": ""})
+	requireApplied(t, d.do("wait", object{"number": 1}), collected(1)...)
+	r.network.trap(answered, d.kill)
+	if _, alive := d.try("put", object{"key": parcel, "ops": collect("second"), "note": ""}); alive {
+		_, alive = d.try("wait", object{"number": 2})
+		require.False(t, alive)
+	}
+	if d = r.start(settings); d.do("last", object{}).Number == 1 { // A write of the outbox's own met the trap first.
+		d.do("put", object{"key": parcel, "ops": collect("second"), "note": ""})
+	}
+	requireApplied(t, d.do("wait", object{"number": 2}), collected(2)...)
+	r.requireStored(parcel, "first", "second")
+}
+
 // scanner collects cash for a few parcels in turn, so a write's number tells all about it.
 type scanner struct {
 	t *testing.T

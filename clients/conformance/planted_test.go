@@ -25,7 +25,7 @@ var plantedBugs = []struct {
 		// It can't make up for an id that no claim lists.
 		"only-the-id-not-saved", "rows.py",
 		map[string]string{`"client", "seq", "void"`: `"client", "void"`},
-		"outbox-killed", "Not equal",
+		"outbox-killed-in-touch", "Not equal",
 	},
 	{
 		"expired-write-issued-again", "machine/answers.py",
