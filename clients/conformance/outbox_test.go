@@ -79,6 +79,7 @@ func outboxKilledInTouch(t *testing.T, r *rig) {
 		_, alive = d.try("wait", object{"number": 2})
 		require.False(t, alive)
 	}
+	d.kill()
 	if d = r.start(settings); d.do("last", object{}).Number == 1 { // A write of the outbox's own met the trap first.
 		d.do("put", object{"key": parcel, "ops": collect("second"), "note": ""})
 	}

@@ -23,6 +23,8 @@ Each node had a slow disk, `--memory 640MiB --machine-memory 750MiB` and `--reta
 
 The last two are from before [the slow disk was mended](../idle-cores.md). In the last, one node had given its shards away.
 
+Later, at 17e64c95, `RATE=110000 DURATION=30 bench/aged` ran on 19.6 million parcels with events, which were 19 times the memory. It carried that rate at a p99 of 143 ms, with 0.77 reads and 92 µs for a write.
+
 One node on four cores and 1,700 MiB, with 12 million bare parcels, carried 50,000 a second at a p99 of 29 ms and 49 µs, though with only 0.08 reads a write (570e75eb).
 Its restart took **10.7 s**, until plain `/readyz` said yes. A fill of 120 million took all of its run's 460 s.
 
