@@ -1499,6 +1499,7 @@ type WriteID struct {
 	Seal uint32 `protobuf:"varint,5,opt,name=seal,proto3" json:"seal,omitempty"`
 	// In a look-up with a lineage: if a forced recovery has left no trace of the write in any shard, say NEVER_ARRIVED and not LOST.
 	// It is for a client that has had no answer to the write, and would issue it again. It gets RESTORING until all shards have been asked.
+	// In a look-up without one that gets EXPIRED: give as position a later seq of this client, if a record or a follow-up shows one.
 	Trace bool `protobuf:"varint,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	// If the token does not cover the key, answer all the same, but without results. So a write that
 	// was refused as out of scope can be settled, though an earlier copy may have had a wider token.
@@ -3005,7 +3006,9 @@ type Delivery struct {
 	// The mark that they follow.
 	After *DeliveryMark `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// The term of the owner that made it.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// If set, nothing is delivered. It asks for a follow-up of this client with this seq or a later one.
+	Sought        *WriteID `protobuf:"bytes,8,opt,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3089,11 +3092,20 @@ func (x *Delivery) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetSought() *WriteID {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
+}
+
 // Delivered has the target's mark, as of a shard time.
 type Delivered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mark          *DeliveryMark          `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	Time          uint64                 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mark  *DeliveryMark          `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Time  uint64                 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The seq of one that was sought, or 0.
+	Sign          uint64 `protobuf:"varint,3,opt,name=sign,proto3" json:"sign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3138,6 +3150,13 @@ func (x *Delivered) GetMark() *DeliveryMark {
 func (x *Delivered) GetTime() uint64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Delivered) GetSign() uint64 {
+	if x != nil {
+		return x.Sign
 	}
 	return 0
 }
@@ -4525,7 +4544,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xcd\x01\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xfa\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
@@ -4534,10 +4553,12 @@ const file_waybill_proto_rawDesc = "" +
 	"follow_ups\x18\x04 \x03(\fR\tfollowUps\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12.\n" +
 	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"M\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12+\n" +
+	"\x06sought\x18\b \x01(\v2\x13.waybill.v1.WriteIDR\x06sought\"a\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x06R\x04time\"}\n" +
+	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
+	"\x04sign\x18\x03 \x01(\x04R\x04sign\"}\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
@@ -4788,62 +4809,63 @@ var file_waybill_proto_depIdxs = []int32{
 	31, // 33: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
 	8,  // 34: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
 	37, // 35: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	37, // 36: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	8,  // 37: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	42, // 38: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	41, // 39: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	45, // 40: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	4,  // 41: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	19, // 42: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	19, // 43: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	20, // 44: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	27, // 45: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	20, // 46: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	46, // 47: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	34, // 48: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	38, // 49: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	40, // 50: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	44, // 51: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	18, // 52: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	21, // 53: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	29, // 54: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	33, // 55: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	47, // 56: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	34, // 57: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	49, // 58: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	39, // 59: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	43, // 60: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	23, // 61: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	29, // 62: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	4,  // 63: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	19, // 64: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	19, // 65: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	5,  // 66: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	6,  // 67: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	20, // 68: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	22, // 69: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	25, // 70: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	27, // 71: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	20, // 72: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	34, // 73: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	30, // 74: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	18, // 75: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	18, // 76: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	18, // 77: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	7,  // 78: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	7,  // 79: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	21, // 80: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	24, // 81: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	26, // 82: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	29, // 83: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	33, // 84: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	35, // 85: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	32, // 86: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	75, // [75:87] is the sub-list for method output_type
-	63, // [63:75] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	19, // 36: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
+	37, // 37: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	8,  // 38: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	42, // 39: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	41, // 40: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	45, // 41: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	4,  // 42: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	19, // 43: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	19, // 44: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	20, // 45: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	27, // 46: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	20, // 47: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	46, // 48: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	34, // 49: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	38, // 50: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	40, // 51: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	44, // 52: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	18, // 53: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	21, // 54: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	29, // 55: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	33, // 56: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	47, // 57: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	34, // 58: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	49, // 59: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	39, // 60: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	43, // 61: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	23, // 62: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	29, // 63: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	4,  // 64: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	19, // 65: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	19, // 66: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	5,  // 67: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	6,  // 68: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	20, // 69: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	22, // 70: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	25, // 71: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	27, // 72: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	20, // 73: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	34, // 74: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	30, // 75: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	18, // 76: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	18, // 77: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	18, // 78: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	7,  // 79: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	7,  // 80: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	21, // 81: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	24, // 82: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	26, // 83: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	29, // 84: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	33, // 85: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	35, // 86: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	32, // 87: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	76, // [76:88] is the sub-list for method output_type
+	64, // [64:76] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }

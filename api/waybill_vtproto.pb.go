@@ -979,6 +979,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.Target = m.Target
 	r.After = m.After.CloneVT()
 	r.Term = m.Term
+	r.Sought = m.Sought.CloneVT()
 	if rhs := m.Numbers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1016,6 +1017,7 @@ func (m *Delivered) CloneVT() *Delivered {
 	r := new(Delivered)
 	r.Mark = m.Mark.CloneVT()
 	r.Time = m.Time
+	r.Sign = m.Sign
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3046,6 +3048,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 	if this.Term != that.Term {
 		return false
 	}
+	if !this.Sought.EqualVT(that.Sought) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3066,6 +3071,9 @@ func (this *Delivered) EqualVT(that *Delivered) bool {
 		return false
 	}
 	if this.Time != that.Time {
+		return false
+	}
+	if this.Sign != that.Sign {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6459,6 +6467,16 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sought != nil {
+		size, err := m.Sought.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -6554,6 +6572,11 @@ func (m *Delivered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sign != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sign))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Time != 0 {
 		i -= 8
@@ -8876,6 +8899,10 @@ func (m *Delivery) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.Sought != nil {
+		l = m.Sought.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8892,6 +8919,9 @@ func (m *Delivered) SizeVT() (n int) {
 	}
 	if m.Time != 0 {
 		n += 9
+	}
+	if m.Sign != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sign))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16218,6 +16248,42 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sought", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sought == nil {
+				m.Sought = &WriteID{}
+			}
+			if err := m.Sought.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16315,6 +16381,25 @@ func (m *Delivered) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Time = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sign", wireType)
+			}
+			m.Sign = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sign |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

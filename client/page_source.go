@@ -82,9 +82,26 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 
 // send returns a response whose body is still to be read, and what to call after that. The node may wait for so long by itself.
 func (s *pageSource) send(ctx context.Context, method, target string, body []byte, token string, wait time.Duration) (*http.Response, func(), error) {
+	cluster, urls, err := s.nodes()
+	if err != nil {
+		return nil, nil, err
+	}
+	turn, heard := s.turn.Load(), new(atomic.Bool)
+	request, err := http.NewRequest(method, urls[turn%int64(len(urls))]+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Header.Set("Content-Type", api.ProtobufType)
+	request.Header.Set(api.ClusterHeader, cluster)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+
 	ctx, cancel := context.WithTimeout(ctx, wait+pagePatience+pageTime)
+	asking, abandon := context.WithCancelCause(ctx)
+	go func() { abandon(s.awaitSilence(ctx, urls, turn, wait, heard)) }()
 	late := time.AfterFunc(wait+pagePatience, cancel)
-	response, err := s.roundTrip(ctx, method, target, body, token)
+	response, err := s.http.RoundTrip(request.WithContext(asking))
 	if !late.Stop() && err != nil {
 		err = errors.New("a node did not answer in time")
 	}
@@ -92,34 +109,29 @@ func (s *pageSource) send(ctx context.Context, method, target string, body []byt
 		cancel()
 		return nil, nil, err
 	}
+	response.Body = heardBody{response.Body, heard}
 	return response, func() {
 		response.Body.Close()
 		cancel()
 	}, nil
 }
 
-func (s *pageSource) roundTrip(ctx context.Context, method, target string, body []byte, token string) (*http.Response, error) {
+func (s *pageSource) nodes() (cluster string, urls []string, _ error) {
 	d := s.client.driver
 	d.lock()
 	cluster, addrs := d.session.Addrs()
 	closed := d.session.Closed()
 	if d.unlock(); closed {
-		return nil, unansweredRead(ErrClosed)
+		return "", nil, unansweredRead(ErrClosed)
 	}
 	scheme := "http://"
 	if d.config.TLS != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+addrs[s.turn.Load()%int64(len(addrs))]+target, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
+	for _, addr := range addrs {
+		urls = append(urls, scheme+addr)
 	}
-	request.Header.Set("Content-Type", api.ProtobufType)
-	request.Header.Set(api.ClusterHeader, cluster)
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	return s.http.RoundTrip(request)
+	return cluster, urls, nil
 }
 
 // noPage returns a *RefusedError only for a node's INVALID.

@@ -79,6 +79,18 @@ The first version had lost to the gate, with 53,000 to 80,000 against 79,000 to 
 Six meanings of "overloaded" became one, but the port, the node and the pacer have about as many named constants as before: 102 then, and about 100 now. Most are bounds on strangers and on memory, which load does not touch.
 Turns of 256 requests in place of 64 made no difference in the simulator's sweep.
 
+## Turns starved a busy key
+
+With tokens, each call that is admitted sends its name's line to the back. So once all names were busy, shards took turns of 16 calls, however many they had waiting. With 500 shards that is some 40 a second each.
+On [the fleet](runs/target.md), a counter that needed 1,300 waited for minutes at an overloaded owner. Its writes filled the hub servers' places, and their refusals took the owner's time.
+We first blamed the collector alone. But the longest wait grew by a second each second while the median stood still, and the audit's examples all named one key.
+
+| Option | Verdict |
+|---|---|
+| A sender for each client of a shared token | Not built: a few busy hub servers would starve the key all the same. |
+| Shards go by when their calls came | Not built: one name's long queues would hold every other shard's calls for as long. |
+| That for half of a round, and the names' turns for the rest | Chosen. In a unit test, with a tenth of the calls on one shard, 16,092 had been refused as overdue in 10 s, and now none is. Without tokens nothing changes. |
+
 ## Not done
 
 - **A round's time includes its waits for a processor.** On a host that takes 10 ms from most rounds, each admits little, and spread load probably does worse than it could. That was not measured.

@@ -18,7 +18,7 @@ It may do without nodes, or give them empty disks. The original serves on, and t
 
 ## The rules
 
-A run **takes part** once its replicas may vote. The disk syncs a note of that first, with the disks of any voters that it goes on without: those are **skipped**. A new run shows each peer its **trail**, the ends of its last 32 runs that took part.
+A run **takes part** once its replicas may vote. The disk syncs a note of that first, with the disks of any voters that it goes on without: those are **skipped**. A new run shows each peer its **trail**, the ends of its last 32 runs that took part, and of eight idle ones.
 The peer logs that beside its mark, and shows both to any later run of that disk. The first row that fits decides (`identity/judge.go`):
 
 | The peer's mark and trail | Verdict | The node |
@@ -33,11 +33,12 @@ The peer logs that beside its mark, and shows both to any later run of that disk
 
 A peer is heeded only once the verdict is on disk. A node that has taken part acts on one only if the peer has passed its own mark.
 
-Two more rules are for third parties, who have no mark against either side:
+Three more rules are for third parties, who have no mark against either side:
 
 - A word counts only once its node has weighed the marks of the other voters, in the runs that the asker knows. So a replica that lags behind both histories does not choose between them.
 - After any start, a replica is silent until its node has agreed with a majority of its own voters' disks, or with all that are left. So a copy does not follow a member that is newer than the copy.
   Nor is a replica deleted, or replaced by another, while one of its voters runs and is not agreed with.
+- A member that a replica's log does not list is heard only once a listed one has told of a move. So [one that joined in a copy](bugs/member-of-a-copy-wins-a-real-vote.md) gets no real vote. [A sidelined voter](bugs/copy-follows-a-spared-voter.md) needs the same word to lead.
 
 ## What we guessed wrong
 
@@ -71,12 +72,18 @@ Two more rules are for third parties, who have no mark against either side:
 | Rehearsed recoveries | 1,000 | 4, by a check of time. In the three that we read, it took a halted node for one that hears its peers, and it no longer does. |
 
 They ran from 7,000,000 and 9,000,000 past each family's first, as the code stood before each fix.
+Another 33,000 seeds with forks failed 11 times, each again before its fix. Eight are fixed, one was the simulator's own mistake, and two are of [the open bug](bugs/copy-meets-only-new-disks.md).
 
-We had meant the code for trust to shrink. It has grown, from 1,291 lines without comments to about 1,500. The guesses had no rule for a skipped node, or for a third party.
+We had meant the code for trust to shrink. It has grown, as the guesses had no rule for a skipped node, or for a third party. In lines without comments or blanks, and with no function that the program can't reach:
+
+| Trust in | Files | 1.1.0 | 1.2.0 |
+|---|---|--:|--:|
+| a disk | `identity`, `rundir`, `liveness/witness.go`, `core/{doubt,woken}.go`, `shard/{doubt,inquiry,vouch,word,stranger}.go`, `node/{doubt,disks}.go` | 1,095 | 1,489 |
+| a map | `cluster/{lineage,meeting}.go`, `catalog/{choice,rival,poll,vet,dispute,descent,standback,replaced}.go` | 686 | 693 |
 
 ## What is left
 
-- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) is heeded, and only the simplest case is kept from mixing. Marks are between disks, and those have none. The cure is in the log: a random id for each term, which every append names.
+- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) is heeded, and not every case is kept from mixing. Marks are between disks, and those have none. The cure is in the log: a random id for each term, which every append names.
 - [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it. It is enough that the node is [outside one of them](bugs/old-disk-forks-from-a-fellow.md).
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300

@@ -76,3 +76,15 @@ All other tests already asked for free ports.
 
 The simulator's tests give the same result for the same code, but any change to a timer or a message throws their dice anew.
 In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 41, so an innocent change can turn it red.
+
+## Failures before 1.2.0
+
+No test was changed for these, so each can come again.
+
+| Commit | Test | What we know |
+|---|---|---|
+| 2b7bf3b2 | `TestShortDrill/plain`, raced | Ids expired early after all nodes were killed. The test took 57 s, and its logs span 79, so the machine's wall clock had leapt. A start on fast clocks does that, by design. |
+| f89ef212 | `TestShortDrill/secure`, raced | Nodes took 6 s to start, not 2, and writes waited 12.9 s. |
+| f89ef212 | `TestCopyKeepsToItsRateAndOutlastsAPause` | The shard changed owners during its copy, which so began again. We don't know why it did. |
+
+The last two fell in the same two minutes. That run's stages took about 1.7 times their usual CPU, so we suspect the host, but have not shown it.

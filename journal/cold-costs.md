@@ -1,7 +1,7 @@
 # Where a cold write's cost goes
 
 Three nodes carried 80,000 to 92,000 [cold writes](runs/quiet-machine.md#an-old-store) a second, against a target of 150,000. That store had no events, and was twice the memory.
-`bench/aged` now plays [the true load](../docs/contributors/aged-load.md). **The target is still missed, and the last mends are not measured on three nodes.**
+`bench/aged` now plays [the true load](../docs/contributors/aged-load.md). **The target is still missed.** [Later work](aged-tail.md) went on from here.
 
 ## The true load
 
@@ -18,7 +18,7 @@ The build was a1c536ff, with a generator that changed its rate every 25 s. Parce
 Later steps, at 150,000 and at 50,000 with three reads, began in that state and show nothing.
 
 The run was stopped before its summary, and had counted wrong answers. Its fill had left nodes behind. A smaller run with a paused node had them too:
-[deadlines that were seconds late](bugs/laggard-puts-off-deadlines.md). Most of that is mended. We did not see the large run's messages.
+[deadlines that were seconds late](bugs/laggard-puts-off-deadlines.md). That is mended. We did not see the large run's messages.
 
 ## The slow disk
 

@@ -62,7 +62,7 @@ These are single runs of e91fd601, for 60 s on the disk:
 - Eight gateways at 500,000 a second fell behind after 45 s, with a p99 of 2.6 s. They wrote 48 GiB.
 - 200,000 writes with 600,000 strong reads were carried, at a p99 of 97 ms.
 - A drill of kills and pauses at 170,000 a second, which is enough to compress, **broke the promise of an answer within 10 s**, and no other. Writes waited 37 s.
-  Its host withheld 1,180 s of processor time, beside 1,420 given. We have not repeated it.
+  Its host withheld 1,180 s of processor time, beside 1,420 given. [On a quiet host it passed](runs/speed-1.2.md#kills-and-pauses-at-170000-a-second).
 
-Each replica still writes a write four times: to the shared log, the long log, a checkpoint and a merge.
+Each replica still writes a write four times: to the shared log, the long log, a checkpoint and a merge. [A later page](wide-merges.md) counts each.
 To keep the shared log's files as the newest part of the long log would save one of those, but a reader of one shard would then need an index of them. We have not tried it.

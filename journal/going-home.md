@@ -24,3 +24,8 @@ The Go library visits zones, which the map tells it (`session/homing.go`). The o
 - **30 s away from any node that had sent the client elsewhere.** A dark region's node does that to all of its own clients. When the region returned, their dials to other regions came through first, and they sent their whole backlog by way of those.
   [That made writes wait for seconds](runs/region-returns.md). Such a node has no cluster time, and its pongs say so. So a client now visits it after a second, and the 30 s are only for a node whose pongs would look well.
   At first one scanner in ten still stayed away. Its last refusal had come in the moment when the node had found the time and did not yet serve.
+- **8 s for others' first handshakes.** A client that has had no connection makes no second one for that long, as the whole cluster may be starting. After one region had lost power, 13 of its 14 scanners came up abroad, and stayed for 7 to 11 s.
+  Now one that knows a clearly nearer zone visits it after a second. So after an outage of all regions, two clients in three make a second handshake early. We have not measured that. One data centre pays nothing.
+- **Two more ways to stay abroad.** We printed each scanner's dials and visits, and about 7 of 57 were still away 5 s after the return. Nearly all had begun at home.
+  Some had never pinged it, as the handshake showed it to be near. The backlog overloads the other nodes, and a zone that is not measured then waits for 10 to 30 s.
+  The others had pinged it, but had dialled it before they had the map. So no listed address had proved to be in reach, and the next visit was put off for an hour. With both mended, all were home within 3 s, in one run at 9,000 writes a second.

@@ -20,5 +20,23 @@ Now a node under 40% tries haste again after 3 s. If that passes 62% within 10 s
 
 About 0.35 ms of the gain at the first two rates is the generator's, which now sleeps in the kernel there. The rounds' and the poller's parts were not measured apart.
 
-**The price.** A lightly loaded node uses up to three and a half times the CPU. So its use says little about its capacity below about 60%, and CPU a write should be compared only above that.
+**Up to 80%, while rounds are brisk.** Between regions at half of the best rate, haste takes 51 to 65% of the cores, and more during a checkpoint. So it kept ending, and medians were 6.5 to 8.2 ms over the routes' need.
+We first looked for a step in between. One `bench --regions` at 60,000 writes a second changed its pacing every 2 s, and each setting came round twice. The host withheld about a fifth of the CPU, so trust only the order.
+
+| | Median over the need, ms: an owner at home | abroad | Of 12 cores |
+|---|--:|--:|--:|
+| **Haste** | 4.9 | 6.1 | 52% |
+| The same, and the generator sleeps in the kernel | 5.0 | 6.1 | 53% |
+| Only replies wake a busy poller | 6.3 | 7.5 | 47% |
+| Prompt pollers, and rounds 250 µs apart by a timerfd | 6.4 | 7.6 | 51% |
+| The same by nanosleep | 7.9 | 9.7 | 51% |
+| 250 µs, and only replies wake | 8.0 | 9.6 | 51% |
+| 500 µs, and only replies wake | 8.3 | 9.7 | 44% |
+| Paced | 9.1 | 9.9 | 32% |
+
+Each step gave up much of the time, and saved little of the CPU. So none was built, and haste may go on up to 80% instead.
+That holds only while a node runs three rounds a millisecond, which shows that no work queues. One that is at its limit below 80%, as a node that waits for its disk can be, still paces itself.
+Machines of one or two cores keep to 62%, as we had no quiet ones to try more on. [The drill](runs/regions.md#three-runs-of-each-target) has the result.
+
+**The price.** A lightly loaded node uses up to three and a half times the CPU. So its use says little about its capacity below about 80%, and CPU a write should be compared only above that.
 Other programs' use counts too, so a node gives way to them.

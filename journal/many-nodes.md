@@ -6,7 +6,9 @@ The aim was 250,000 writes a second on twelve nodes of one core each, at a p99 o
     waybill bench --nodes 12 --rate 250000 --duration 17s --server-cpus 0-11 --load-cpus 12-31
 
 Nine trial builds had a p99 of 188 to 428 ms, in one run each. The code before them applied only 213,000 a second, but that run met fresh memory and a host that withheld 13%, so it proves no gain.
-**The changes that were kept have not been run together on twelve cores.**
+
+Shortly before 1.2, all that was kept ran that command for 45 s on a quiet host, once. **The p99 was 140 ms**, the median 27, and a write took 39.7 µs. Eleven of the seconds met 50 ms, and each core was idle for 13% of the time.
+Five more runs were to try spare processors, rarer collections, no huge pages and longer rounds. Their host withheld a fifth or more of its CPU, and they applied only 184,000 to 229,000 a second, so they decided nothing.
 
 ## What grows with the cluster
 
@@ -54,6 +56,9 @@ All had three of Go's processors. The last column has the p99 of the last three 
 | 0 and 4 | 41.0 | 37 | 37 to 39 |
 
 The host withheld 3% in the second and fourth rows. We chose 6 and 4.5, between the last two.
+
+**So does a node of two cores that uses less than one.** Its processors are short because the kernel or the host takes them, and it has as few requests as one core.
+On [120 machines](runs/fleet-1.2.md#the-first-fleet), switched every 5 s under one load, that took the p99 from 61 ms to 51.
 
 **On one core a round yields as it ends.** The goroutines that send its packets and sync its log would otherwise wait for the replies to clients, and for up to 10 ms of overdue rounds.
 That comes from a trace. The machine was too crowded to show a gain or a loss.

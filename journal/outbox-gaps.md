@@ -42,14 +42,14 @@ As one copy now decides for all, it must not give up lightly: while the lineage 
 ## What stays
 
 Each of these has two histories that look the same to the file and to all that the cluster still holds. One needs the write sent, and the other must not have it.
-An event bears its write's id, so the first three hold only where no event is left. The log bears it too, also for a follow-up, so they hold only once that is trimmed. Their pages say what could still be mended.
+An event bears its write's id, so the first three hold only where no event is left. The log bears it too, also for a follow-up, so they hold only once that is trimmed. Their pages say what was tried.
 
 | Bug | It must be sent | It must not |
 |---|---|---|
 | [old-outbox-backup](bugs/old-outbox-backup.md) | The device was offline since the backup. | 1.1.0 sent the write, and its outcome is forgotten. |
-| [lost-claim-doubles-a-follow-up](bugs/lost-claim-doubles-a-follow-up.md) | The recovery lost another device's equal write. | It lost this write and its claim, after the follow-up was done. |
+| [lost-claim-doubles-a-follow-up](bugs/lost-claim-doubles-a-follow-up.md) | The recovery lost another device's equal write. | It lost this write and its claim, after the follow-up was done, and the note of that is forgotten. |
 | [revoked-token-expires-queued-write](bugs/revoked-token-expires-queued-write.md) | The only copy was refused. | A gateway's other copy applied before the revocation, and its outcome is forgotten. |
-| [restored-old-outbox-misses-a-second-id](bugs/restored-old-outbox-misses-a-second-id.md) | The device was offline since the backup, and another client of that name made an equal write. | 1.0.0 sent it again under a random identity. |
+| [restored-old-outbox-misses-a-second-id](bugs/restored-old-outbox-misses-a-second-id.md) | The device was offline since the backup, and another client of that name made an equal write. | 1.0.0 sent it again under another id. |
 | [A backlog whose claims' shard is dead](bugs/many-dead-shards-stop-sqlite-outbox.md) | Nothing was ever claimed. | The original of this file claimed and sent it, longer ago than outcomes are kept. Only the dead shard knows. |
 
 A lasting record for each stream in each shard that it writes to would settle those of the revoked token and the dead shard. A scanner's stream has about one write for each shard, so that is nearly a record for each write, for ever.

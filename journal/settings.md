@@ -19,7 +19,7 @@ After a raise from 1 h to 10 h, a clock that leapt a day ended the wait, and new
 
 Keeping less needed no code. The surplus looks like time that did not count, so it is leapt one new span later. We kept that, as it lets an operator undo a slip.
 
-An outbox asks the cluster how far back it can look, by halving its reach. After a raise, one that stays open keeps the shorter reach. That matters only to a copied or restored file, and opening that starts afresh.
+An outbox's search needs no word of a change, as [the owner looks through all that it keeps](bugs/old-outbox-backup.md).
 
 ## Replicas
 

@@ -42,7 +42,6 @@ Our first try took the middle of a round trip whenever the guess was outside the
 | with nothing to end | never | |
 | with outcomes only | eight times in `--keep-outcomes`, and at least hourly | none are added meanwhile, so lateness costs nothing |
 | with deadlines | after a sixteenth of the time since one was set, but within 5 s to 5 min | a crash of its replicas then costs a deadline a sixteenth of its age at most |
-| with deadlines | when a member comes back | that member can then take over with no loss, so a rolling restart is free |
 
 We also weighed saving each replica's stopwatch reading, which needs no entries at all. But that is a node's own state again, in summaries that travel.
 
@@ -52,6 +51,26 @@ We also weighed saving each replica's stopwatch reading, which needs no entries 
 
 **Half always decided.** Then one fast clock of two sets the time, and at a start one slow clock sets it back by the whole outage, until the next node is heard.
 A vote is now of a majority if one is heard, and a doubtful one waits 2 s after a start, a pause or a cut.
+
+## What befalls a minority
+
+Deadlines came late though half of the nodes had run throughout: [after a laggard took over](bugs/laggard-puts-off-deadlines.md), and [under cuts and lossy links](runs/links-and-overload.md).
+In that record, each loss showed at a change of owner, or as a second node got into trouble. The first came after a pause of 1.08 s had used up the second that a shard holds back.
+
+The odometer is meant to count what half of the nodes have run through. It counted only what its owner had itself seen them run through. **The missing rule is that a node takes the others' word for time that it missed.**
+
+| The loss | How much | Now |
+|---|---|---|
+| A new owner counted from when it got the last entry, or from its own start. | The entry's delay: seconds after a pause, a cut or a copy | Votes, and heartbeats of shards with deadlines, say how old the sender's last entry surely is. A replica with the same entry keeps the greatest age. |
+| A node's stopwatch stood while it was paused or cut off. | That time, if it kept a shard | It catches up as far as both its own clock and the vote have risen, by 4 s at most. After longer, an election tells it. |
+| The tally of a node that had been paused stayed behind, and held the vote back once another node failed. | 1 s | It is set level when the node returns. |
+| A new stopwatch stalled at each late row, until the stalls had built a reserve. | Up to 1 s a start | It starts with that reserve. Its own clock still bounds it. |
+
+That replaced two kinds of entry, which owners had logged for members that came back or caught up. What is still lost is a vote's way, as nothing proves that a message took any time.
+In the simulator, six pauses, cuts or restarts in turn now cost under 50 ms in all (`TestFaultsOfEachNodeInTurnPutOffNoDeadline`).
+
+We weighed two ways to lose nothing: one stopwatch for the cluster, with its reading in each entry, and trust in cluster time while that has been steady. Both date an entry by its maker's clock.
+A machine that stood still unawares dates it too early, and the next owner would erase its records early by the whole pause. An age that counts from the entry's arrival has no such flaw.
 
 ## Wrong guesses
 

@@ -112,7 +112,9 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 3, Shards: 3, Replicas: 1})
 	c.Node("n3").Kill()
+	began := time.Now()
 	begin(t, nil, "refused", "list", "--addr", c.Node("n1").Listen).fails("leaves out shards")
+	require.Less(t, time.Since(began), 15*time.Second, "it gives a failover only 4 s")
 }
 
 func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {

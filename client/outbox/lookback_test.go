@@ -78,10 +78,10 @@ func TestOutboxesOfEarlierReleasesOpenWithNothingLost(t *testing.T) {
 		require.NoError(t, box.Close())
 		require.Equal(t, third.ID, requireTotal(t, open(t, config), 3, 4000).ID)
 
-		// Only 1.1.0 gave its writes identities, by which a backup comes to the same ids.
+		// A backup comes to the same ids by its writes' identities. Under 1.0.0, only one with an id had any.
+		box = open(t, backup)
+		require.Equal(t, third.ID, requireTotal(t, box, 3, 4000).ID)
 		if release == "1.1.0" {
-			box = open(t, backup)
-			require.Equal(t, third.ID, requireTotal(t, box, 3, 4000).ID)
 			requireTotal(t, box, 5, 12000)
 			requireTotal(t, box, collect(t, box, kept.Write.Key), 20000)
 		}
@@ -154,12 +154,10 @@ func TestAnOutboxOpensIfItsTokenCanSendAnyOfItsWrites(t *testing.T) {
 	}
 }
 
-// The first look-up is answered only once its id is far older than it was meant to be.
-func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
-	effort.SkipUnlessThorough(t)
+// Its reach is the owner's affair, so no slow look-up and no sleep can shorten it.
+func TestASearchAsksForAllThatIsKept(t *testing.T) {
 	t.Parallel()
-	const kept = 20 * time.Second
-	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1, KeepOutcomes: kept}).Addresses()...)
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	offline := config
 	offline.Client.Dialer = noNetwork
 	for range 2 { // Each opening's writes are looked for.
@@ -167,37 +165,18 @@ func TestASlowLookUpDoesNotShortenTheLookBack(t *testing.T) {
 		collect(t, box, "parcel")
 		require.NoError(t, box.Close())
 	}
-	var mu sync.Mutex
-	var held bool
-	var reach time.Duration
-	config.Client.Tap = holdingTap{hold: func(r *api.Request) time.Duration {
-		mu.Lock()
-		defer mu.Unlock()
-		if r.GetOutcome() == nil {
-			return 0
+	var whole, short atomic.Int32
+	config.Client.Tap = tap{request: func(r *api.Request) bool {
+		if id := r.GetOutcome(); id.GetSeq() == api.MinSeq && id.GetTrace() {
+			whole.Add(1)
+		} else if id != nil && id.Lineage == "" {
+			short.Add(1)
 		}
-		if reach = time.Since(time.UnixMicro(int64(r.GetOutcome().Seq))); held || reach >= kept*3/2 {
-			return 0
-		}
-		held = true
-		return kept * 6 / 10
+		return true
 	}}
 	requireTotal(t, open(t, config), 2, 8000)
-	mu.Lock()
-	defer mu.Unlock()
-	require.True(t, held)
-	require.Greater(t, reach, kept*6/10)
-}
-
-// holdingTap stops the whole client for a while before a request leaves, as a sleep would.
-type holdingTap struct {
-	tap
-	hold func(*api.Request) time.Duration
-}
-
-func (h holdingTap) Request(_ client.Link, r *api.Request) bool {
-	time.Sleep(h.hold(r))
-	return true
+	require.GreaterOrEqual(t, whole.Load(), int32(2))
+	require.Zero(t, short.Load())
 }
 
 // stuckShards answers for all shards but one, as a node does when they have long had no owner.

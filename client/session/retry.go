@@ -82,6 +82,9 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 	s.resend(w, due)
 	if parked {
 		// The node has set the pace, and only a call that is parked there hears at once of a new owner.
+		if w.Attempts > 1 && !w.benched {
+			s.budget.earn(true) // It got further than before, so those that wait for a turn may too.
+		}
 		w.charged = false
 		if s.sideline(w); w.benched && w.lane == nil {
 			s.calls.bench.awaitOwner(w)

@@ -40,6 +40,9 @@ func (n *Node) Walls() uint64 { return n.timeBy(func(s *status) uint64 { return 
 // Witnessed returns the time up to which tokens have ended for good, or 0. It does not wait for cluster time.
 func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
 
+// Reckoned is Witnessed, run on by this machine alone.
+func (n *Node) Reckoned() uint64 { return n.reckoned.Load() }
+
 // maxUnchecked is the most that the clocks may have moved since the last round. More may be a leap, or a suspension.
 const maxUnchecked = 2 * time.Second
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/changes"
 	"github.com/parcelwise/waybill/internal/engine/core"
@@ -120,14 +122,14 @@ func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
 		case !wasSilent:
 			all.Go(func() {
 				var err error
-				if e.Reply, err = n.sendQuery(ctx, node.PeerAddr, e.Query); err != nil && ctx.Err() == nil {
+				if e.Reply, err = n.sendQuery(ctx, node, e.Query); err != nil && ctx.Err() == nil {
 					silent.Store(e.Node, n.mono())
 				}
 			})
 		case n.mono()-since.(time.Duration) > timeout.MaxRedial && silent.CompareAndSwap(e.Node, since, n.mono()+queryTime):
 			// No consumer waits while it is tried again.
 			go func() {
-				if _, err := n.sendQuery(n.failed, node.PeerAddr, e.Query.Empty()); err == nil {
+				if _, err := n.sendQuery(n.failed, node, e.Query.Empty()); err == nil {
 					silent.Delete(e.Node)
 				} else {
 					silent.Store(e.Node, n.mono())
@@ -137,8 +139,19 @@ func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
 	}
 }
 
-func (n *Node) sendQuery(ctx context.Context, addr string, query *changes.Query) (*changes.Reply, error) {
-	data, err := n.postQuery(ctx, addr+queryPath, query.Encode(), queryTime)
+// sendQuery gives up as soon as the heartbeats do. A pass may meet a lost region's nodes one after another, or in the middle of a reply.
+func (n *Node) sendQuery(ctx context.Context, to cluster.Node, query *changes.Query) (*changes.Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep.For(ctx, timeout.SecondLook) == nil {
+			// If asking fails, the query ends too.
+			if lost, _ := ask(ctx, n, func(c *core.Core) bool { return c.OutOfContact(to.ID) }); lost {
+				cancel()
+			}
+		}
+	}()
+	data, err := n.postQuery(ctx, to.PeerAddr+queryPath, query.Encode(), queryTime)
 	if err != nil {
 		return nil, err
 	}

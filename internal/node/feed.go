@@ -125,7 +125,7 @@ func (t *transfer) Write(p []byte) (int, error) {
 
 // stream starts the response. The work on it yields to clients.
 func (t *transfer) stream() *feed.Writer {
-	return feed.NewWriter(&paced{ctx: t.ctx(), leisure: t.ctx(), w: t, budget: &t.node.background, since: time.Now()})
+	return feed.NewWriter(&paced{ctx: t.ctx(), leisure: t.ctx(), w: t, budget: &t.node.background, clock: time.Now, since: time.Now()})
 }
 
 // await asks the core until it says yes, or for at most limit.

@@ -168,6 +168,11 @@ func (c *sharedCollector) Take(shard uint32, key, head []byte) {
 	}
 }
 
-func (s *listSource) Kept() (bool, error) {
-	return ask(s.ctx, s.node, func(c *core.Core) bool { return c.Kept(&s.proving) })
+func (s *listSource) Kept() (bool, []uint32, error) {
+	type since struct {
+		kept    bool
+		skipped []uint32
+	}
+	found, err := ask(s.ctx, s.node, func(c *core.Core) since { return since{c.Kept(&s.proving), s.proving.Skipped()} })
+	return found.kept, found.skipped, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/hugepage"
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 )
 
@@ -25,6 +26,8 @@ type budget struct {
 	filters int64
 	// records is for the completion records of the last few seconds, in the heap.
 	records int64
+	// unsynced is for entries that wait for the disk. The heap has each up to three times.
+	unsynced int64
 	// staging is for snapshots on their way to the disk.
 	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
@@ -35,10 +38,11 @@ type budget struct {
 func splitMemory(total int64) budget {
 	b := budget{
 		// Below 1 GiB the cache gives way, as a busy heap that lacks room is collected without a pause.
-		heads:      min(max((total-2*MinMemory)/4, total/16), total/8),
+		heads:      min(max((total-640<<20)/3, total/32), total/8),
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		records:    min(total/128, 32<<20),
+		unsynced:   min(total/16, int64(new(limit.Table).Of(limit.UnsyncedBytes))),
 		staging:    total / 16,
 		usualHeap:  total * 2 / 5,
 	}

@@ -70,10 +70,12 @@ func (n *Node) runRounds() {
 		}
 		n.lap.Store(int64(n.core.Lap()))
 		n.witnessed.Store(n.core.Witnessed())
+		n.reckoned.Store(n.core.Reckoned())
 		n.roundMono.Store(int64(in.Mono))
 		n.roundWall.Store(int64(in.Wall))
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
+		n.pacer.CountRound()
 
 		if count == 1 {
 			// The packets and the sync would wait for the clients' replies, and for all further rounds that are overdue.

@@ -132,13 +132,9 @@ func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary s
 	out := h.node.beginCopy(stream.leisure, to, carried)
 	defer func() { out.end(err == nil) }()
 
-	w := &paced{ctx: ctx, leisure: stream.leisure, held: &stream.held, w: out, budget: &h.node.background, since: time.Now()}
 	header := binary.LittleEndian.AppendUint32([]byte{byte(oneIf(stream.leisure.Err() != nil))}, uint32(len(summary.Data)))
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(summary.Data))
-	if _, err := w.Write(append(header, summary.Data...)); err != nil {
-		return err
-	}
-	if _, err := snapshot.WriteTo(w); err != nil {
+	if err := stream.write(out, &h.node.background, append(header, summary.Data...), snapshot); err != nil {
 		return err
 	}
 	if err := carried.End(); err != nil {
@@ -146,6 +142,19 @@ func (h *host) sendSnapshot(stream *snapshotStream, to cluster.NodeID, summary s
 	}
 	leave()
 	return carried.Verdict()
+}
+
+// write charges only the processor's time. A small shard's copy mostly waits for the disk, and
+// if that counted too, a busy node would send about one a second: journal/bugs/cold-copies-crawl.md.
+func (s *snapshotStream) write(out io.Writer, budget *pace.Budget, header []byte, data io.WriterTo) error {
+	return pace.Working(func(clock func() time.Time) error {
+		w := &paced{ctx: s.wanted, leisure: s.leisure, held: &s.held, w: out, budget: budget, clock: clock, since: clock()}
+		if _, err := w.Write(header); err != nil {
+			return err
+		}
+		_, err := data.WriteTo(w)
+		return err
+	})
 }
 
 // takePlace waits for a place, and returns what gives it up. That may be called more than once.
@@ -230,13 +239,14 @@ type paced struct {
 	held   *atomic.Bool
 	w      io.Writer
 	budget *pace.Budget
-	// since is when the work on the next bytes began.
+	// since is when the work on the next bytes began, by clock.
 	since time.Time
+	clock func() time.Time
 }
 
 func (p *paced) Write(data []byte) (int, error) {
 	if p.leisure.Err() == nil {
-		_ = p.budget.Spend(p.leisure, time.Since(p.since)) // It fails only if that ends.
+		_ = p.budget.Spend(p.leisure, p.clock().Sub(p.since)) // It fails only if that ends.
 	}
 	for p.held != nil && p.held.Load() && p.leisure.Err() == nil {
 		_ = sleep.For(p.leisure, timeout.Heartbeat/4)
@@ -244,6 +254,6 @@ func (p *paced) Write(data []byte) (int, error) {
 	if err := p.ctx.Err(); err != nil {
 		return 0, err
 	}
-	defer func() { p.since = time.Now() }()
+	defer func() { p.since = p.clock() }()
 	return p.w.Write(data)
 }

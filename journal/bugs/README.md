@@ -6,21 +6,26 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
-- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
+- [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
+- [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
+- [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
+- [expired-record-in-a-start](expired-record-in-a-start.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
 - [left-out-disk-vouches](left-out-disk-vouches.md)
-- [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
+- [one-leap-ends-tokens-early](one-leap-ends-tokens-early.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
+- [returned-node-makes-no-majority](returned-node-makes-no-majority.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
@@ -29,21 +34,28 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
+- [write-takes-more-bytes](write-takes-more-bytes.md)
+- [through-passes-a-change](through-passes-a-change.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 
 ## Fixed in part
 
-- [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is slow to start. 1.0.0 has it.
-- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). Fixed, but for [a write that has its id already](future-id-holds-up-its-shard.md).
-- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md). Fixed for many feeds on few shards. No release has it. [Feeds on many dead shards](many-dead-shards-silence-live-feeds.md) were fixed later.
+- [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is given up. 1.0.0 has it.
+- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md). Fixed, but for a remnant.
+- [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md). Fixed, unless the copy has moved the shard.
+- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed, but for a remnant.
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
-- [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md). Fixed, but for a remnant. No release has it.
+- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md). Fixed for the shards that serve. For one that is gone, nothing is left to compare with.
 - [long-history-keeps-its-room](long-history-keeps-its-room.md). Fixed, but for a remnant. No release has it.
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md). Fixed, for as long as outcomes are kept.
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md). Fixed, but for writes whose claims are on a dead shard.
+- [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md). Fixed if the old peers were drained. No release has it.
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
+- [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md). Fixed, unless the real replica has missed a move.
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
+- [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md). Fixed if another node has seen a later run of the disk.
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed, but for old machines that are half of the nodes, of which one has run on, and that reach no survivor: there no fix is possible.
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
@@ -55,10 +67,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
+- [snapshots-depose-their-sender](snapshots-depose-their-sender.md). Fixed, but for a remnant, which has no test.
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
+- [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
 - [unread-answers](unread-answers.md). Fixed, but for a remnant.
 - [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
+- [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md). Fixed if any machine stayed up.
 
 ## Fixed
 
@@ -89,7 +104,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
+- [cold-copies-crawl](cold-copies-crawl.md)
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
+- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). [A write that has its id already](future-id-holds-up-its-shard.md) has its own page.
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
@@ -97,14 +114,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
+- [copy-owns-up-to-a-laggard](copy-owns-up-to-a-laggard.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
-- [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
+- [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
@@ -175,8 +193,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
-- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grown-route-is-not-braided](grown-route-is-not-braided.md)
+- [heavy-loss-is-not-braided](heavy-loss-is-not-braided.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
@@ -203,6 +221,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
+- [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)
@@ -227,6 +246,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [link-to-a-cluster-stops-restore](link-to-a-cluster-stops-restore.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
 - [linked-series-is-passed-over](linked-series-is-passed-over.md)
+- [list-shows-an-early-deadline](list-shows-an-early-deadline.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
@@ -301,6 +321,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outage-shuffles-sqlite-outbox](outage-shuffles-sqlite-outbox.md)
+- [outage-spends-the-resends](outage-spends-the-resends.md)
 - [outage-stops-go-clients](outage-stops-go-clients.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
@@ -332,6 +353,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [raise-counts-a-second-gap](raise-counts-a-second-gap.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
+- [readiness-flickers](readiness-flickers.md)
 - [ready-before-a-moved-catalog-has-grown](ready-before-a-moved-catalog-has-grown.md)
 - [ready-before-a-rebuilt-catalog-has-grown](ready-before-a-rebuilt-catalog-has-grown.md)
 - [ready-before-catalog-member](ready-before-catalog-member.md)
@@ -352,6 +374,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-elsewhere-needs-a-seat](recovery-elsewhere-needs-a-seat.md)
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
+- [recovery-gives-up-on-starting-nodes](recovery-gives-up-on-starting-nodes.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
 - [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
@@ -460,7 +483,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
 - [snapshot-skips-a-bad-block](snapshot-skips-a-bad-block.md)
-- [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [sound-backup-mixes-two-histories](sound-backup-mixes-two-histories.md)
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-room-still-leaks](sqlite-outbox-room-still-leaks.md)
@@ -482,6 +504,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
+- [time-entry-starves-the-sweep](time-entry-starves-the-sweep.md)
 - [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
@@ -521,6 +544,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [verify-hides-a-hole](verify-hides-a-hole.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
+- [waiting-read-outlasts-its-token](waiting-read-outlasts-its-token.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
 - [waiting-without-after](waiting-without-after.md)
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
@@ -528,7 +552,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
+- [word-outlives-its-disk](word-outlives-its-disk.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
 - [write-passes-a-future-id](write-passes-a-future-id.md)
+- [writes-wait-for-the-fastest-clock](writes-wait-for-the-fastest-clock.md)
 - [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)
 - [zone-piles-onto-first-back](zone-piles-onto-first-back.md)

@@ -14,6 +14,6 @@ We first blamed the check, for wanting all shards caught up at once. But one sha
 **Fix.** After a checkpoint that the long log had no room for, owners tell their followers of their commits (`core/longlog.go`).
 To call the place trimmed would lose changes that a follower is about to have.
 
-**Left.** A shard is still stuck for a moment, until the news has reached all its followers.
+**Left.** A shard is still stuck for a moment, until the news has reached all its followers. A consumer that looks once a second seldom sees that, so the first script passed for a while. Of 20,000 pages a millisecond apart, 1,322 show it.
 
 **Test.** `TestConsumersCatchUpWithEmptyLogs` in `internal/verify/sim`. `test/known/consumer-trails-an-empty-log` shows what is left.

@@ -1,11 +1,11 @@
 # copy-meets-only-new-disks
 
-**State.** Open, but narrower: the histories mix only if the copy has changed the shard's members too.
+**State.** Open in part. A cure is known, and not built.
 
-**Found by** reasoning about [ancestry](../ancestry.md), and then a story in the simulator.
+**Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
 **How it showed.** A shard is on n1, n2 and n3, and n3 is stopped. The three are copied, and the copies serve. The real shard moves from n1 and n2 to n4 and n5, and n1 and n2 get new disks. The copy of n3 comes back.
-It follows n4. What comes of that depends on the length of its log, as an independent test found:
+It follows n4. What came of that depended on the length of its log, as an independent test found:
 
 | The copy's log | Then |
 |---|---|
@@ -16,17 +16,34 @@ It follows n4. What comes of that depends on the length of its log, as an indepe
 **Cause.** Marks are between disks. The two that had run in both histories are gone, and n4 and n5 have never seen the real n3.
 A node that holds no replica and has rebooted counts as gone too, as it gives way to any mark. So in seed 6000000000009000929 a real replica took the place of a copy's.
 
-**Fix, in part.** While one of the two is left, the copy waits for it, also if it is down.
-And a member's log begins after the entry that added it. So a replica that has never heard of n4 shares no entry with it, and drops any append that seems to fit (`shard/vouch.go`).
-The last two rows then become the first, once the real log is the longer. Until then the shard is short of a replica.
-Of 21 stories with logs of other lengths and terms, 14 broke a promise without the rule, and none with it, if the snapshot is allowed. In 2,100 seeds without a fork the rule dropped nothing.
+**Fix, in part.**
 
-**Left.** The snapshot still replaces a history unasked, and that is the real one's replica if the new members are the copy's. A copy that has added members of its own takes n4 for one that it has removed, and can still mix.
+- While one of the two is left, the copy waits for it (`shard/vouch.go`). In doubt, it waits for one that has left the shard only if that runs: seed 6000000000023000719 mixed two histories without that.
+- A member's log begins after the entry that added it. So a replica whose log does not list n4 shares no entry with it, and drops any append that seems to fit (`shard/stranger.go`).
+  The last two rows then become the first, once the real log is the longer. Until then the shard is short of a replica.
+  Of 21 stories with logs of other lengths and terms, 14 broke a promise without the rule, and none with it, if the snapshot is allowed.
+- A copy that had moved the shard too took n4 for a member of its own, or for one that it had removed. A member is now known by its disk, and one that seems removed is not heard.
+
+**Left.** In each case a real disk has not seen the original since the copy, and the shard has moved.
+
+| Besides | Then |
+|---|---|
+| The disks that ran in both histories are gone. | The snapshot replaces a history unasked. That is the real one's last replica, if the new members are the copy's. |
+| Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
+| Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
+| The copy has moved the shard, which reinstated a voter that it had spared. | It follows that voter, so the histories can mix. |
+| The disks that ran in both have left the shard and are down or gone, and the copy had done without a voter that stays. | That voter is no stranger, so the histories can mix. |
+| A real replica has missed the move, and the disk that comes back [joined its shard in the copy](member-of-a-copy-wins-a-real-vote.md). | It may take that for one of the real new members, and be overwritten. |
+
+The last three are argued, and no seed has shown them.
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
-Not built: a random id for each term, which every append names. The log itself would then show every fork.
+
+**Not built.** A random id for each term, which every vote, append and snapshot names, with a list of the earlier ones in each summary. The log itself would then show every fork.
+That changes the entries, the summaries and the fast path, and needs a rule for logs from before it.
+To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine.
 
 **Way out.** Wipe a copy's disks when it has done its work.
 
-**Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` in `internal/verify/sim`, and the planted bug `fork-fits-a-new-members-log`.
+**Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
 `test/known/copy-meets-only-new-disks` plays the first row, and is expected to fail.

@@ -1,6 +1,6 @@
 # cut-after-a-small-leap
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of [the fix for the order in a cut](cut-is-of-no-moment.md).
 
@@ -29,3 +29,4 @@ A client whose own clock is fast waits for a heartbeat or so at each write, and 
 After a real step back of up to 35 s, by default, the three libraries are such clients until the time has caught up, as Go's is.
 
 **Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `small-leap-ends` and `large-leap-ends` in `clients/conformance`.
+`test/known/cut-after-a-small-leap` shows the missing header in Python's library, and is expected to fail.

@@ -13,6 +13,6 @@ So the stuck call was made to end early, as unknown or not sent, if short look-u
 That let [a later write shut an earlier one out](retry-passes-one-that-gave-way.md), and [refused writes on a sound cluster](wary-client-refuses-live-shards.md).
 It also ended calls that had no deadline, where unknown is promised only for a time-out or a refusal.
 
-**Meanwhile,** give calls deadlines, or use the outbox, or a client for each stream of writes that needs an order.
+**Meanwhile,** give calls deadlines, or use asynchronous writes or the outbox, which keep order by shard, or a client for each stream of writes that needs an order.
 
 **Test.** `test/known/dead-shard-holds-up-calls`, which is expected to fail. The conformance case `calls-to-a-dead-shard` requires that Go's other calls go on.

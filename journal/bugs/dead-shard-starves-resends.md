@@ -1,6 +1,6 @@
 # dead-shard-starves-resends
 
-**State.** Fixed.
+**State.** Fixed, though [the write can now wait 7 s for its turn](outage-spends-the-resends.md).
 
 **Found by** an independent test of the Go library, after 1.0.0.
 

@@ -1,6 +1,6 @@
 # gone-shard-hides-lost-follow-ups
 
-**State.** Fixed.
+**State.** Fixed for the shards that serve. For one that is gone, nothing is left to compare with.
 
 **Found by** an independent test of the operator's tools.
 
@@ -15,3 +15,4 @@
 **Cost.** None.
 
 **Test.** `TestARecoveryCountsLostFollowUpsThoughAShardIsGone` in `test`, with `-tags thorough`.
+`test/known/gone-shard-hides-lost-follow-ups` shows what is left, and is expected to fail.

@@ -14,6 +14,9 @@ The same happens if n2 runs on an empty disk in place of the `do-without`, and l
 **Why it stays.** n1 and n2 have the same disks, and no marks in memory, after a loss of power at the moment of the snapshot. Sidelining exists so that they serve then.
 The only other way is never to let n3 stand in, and one lost disk would then take a forced recovery.
 
+**Tried.** We spared a sidelined voter only if another player's node takes part already. This bug's script then passes, and so does that of [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md).
+But the history that looks the same then waits too: a loss of power beside one dead machine stops the shard until an operator accepts a loss. `TestRebootsNeedNoSidelinedVoter` and three more stories failed. Nor does it help if n2 was only cut off. No fix is left that keeps that promise.
+
 **What to do.** Wipe a disk that its shards have gone on without.
 
 **Test.** `test/known/left-out-disk-vouches` is expected to fail.

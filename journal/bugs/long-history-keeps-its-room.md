@@ -21,3 +21,4 @@ On a disk that is over 90% full, the purge may also take 8 MB/s. We have not mea
 A large flood on a small disk can still outrun the merges, which need up to a cell's size in free room.
 
 **Tests.** `TestALongHistoryGivesItsRoomBackSoon` and `TestADiskThatIsFillingGetsItsRoomBackSoon` in `storage/store`.
+`test/known/long-history-keeps-its-room` shows what is left, and is expected to fail.

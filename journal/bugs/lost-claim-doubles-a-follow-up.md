@@ -1,6 +1,6 @@
 # lost-claim-doubles-a-follow-up
 
-**State.** Open. Version 1.1.0 does the same.
+**State.** Fixed, for as long as outcomes are kept. After that it is a case of [old-outbox-backup](old-outbox-backup.md). Version 1.1.0 has it.
 
 **Found by** [an independent test of the outboxes](../runs/outboxes.md).
 
@@ -8,24 +8,31 @@
 A forced recovery then lost both the claim and the write. The copy sent the write under a new id, and the follow-up was done again.
 The write itself is in its record once, but behind those that the original has made since.
 
-**Cause.** The copy looks for the write only in its own shard, where nothing is left. It can't ask for a trace, as it does not know the id.
+**Cause.** The copy looked for the write only in its own shard, where nothing was left. It can't ask for a trace, as it does not know the id.
+The target's mark sums up numbers and terms, and names no client. So a van whose write was lost looked like one that had been offline while another's was.
 
-**Two histories.** Vans A and B have each queued an equal write, whose follow-up adds 40 to a counter in another shard. Both have their claims in the write's shard, and both files are backed up.
+**The options.**
 
-1. A sends its write, and the follow-up is done. A recovery loses the claim and the write. A's backup is put back. B was offline throughout.
-2. The same, with A and B exchanged.
+| | What decided it |
+|---|---|
+| Any follow-up that has lost its write counts as a sign | Tried. The total stayed right, but a new outbox that was first opened *after* the recovery had its write ended as `EXPIRED`. One that starts offline knows no time, and so has no floor. |
+| After a recovery, each target reads the ids from its long log | It costs nothing until then. But owners don't read that log, a change does not name its source, and the ids may be millions. Not built. |
+| The outbox copies its claim into each target's shard | A record for each, another round trip for each batch, and a rule in four libraries. Not built. |
+| **The target notes each follow-up under its client and source** | Chosen. The libraries need no change. |
 
-The files are the same in both, and so is the recovered shard. The target has the same total and the same mark, which sums up numbers and terms, and names no client.
-A must not send in the first, and must in the second. So any rule either doubles a follow-up, or gives up a backlog that never left.
+**Fix.** A recovered source keeps a list of the targets in which a follow-up has outlived its write, and passes each search on to those. If one has a note of that stream above the floor, the write ends as `EXPIRED`.
+On six real nodes, ten of 20 backed-up vans sent 40 writes each before a recovery lost one shard of two. Opening the backups doubled 42 follow-ups before the fix, and none after. All writes of the other ten applied.
 
-**Where that does not hold.** A follow-up that appends an event, or is refused, leaves its write's id in the target: in a note while outcomes are kept, and in the event.
-There a fix is possible, and is not built. The target would have to say whether it has a note of any id of this stream above a floor. Its notes are by whole ids, so that needs a new format and a new look-up.
-Every follow-up also leaves that id in the target's changes, for `keep-log`. In the test below, `waybill changes` shows the stream's name before the backup is opened.
-So the two histories look the same only once the log has let go of it, which by default is after 48 hours.
+**Cost.** One more completion record for each follow-up to another shard. A write without one costs nothing more.
+With a follow-up on every write, at 6,000 a second on a crowded machine, the nodes took 162, 159 and 181 µs a write, against 156, 154 and 147.
+After a recovery, a search in that shard waits until every shard has once given its mark, and then while one on the list is dead. That ends with `--keep-outcomes`.
 
-**What was weighed.** A search could count any follow-up that has lost its write as a sign. That would end every offline device's backlog for that shard as expired.
-It could be kept to writes that have follow-ups, and whose claims' shard was recovered too. But a recovery mostly takes many shards at once, so many scans that never left would be given up for each double.
+**What is left.** The note goes when outcomes do. Then these look the same again, and the first must not send, while the second must:
 
-**Meanwhile,** open no copy of a file that is from before a recovery. `waybill refused list` shows the follow-ups that have lost their writes.
+1. Van A sent its write, and the follow-up was done. A recovery lost the claim and the write, and A's backup was put back.
+2. All that befell van B, with an equal write. A was offline throughout.
 
-**Test.** `test/known/lost-claim-doubles-a-follow-up`, which is expected to fail.
+An event of the follow-up would bear the stream's name. But it is under a key that the source does not know, and does not say which of the stream's writes it followed.
+
+**Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, and the story `lost-claim-and-write`.
+`test/known/lost-claim-doubles-a-follow-up` shows that the search finds nothing once outcomes are gone, and is expected to fail.

@@ -1,6 +1,6 @@
 # mended-clocks-refuse-new-tokens
 
-**State.** Its fix was undone, so it is open as [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md). Clocks that are mended within the wait refuse no token.
+**State.** Its first fix was undone. It was then fixed with [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md). Clocks that are mended within the wait refuse no token.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 

@@ -1,17 +1,31 @@
 # old-disk-forks-from-a-fellow
 
-**State.** Open. Nothing is lost.
+**State.** Fixed if another node has seen a later run of the disk. Nothing is lost in what is left.
 
 **Found by** the simulator's seed 3000000000000990247, at 3cd7484e.
 
 **How it showed.** n4 had a short run, which n3 went on by, and so counted as having taken part. The link between them was then cut, and n4's disk was put back to before that run.
 n4 made up for it in the shards that n3 is not in. When the two met again, they ignored each other.
 
-**Cause.** That of [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md), which was thought to need a witness that shares no shard with the disk. But a run takes part as a whole, once any of its replicas does.
-So one shard without the witness is enough, while those with it still wait for its word. The other nodes had seen a later run, whose trail left the short one out, as n4 itself had it as idle.
+**Cause.** The other nodes had seen a later run, and n4 had owned up to that. But its trail left the short one out, as n4 itself had it as idle.
 
-**Not built.** To note which shards a run took part in, and give way if the witness is in none. That changes the table in `identity/judge.go`, where a wrong row joins two histories.
+**Fix.** A trail also names the last eight idle runs, in a form that no disk fails. A disk that is behind owns up to those too (`identity/judge.go`).
+
+**Left.** If no other node saw that run or a later one, this is [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md). A run takes part as a whole, so one shard without the witness is enough.
+
+**Tried.** The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
+That passed the scripts of both bugs, but not the seed above, in which shards had moved onto both nodes. We ran 4,000 seeds of five nodes with only old disks, crashes, cuts and moves:
+
+| Rule | Seeds with a false fork |
+|---|--:|
+| Neither | 11 |
+| By shards | 3 of those |
+| Idle runs | 2 of those |
+| Both | 1 of those |
+
+It was not kept. It took about 190 lines, a new part of the packet and two lists on the disk, and one more way to heed a disk that fails a mark. Such a row [has joined two histories](copy-owns-up-to-a-laggard.md), and this bug only costs a wait.
 
 **Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/operators/disks.md#a-disk-has-forked).
 
-**Test.** `test/known/old-disk-forks-from-a-fellow`, which is expected to fail.
+**Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
+`test/known/old-disk-forks-from-a-fellow` shows what is left, and is expected to fail.

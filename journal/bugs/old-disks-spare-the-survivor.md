@@ -11,6 +11,8 @@ The old machines boot where they reach no other node. They serve the old generat
 
 **Why it stays.** To n2 and n3 this is a loss of power while n1 is still away. Sidelining exists so that they serve then.
 
+**Tried.** To have a reboot of all players wait for the sidelined voter passes the script, and [gives up that very promise](left-out-disk-vouches.md). The recovery can't help either, as it reaches neither machine. No fix is left.
+
 **What to do.** Wipe the machines that a recovery gave up. To switch them off is not enough.
 
 **Test.** `test/known/old-disks-spare-the-survivor` is expected to fail.

@@ -8,8 +8,8 @@
 
 **Cause.** A look-up that had waited out an outage came back `EXPIRED` for that reason. The outbox took that for the cluster's limit, halved its reach, and kept the result.
 
-**Fix.** The new reach is half of the age that the id had when its answer came, which is surely more than half of what is kept.
+**Fix.** At first, what was halved was the age that the id had when its answer came. Now [the owner looks through all that it keeps](old-outbox-backup.md), and nothing is halved.
 
 **Cost.** None.
 
-**Test.** `TestASlowLookUpDoesNotShortenTheLookBack` in `client/outbox`.
+**Test.** `TestASearchAsksForAllThatIsKept` in `client/outbox`.

@@ -8,6 +8,7 @@
 
 **Cause.** Nodes [either wait for nothing, or pace both their rounds and their pollers](../light-load.md). The first takes about all the CPU that it is allowed at this rate, and the second adds 4 ms though three quarters of the CPU is idle.
 
-**Fix.** None yet. A step in between is needed. Shorter rounds and prompt pollers each won back over 2 ms, and were not tried together.
+**Fix.** In part. A node of three cores or more now waits for nothing up to 80% of them, and that load is [3 ms over](../runs/regions.md#three-runs-of-each-target). Steps in between saved too little CPU.
+It is still open for smaller nodes, and for those whose processors are shared or withheld.
 
 **Test.** `test/known/paced-median-is-late`, which is expected to fail. It judges a wait, so the machine's other work can decide it.

@@ -11,10 +11,14 @@
 **Fix.** A manifest says how far the time was ahead of most wall clocks. A restore waits until the new cluster's time is that far ahead of its own wall clocks and of the operator's.
 It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s since the last cut, or if it would wait for over an hour: the old clocks may have been slow, by years.
 
-**What can't be fixed.** Clocks that were mended after the last cut (or with `--follow` in the 30 s before it), and have since passed it again. The backup and all clocks are then as if they had always been right, [as in a recovery](recovery-on-mended-clocks.md).
+Two more clocks are asked. The manifest also goes by that of the machine that makes the backup. And S3 says how long ago it stored the last cut, which shows a step of all other clocks.
 
-**Cost.** Such a restore waits for up to the error. If that is over half a window, the time jumps to the cut, and the wait is no longer than the cut's age.
+**What can't be fixed.** A cut is stamped noon, and a restore from a directory begins at 12:10. In one history all clocks were right. In the other the nodes' and the backup's were an hour fast, were mended after that cut, and the old cluster went on to 13:10.
+The backup's bytes and every clock are the same in both, [as in a recovery](recovery-on-mended-clocks.md). Files' dates are no witness, as a copy changes them. So does a copy to another bucket, and S3's word misses steps of under 3 s plus the time that the cut took to save.
+
+**Cost.** Such a restore waits for up to the error. If that is over half a window, the time jumps to the cut, and the wait is no longer than the cut's age. A slow clock on the backup's machine makes it wait too.
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
 
-**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells` in `internal/control/backup`.
+**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `clocks_test.go` in `internal/control/backup`.
+`test/known/restore-of-mended-clocks` shows what is left, and is expected to fail.

@@ -12,6 +12,10 @@ promised, and a write that the old cluster answered NOT_APPLIED ("none ever will
 
 **Fix.** The verb asks for its fence only once the cluster's time has passed its own machine's clock, and refuses if that is over 5 minutes away. That time is now the median of the nodes' reports. It was the latest, so one leap could have closed a cluster for a day, or stamped a backup ahead. If all clocks are behind the last cut, it [refuses too](restore-of-mended-clocks.md). [The design](../wrong-clocks.md) has the rest.
 
+So it does if S3's clock says that more time has passed since that cut.
+
+**What can't be fixed.** A restore from a directory begins 10 minutes after the cut on right clocks, or 11 minutes after it on clocks that are all a minute slow. Nothing that it can read differs, and only in the second did the old cluster run for that minute.
+
 **Cost.** An operator's fast clock delays a restore, or has to be mended first.
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.

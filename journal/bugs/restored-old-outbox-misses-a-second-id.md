@@ -1,15 +1,24 @@
 # restored-old-outbox-misses-a-second-id
 
-**State.** Open.
+**State.** Open. A fix for half of it was tried, and gave up writes of sound files.
 
 **Found by** an independent test of the latest fixes.
 
 **How it showed.** A Python outbox of 1.0.0 was backed up while its write had an id. That id did not arrive within the window, and the library of 1.0.0 applied the write under a second one. The new library opened the backup, and applied it again.
-By their code the other libraries do the same. Go's does so also if the new library made the second id.
+By their code the other libraries do the same.
 
-**Cause.** The second id has a random tag, which the backup does not know. The first says `NEVER_ARRIVED`, which allows another.
+**Cause.** Each process of 1.0.0 drew a random identity. After a restart the second id has one that the backup does not know. The first says `NEVER_ARRIVED`, which allows another.
+Without a restart the first says `SUPERSEDED`. Java, Python and TypeScript allow another then too, as the program may have made other writes under that identity.
 
-**What was tried.** Nothing, as no fix is possible for an id that 1.0.0 made: a device that was offline since the backup has the same file and gets the same answers, and it must send. 1.0.0 forbade restoring these files.
-Go could derive its identity [as the others do](restored-old-outbox-applies-twice.md), which would mend only the second ids that it makes itself.
+**Tried, and taken out.** A superseded id of 1.0.0 ended its write as `EXPIRED`. But a sound file gets the same answer if [a direct write overtook its id](outbox-write-superseded.md), and 1.1.0 sends that write.
+So an upgrade would have lost a write, for the sake of a restore that 1.0.0 forbade.
+A second id that today's library makes is claimed, so a backup finds it, in Go too.
 
-**Test.** `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.
+**Two histories.**
+
+1. 1.0.0 was restarted, and sent the write under a second id. The backup was put back, and must not send.
+2. The device was offline, and another client of that name made an equal write. It must send.
+
+File and cluster are the same in both, events too. To say "unknown" in both would give up the write in flight of each sound file of 1.0.0, for the sake of a restore that 1.0.0 forbade.
+
+**Test.** The story `older-libraries` has the sound file, and `TestOutboxesOfEarlierReleasesOpenWithNothingLost` today's second id. What is left is in `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.

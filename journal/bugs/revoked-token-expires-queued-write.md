@@ -1,6 +1,6 @@
 # revoked-token-expires-queued-write
 
-**State.** Open. A fix was tried, and doubled writes. For a write that leaves no event, no library can mend it alone.
+**State.** Open, with no fix. The result is true: nobody knows. A fix was tried, and doubled writes.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
@@ -21,7 +21,12 @@ It would not pass the test, and would end the rule that only `NEVER_ARRIVED` all
 **What was weighed.** The cluster could let a revoked token look up its own ids. But a revocation promises that every request is refused. A stolen token could then read the results of its name's writes,
 the replacement's too, and load the owners. Nor would it help after a key is retired. Or the cluster could keep a revoked name's outcomes until it writes again, which has no bound.
 
-A write that appends could be settled by reading its history, if none of that has been trimmed, deleted or expired since. That is possible, and not built.
+**Two histories.** We had thought that a write which appends could be settled by reading its history. But a missing event shows only that the write did not apply, and not that it may have another id.
+
+1. No copy passed the revocation. The write should be sent.
+2. A copy arrived and failed its condition, or a person cancelled the id and was told `CANCELLED`. The device never heard. The write must never apply.
+
+Neither leaves an event, so once the outcome is gone they look the same. An event that is there shows a write that was not lost, but not its results. The result has the id to look for.
 
 **Meanwhile,** give a device that is still in use its next token within `--keep-outcomes`.
 

@@ -17,6 +17,7 @@ Each restart began the reading anew, so frequent ones kept it from ever getting 
 
 **What can't be had.** Take two backups of 48 TB, alike but for a bit in the last object to be read. For half a day every answer from the destination is the same.
 So either the sound one raises the alarm for half a day, as in 1.1.0, or the damaged one has cuts called saved. A run that is not restarted has always done the second.
+We tried the first again: `TestALongReadingRaisesNoFalseAlarm` fails, and a bit that flips just after it was read still passes. No fix is left, as only a reading shows one.
 
 **Cost.** A restart during a reading adds the rest of that reading. If the destination refuses the bookmark, the tool says so and reads on.
 

@@ -8,8 +8,8 @@
 
 **Cause.** Each `EXPIRED` halved the reach that was meant, though the `seq` had grown older in the sleep.
 
-**Fix.** What is halved is the age that the answer's `now` gives the `seq`. That is over `--keep-outcomes`, so its half is enough, however long the look-up took.
+**Fix.** At first, what was halved was the age that the id had when its answer came. Now [the owner looks through all that it keeps](old-outbox-backup.md), and nothing is halved.
 
 **Cost.** None.
 
-**Test.** `TestASlowLookUpDoesNotShortenTheLookBack` in `client/outbox`. The transcripts hold the other outboxes to the same machine.
+**Test.** `TestASearchAsksForAllThatIsKept` in `client/outbox`. The transcripts hold the other outboxes to the same machine.

@@ -1,6 +1,6 @@
 # snapshots-depose-their-sender
 
-**State.** Fixed. No release has it.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of the fix of [slow-link](slow-link.md), which caused it.
 

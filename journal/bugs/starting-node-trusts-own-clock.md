@@ -13,10 +13,12 @@ Until it has cluster time, it takes tokens by its own clock alone, and dates rev
 control/admin/revoke.go:41 takes `until` from the same clock.
 
 **Fix.** A node dates no revocation until it has cluster time. Until then it refuses a token that had ended by the last time in its log.
-One that ended while the node was down, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
-No rule mends that, as two histories look the same to a node that is alone: it starts a minute after the token's end on a clock that is two minutes slow, or a minute before its end on a right one. To refuse all tokens would leave no way to rebuild the catalog.
+It adds what its own monotonic clock has run since, and the time that it was stopped, if its machine stayed up.
 
-**Cost.** After an outage of all nodes, `token revoke` waits for most of them.
+**What can't be fixed.** A token that ended while the machine was off, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
+Two histories look the same to a node that is alone: it boots a minute after the token's end on a clock that is two minutes slow, or a minute before its end on a right one. To refuse all tokens would leave no way to rebuild the catalog.
 
-**Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
+**Cost.** After an outage of all nodes, `token revoke` waits for most of them. A lone node whose boot clock has leapt needs a token that lasts so much longer.
+
+**Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` and `TestANodeWithoutTheTimeGoesByItsMonotonicClockToo` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
 `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

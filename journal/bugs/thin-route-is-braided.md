@@ -12,3 +12,5 @@ Under a load that fitted, they added up to 11 each, and we saw no harm. Other tr
 **Fix.** None yet. A link could keep new connections only if it carries more with them. That needs no round trips, so it would also replace the rule for [a route that has grown](grown-route-is-not-braided.md).
 
 **Test.** `test/known/thin-route-is-braided`, which is expected to fail.
+It used to show only at times, probably as a full route can lose more than the [one segment in 20](heavy-loss-is-not-braided.md) at which braiding stopped.
+At 3 Mbit/s the nodes then added 2 and 15 connections, and applied 1,134 and 1,114 writes a second. Now they add 24 and 28, and apply 977 and 1,192.

@@ -12,7 +12,7 @@ those that came between the same two checkpoints, up to about 4 KiB. Every repli
 
 **Tried.** Pebble keeps a replaced value until it compacts the key. A trial read all the tables at the start, and added such values to their keys. That brought the events back on all three replicas of an idle cluster.
 But where two other long histories had taken writes for two minutes before the upgrade, no replica had the value any more. It was not kept: it would help only a store that is all but idle, and it could bring back stretches whose texts were purged.
-The texts themselves stay in their pack, but bear only their write's id, and a completion record has no key. To give them to a history would be a guess, which might show one parcel's events as another's. That was not tried.
+The texts themselves stay in their pack, but bear only their write's id, and a completion record has no key. To give them to a history would be a guess, which might show one parcel's events as another's. Two stores in which a loose text was this history's, or another's with the same gap, have the same bytes. So no fix is left.
 
 **Fix** of the silence. Every read that would begin in a gap, and `last` if it meets one, gets `TRIMMED` with the position at which the history goes on (`gapRefusal`). Any other page ends before the gap, and names it as `next`.
 A backup from before the second append has the events.

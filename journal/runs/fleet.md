@@ -1,6 +1,6 @@
 # Runs on Parcelwise's fleet
 
-A diary of the runs on 120 small virtual machines, at Parcelwise's full load. Each figure is from **one run**. [The journal](../fleet.md) tells what each run taught, and [bench/fleet](../../bench/fleet/README.md) has the commands.
+A diary of the runs on 120 small virtual machines, at Parcelwise's full load. Each figure is from **one run**. [The journal](../fleet.md) tells what each run taught, and [bench/fleet](../../bench/fleet/README.md) has the commands. [The runs before 1.2](fleet-1.2.md) have a page of their own.
 
 ## Before 1.0
 

@@ -22,7 +22,7 @@ Both showed in the logs of one `zombie-cut`, which passed. Each cause was then r
 | One, with both mends | pauses of 14 s, cuts, a kill, an empty disk, an overload and a move | 83, up to 1.4 s | 121, up to 2.8 s |
 
 Those reads were right in all else. The checker lets no minority's fault put a deadline off, and [the manual](../../docs/clients/retention.md#how-late-a-record-can-expire) allows 2 s for a restart.
-With [the checker's patch](recorder-deadlines.patch), the third record passes and 16 reads of the second still fail. We did not trace those. The manual names no loss for a cut, or for a transfer over a lossy link.
+With the checker's patch of that time, the third record passes and 16 reads of the second still fail. The manual named no loss for a cut, or for a transfer over a lossy link. [They have since been traced and mended](../time.md#what-befalls-a-minority), and that patch rewritten.
 
 ## What held
 

@@ -51,3 +51,35 @@ These verdicts come from reading. Of the simulator's stories, those on deadlines
 | slow-node-in-a-tie-puts-off-deadlines | It holds. |
 | late-mended-clocks-refuse-new-tokens | It holds. A token can still revive after a long outage, if most clocks are set back within 10 minutes. |
 | starting-node-trusts-own-clock | It holds. |
+
+## The other stories
+
+A later reader, who had written none of them, compared these with the scripts of 1.1.0.
+
+| Script | Its replacement |
+|---|---|
+| bare-majority-never-ends-a-tie, go-client-waits-for-its-own-seq | Stricter: 5 s for 25, and 2.3 s for 10. |
+| small-leaps-add-up, old-tie-revives-ids | As strict: the same faults and limits. |
+| minority-waits-after-an-outage, long-pause-stops-a-minority, slow-clock-keeps-a-restarted-node-out | Reversed, as the design is. Each fault is then played on half of the nodes, with a tighter limit. |
+| overruled-jump-ages-an-id | It stamps before the cut, as a cut-off node tells no time. It is stricter in age: 28 s for 20. |
+| one-fast-clock-revives-old-ids, fast-clock-makes-an-outage-a-jump | As strict on ids. Records may be late by the outage. |
+| recovery-on-mended-clocks, restore-of-mended-clocks | Weaker: they sent only ids with a lineage. Both are expected failures again. |
+
+`engine/clock` had 1,466 lines in 1.1.0, and 738 with the new design. With the fixes below and those of the boot clock it has about 800, so it is no longer half. The odometer has about 350 more in other packages.
+
+## Late deadlines
+
+These ran after [the fix](../time.md#what-befalls-a-minority), by its author, on two crowded cores. Each was made once.
+
+| Recorded run | Reads of a deadline | Later than acknowledged |
+|---|--:|---|
+| Pauses, cuts, stops and old disks, beside far, slow and lossy links, before the fix | 1,186 | 37, by up to 1.2 s |
+| The same seed after it | 1,183 | None |
+| Twelve kinds of a minority's faults to draw from, beside moves | 2,758 | 2, by up to 1.2 s. They lived through a link of 500 kbit/s. |
+| Five nodes, with outages, pauses of all and overloads to draw from too | 2,468 | Some, and none by more than the checker allows |
+
+[The recorder's check](recorder-deadlines.patch) now follows the manual. It can't see a message's time or a shard's owner, so it takes the delays that it has injected, for every shard.
+It fails [the record that showed the bug](links-and-overload.md), but passes the first one above, whose slow links could have cost as much. The second passes without the patch too.
+
+`bench` now excuses a late deadline only by stalls of its own shard, or of all, and by one second of earlier ones. It knows a deadline to a second.
+`--aged 500000 --shards 200 --reads 1` passed with one node paused for 12 s in the fill, and with all paused for 5 s and then offered six times what they could take.

@@ -31,7 +31,7 @@ A second figure is from a second run, which was made of the trials that had miss
 ## After the quiet machine's misses
 
 [A quiet machine](quiet-machine.md#each-way-in) missed three goals. We timed each part of the drivers, on four cores of a crowded machine.
-Each figure is the median of three runs of `bench/ways` (six for Java), 30 ms away, in turn with the libraries as they were, at a load of 20 to 35. **None has been repeated on a quiet machine.**
+Each figure is the median of three runs of `bench/ways` (six for Java), 30 ms away, in turn with the libraries as they were, at a load of 20 to 35.
 
 | Trial | Cause, and change | Before | After |
 |---|---|--:|--:|
@@ -46,6 +46,39 @@ Python's outbox is now bound by its interpreter: 3.4 s of processor time in 4.3 
 
 We looked for a third round trip behind TypeScript's p99 of 92 ms, and found none. It made 4 connections in all, and its longest collection took 6 ms.
 In a run with a p99 of 72 ms, that of the wait for a call was 35, and a call's median was 35. One stall of 0.1 s is enough to set the p99 of so short a trial. Nothing was changed for it.
+
+## Where it stands
+
+One run of each on a quiet machine of 32 cores, at commit 11942f21: `taskset -c 8-15 go run ./bench/ways -server-cpus 0-7 -only '/(30|150)ms/100$'`. Every answer was right.
+
+| From 30 ms away | Go | Java | Python | TypeScript | Goal | |
+|---|--:|--:|--:|--:|---|---|
+| One client, a second | 27,900 | 13,100 | 9,100 | 11,700 | 10,000, or 5,000 for the last two | met |
+| p99 at 250 a second, ms | 34 | 64 | 67 | 68 | 75 | met |
+| An outbox's puts, a second | 5,900 | 2,240 | 2,980 | 3,270 | 2,000 | met |
+| Its backlog, a second | 6,170 | **1,960** | 3,290 | 3,330 | 2,000 | Java missed it: see below |
+| 2,000 queued, from 150 ms away, s | 3.2 | 4.2 | 3.9 | 4.1 | 5 | met |
+| A van's 200 parcels, median in ms | 37 | 42 | 48 | 45 | one round trip | met |
+
+In batches the nodes took 55 µs a write over HTTP and 38 over gRPC, against 104 on the stream, each at about 26,000 a second. That meets the goal of 1.5 times.
+
+**Java's outbox** locked its file three times for each row that it read, read a claim's rows one by one, and prepared each statement anew. These figures are from two cores of a crowded machine, so go by the client's µs a write.
+It has not run on a quiet machine since.
+
+| | `backlog` | `puts` |
+|---|--:|--:|
+| Before | 417 µs, 2,700 a second | 796 µs |
+| A claim's rows are read together, and statements are kept | 314 to 335 | 569 to 754 |
+| And a read locks once | 248 to 297 µs, 3,800 to 3,900 a second | 538 to 580 |
+
+**A lone request misses its goal**, which is half of what it cost the nodes in 1.1.0. These are three alternating runs of `bench/http -writers 256` on those two cores, in µs:
+
+| | The stream | HTTP | gRPC |
+|---|--:|--:|--:|
+| 1.1.0 | 57, 53, 54 | 140, 153, 104 | 241, 264, 170 |
+| Now | 50, 63, 47 | 123, 125, 126 | 248, 280, 245 |
+
+Our whole handler is 19% of a node's time for HTTP, and 15% for gRPC. So no tuning of it can halve the cost. That takes [other servers](../batches.md#cost).
 
 ## What is left
 

@@ -63,8 +63,12 @@ func openBugs(t *testing.T) (bugs []bug) {
 }
 
 func TestEachOpenBugIsWrittenDown(t *testing.T) {
+	issues, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
+	require.NoError(t, err)
 	for _, bug := range openBugs(t) {
-		require.FileExists(t, filepath.Join(root, "journal/bugs", bug.name+".md"))
+		page := "journal/bugs/" + bug.name + ".md"
+		require.FileExists(t, filepath.Join(root, page))
+		require.True(t, strings.Contains(string(issues), page), "the known issues don't link to %s", page)
 	}
 }
 

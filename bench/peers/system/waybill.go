@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -51,17 +52,19 @@ func runWaybill(ctx context.Context, trial Trial) (Result, error) {
 		"--warmup", trial.Warmup.String(), "--duration", trial.Duration.String(), "--drain", "10s", "--check-time", "2s",
 		"--server-cpus", trial.ServerCPUs, "--load-cpus", trial.LoadCPUs,
 	}
+	var forServe []string
 	if trial.Aged > 0 {
-		args = append(args, "--aged", strconv.Itoa(trial.Aged))
+		// As in bench/aged, so that the store fits on the disk.
+		args, forServe = append(args, "--aged", strconv.Itoa(trial.Aged), "--window", "30s"), []string{"--", "--retained-log", "512MiB"}
 	}
 	if trial.Disks != nil {
 		args = append(args, "--node-dirs", strings.Join(trial.Disks, ","))
 	}
 	if trial.Memory > 0 {
-		args = append(args, "--machine-memory", fmt.Sprint(trial.Memory), "--memory", fmt.Sprint(trial.Memory/5*4))
+		args = append(args, "--machine-memory", fmt.Sprint(trial.Memory), "--memory", fmt.Sprint(trial.Memory))
 	}
 	bench := host.Servers{Dir: trial.Dir, CPUs: trial.LoadCPUs}
-	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), append(args, trial.Settings.serverFlags()...)...)
+	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), slices.Concat(args, trial.Settings.serverFlags(), forServe)...)
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	output, err := cmd.Output()

@@ -18,7 +18,8 @@ type Checker struct {
 	Revocations Revocations
 	// These, if set, return microseconds since 1970, or 0 while that is unknown.
 	// Walls is what most of the nodes' wall clocks show. Witnessed has surely passed, whatever any clock shows now.
-	ClusterTime, Walls, Witnessed func() uint64
+	// Reckoned has passed by this machine's monotonic clocks, which count only while cluster time is unknown.
+	ClusterTime, Walls, Witnessed, Reckoned func() uint64
 }
 
 // Revocations knows which tokens have been taken back.
@@ -68,16 +69,37 @@ func (c *Checker) verify(text string) (*Grant, error) {
 
 // Lapsed returns the refusal if a grant no longer holds. It checks no signature.
 func (c *Checker) Lapsed(g *Grant, now time.Time) *api.Answer {
-	earlier, _ := c.clocks(now)
-	expired := !earlier.Before(g.Expires) || !readOr(c.Witnessed, time.Time{}).Before(g.Expires)
-	early := g.Issued.After(c.LatestDate(now))
+	at := c.At(now)
+	return at.Lapsed(g)
+}
+
+// A Moment has the clocks' readings, which cost more than all the rest of checking a grant.
+type Moment struct {
+	checker                                  *Checker
+	knowsTime                                bool
+	earlier, witnessed, reckoned, latestDate time.Time
+}
+
+// At reads the clocks once, for many grants.
+func (c *Checker) At(now time.Time) Moment {
+	m := Moment{checker: c, knowsTime: c.KnowsTime(), latestDate: c.LatestDate(now)}
+	m.earlier, _ = c.clocks(now)
+	m.witnessed, m.reckoned = readOr(c.Witnessed, time.Time{}), readOr(c.Reckoned, time.Time{})
+	return m
+}
+
+// Lapsed is the Checker's, as of that moment.
+func (m *Moment) Lapsed(g *Grant) *api.Answer {
+	c, earlier := m.checker, m.earlier
+	expired := !earlier.Before(g.Expires) || !m.witnessed.Before(g.Expires)
+	early := g.Issued.After(m.latestDate)
 	switch {
-	case (expired || early) && !c.KnowsTime():
+	case (expired || early || !m.reckoned.Before(g.Expires)) && !m.knowsTime:
 		// Only this node says so, and another node may take the token.
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good")
 	case expired && earlier.Before(g.Expires):
 		return unauthenticated("the token expired at %s by cluster time, which is %v ahead of the nodes' clocks: a new one must last longer than that",
-			g.Expires.UTC().Format(time.RFC3339), readOr(c.Witnessed, now).Sub(earlier).Round(time.Second))
+			g.Expires.UTC().Format(time.RFC3339), m.witnessed.Sub(earlier).Round(time.Second))
 	case expired:
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
 	case early:

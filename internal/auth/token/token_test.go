@@ -97,6 +97,19 @@ func TestAnExpiredTokenStaysSoOnSlowClocks(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutTheTimeGoesByItsMonotonicClockToo(t *testing.T) {
+	checker, _ := newChecker()
+	text := signed(t, jwt.SigningMethodEdDSA, key, goodClaims())
+	checker.Reckoned = func() uint64 { return uint64(now.Add(time.Hour).UnixMicro()) }
+	checker.ClusterTime = func() uint64 { return 0 }
+	_, refusal := checker.Check(text, now)
+	require.Equal(t, api.Cause_NOT_SERVING, refusal.GetCause())
+
+	checker.ClusterTime = func() uint64 { return uint64(now.UnixMicro()) }
+	_, refusal = checker.Check(text, now)
+	require.Nil(t, refusal)
+}
+
 func TestOnlyOneAlgorithm(t *testing.T) {
 	checker, _ := newChecker()
 	for _, text := range []string{

@@ -33,12 +33,20 @@ func latestClock(view *admin.Whereabouts, now time.Time) time.Time {
 	return now
 }
 
+// aheadOfClocks returns by how many µs the cluster's time is ahead of the earlier of them. A restore may run by either.
+func aheadOfClocks(view *admin.Whereabouts, now time.Time) uint64 {
+	if ahead := -behind(view, now); ahead > clocksDiffer {
+		return max(view.Ahead, uint64(ahead.Microseconds()))
+	}
+	return view.Ahead
+}
+
 // settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
 // word holds unless they have been stepped since. Where that shows, only the operator can say.
 func (r *restorer) settleAhead(now, cut time.Time) error {
 	// The new cluster's time jumps to a cut that is ahead of it.
 	wait := r.wasAhead - max(cut.Sub(now), 0)
-	switch toCut := time.UnixMicro(int64(r.lastCut)).Sub(now); {
+	switch toCut := time.UnixMicro(int64(r.lastCut)).Add(r.cutAge).Sub(now); {
 	case r.WasAhead != nil:
 		r.wasAhead = *r.WasAhead
 	case toCut > r.wasAhead+clocksDiffer:

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
 func TestARestoreAsksHowFarTheTimeWasAheadUnlessTheBackupTells(t *testing.T) {
@@ -52,4 +54,22 @@ func TestARestoreBesideTheOldClusterWaitsForItsTimeToo(t *testing.T) {
 	require.NoError(t, r.settleAhead(now, now))
 	require.Equal(t, time.Minute, r.wasAhead)
 	require.ErrorContains(t, r.settleAhead(now.Add(-time.Hour), now), "the clocks have gone back")
+}
+
+func TestTheDestinationsClockShowsThatAllOthersWentBack(t *testing.T) {
+	now := time.UnixMicro(1_800_000_000_000_000)
+	cut := now.Add(-time.Minute)
+	r := restorer{lastCut: uint64(cut.UnixMicro()), cutAge: time.Minute + time.Second}
+	require.NoError(t, r.settleAhead(now, cut))
+	r.cutAge = time.Minute + 15*time.Second
+	require.ErrorContains(t, r.settleAhead(now, cut), "gone back by 15s")
+}
+
+func TestABackupNotesThatAllNodesAreAheadOfItsOwnClock(t *testing.T) {
+	now := time.UnixMicro(1_800_000_000_000_000)
+	view := &admin.Whereabouts{Now: uint64(now.UnixMicro())}
+	require.Zero(t, aheadOfClocks(view, now.Add(-time.Second)))
+	require.EqualValues(t, 60e6, aheadOfClocks(view, now.Add(-time.Minute)))
+	view.Ahead = 90e6
+	require.EqualValues(t, 90e6, aheadOfClocks(view, now.Add(-time.Minute)))
 }

@@ -92,7 +92,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, fmt.Errorf("asking how the clocks stand: %w", err)
 	}
 	view := t.cluster.view()
-	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), view.Ahead, view.Settings, t.recap.Due()
+	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}

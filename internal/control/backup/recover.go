@@ -51,15 +51,18 @@ const (
 	Drop InDoubt = true
 )
 
-// Losses returns the shards that have lost their majority. It changes nothing, and waits a little for nodes that are starting.
+// Losses returns the shards that have lost their majority. It changes nothing, and waits for nodes that are starting.
 func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss, error) {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
-	for began := time.Now(); ; {
+	for began, startsEnd := time.Now(), time.Now().Add(startPatience); ; {
 		losses, err := r.losses(ctx, inDoubt)
+		if time.Now().Before(startsEnd) && r.silentNodesRun(ctx) {
+			began = time.Now()
+		}
 		patience := 2 * timeout.Longest
 		if errors.Is(err, errOldMap) {
 			patience = mapPatience
@@ -75,6 +78,9 @@ func Losses(ctx context.Context, client *admin.Client, inDoubt InDoubt) ([]Loss,
 
 // mapPatience is for a node that answers, and so will get the map. After a rebuild, it first makes sure that its old catalog is dead.
 const mapPatience = time.Minute
+
+// startPatience is for a node that runs, and has yet to open its data. A decision on a rival map restarts nodes just before a recovery.
+const startPatience = 2 * time.Minute
 
 var errOldMap = errors.New("does not have the latest map yet")
 

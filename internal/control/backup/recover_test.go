@@ -1,15 +1,22 @@
 package backup
 
 import (
+	"bufio"
+	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/membership"
@@ -64,4 +71,53 @@ func TestRecoveryWaitsForANodeThatLagsBehindTheMap(t *testing.T) {
 	require.NoError(t, Recover(t.Context(), &admin.Client{Addr: server.URL}, Keep, nil, func(string) {}))
 	require.True(t, node.lagged && node.revived)
 	require.EqualValues(t, 1, node.generation)
+}
+
+// startingNode answers for the cluster, and gives no report until it has opened its data.
+type startingNode struct {
+	laggingNode
+	listensAt, opensAt time.Time
+}
+
+func (n *startingNode) dial(_ context.Context, _, addr string) (net.Conn, error) {
+	if addr == "127.0.0.1:22001" && time.Now().Before(n.listensAt) {
+		return nil, syscall.ECONNREFUSED
+	}
+	client, server := net.Pipe()
+	go func() {
+		defer server.Close()
+		w := httptest.NewRecorder()
+		if r, err := http.ReadRequest(bufio.NewReader(server)); err != nil {
+			return
+		} else if time.Now().Before(n.opensAt) {
+			admin.Respond(w, admin.Whereabouts{Protocol: peer.Protocol, Names: map[cluster.NodeID]string{1: "n1"}, Silent: []string{"127.0.0.1:22001"}}, nil)
+		} else {
+			n.ServeHTTP(w, r)
+		}
+		_ = w.Result().Write(server)
+	}()
+	return client, nil
+}
+
+func TestRecoveryWaitsForANodeThatIsStarting(t *testing.T) {
+	for name, c := range map[string]struct {
+		listens, opens, ends time.Duration
+	}{
+		"a slow start":          {2 * time.Second, time.Minute, time.Minute},
+		"a node that is down":   {time.Hour, time.Hour, 2 * timeout.Longest},
+		"a start that is stuck": {0, time.Hour, startPatience + 2*timeout.Longest},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			node := &startingNode{listensAt: began.Add(c.listens), opensAt: began.Add(c.opens)}
+			losses, err := Losses(t.Context(), &admin.Client{Addr: "https://127.0.0.1:22002", HTTP: &http.Client{Transport: &http.Transport{DialTLSContext: node.dial}}}, Keep)
+			if c.opens > c.ends {
+				require.ErrorContains(t, err, "no answer from n1", name)
+			} else {
+				require.NoError(t, err, name)
+				require.Len(t, losses, 1, name)
+			}
+			require.WithinDuration(t, began.Add(c.ends), time.Now(), 2*time.Second, name)
+		})
+	}
 }

@@ -52,6 +52,8 @@ type restorer struct {
 	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
 	lastCut  uint64
 	wasAhead time.Duration
+	// cutAge is how long ago that was saved, by the destination's clock, or 0.
+	cutAge time.Duration
 	// fence is 0 until all shards are whole.
 	fence uint64
 	// crew and shards are for the plan, until quit is called.

@@ -70,6 +70,9 @@ func (r *restorer) readLatest(ctx context.Context, series []archive.Series) erro
 		}
 		if m != nil && m.Cut > r.lastCut {
 			r.lastCut, r.wasAhead = m.Cut, time.Duration(m.Ahead)*time.Microsecond
+			if r.cutAge, err = s.Age(ctx, m); err != nil {
+				return err
+			}
 		}
 		if m != nil && m.Revoked != nil {
 			r.revoked, r.revokedAt = r.revoked.With(m.Revoked), max(r.revokedAt, m.Cut)

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -104,6 +105,17 @@ func (r *remote) movers(ctx context.Context, view *admin.Whereabouts) []string {
 		}
 	}
 	return names
+}
+
+// silentNodesRun reports whether some nodes have given no report, and all of those answer on their client ports.
+func (r *remote) silentNodesRun(ctx context.Context) bool {
+	view := r.view()
+	reported := slices.Collect(maps.Values(view.Addrs))
+	isDown := func(addr string) bool {
+		var its admin.Whereabouts
+		return !slices.Contains(reported, addr) && (r.callNode(ctx, r.scheme+addr, "GET", "whereabouts", timeout.Extract, nil, &its) != nil || its.Cluster != view.Cluster)
+	}
+	return len(view.Addrs) < len(view.Names) && !slices.ContainsFunc(view.Silent, isDown)
 }
 
 // merge returns the view with the later map, or else with more nodes, and fills its gaps from the other.

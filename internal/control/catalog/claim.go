@@ -82,5 +82,6 @@ func (s *seat) dropClaim() error {
 // DisownMember keeps this node's member from ever starting on its present files. It joins anew, as on an empty disk.
 func (c *Catalog) DisownMember() error {
 	c.seat.brokenSince.Store(new(time.Now()))
+	c.seat.has.Store(0)
 	return c.seat.dropClaim()
 }

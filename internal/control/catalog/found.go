@@ -56,6 +56,9 @@ type hello struct {
 	Displaced, Vacated bool
 	// Stranded is as in stranded.go.
 	Stranded bool
+	// MemberHas is the revision that its member's files should have, or 0 if it has no sound ones.
+	MemberHas  uint64
+	MemberRuns bool
 }
 
 // serveHello answers a question (GET) or a roll call (POST). To say "no map" at
@@ -85,6 +88,9 @@ func (c *Catalog) hello() hello {
 	if s := c.State(); s != nil {
 		h.Cluster, h.Charter, h.Revision = s.ID, s.Charter.ID, s.Revision
 		h.Stranded = c.isStranded(s)
+		if !c.seat.empty.Load() {
+			h.MemberHas, h.MemberRuns = c.seat.has.Load(), c.seat.runs.Load()
+		}
 	}
 	return h
 }

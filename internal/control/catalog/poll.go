@@ -65,17 +65,23 @@ func sample(addrs []string) []string {
 }
 
 func (c *Catalog) ask(ctx context.Context, addr string) answer {
-	calling, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var h hello
-	body, header, err := c.exchange(calling, http.MethodGet, addr, "/catalog/hello")
-	if err != nil || json.Unmarshal(body, &h) != nil || h.Cluster != c.State().ID || h.Displaced || h.Name == c.cfg.Name {
-		return answer{}
-	}
-	err = c.vet(ctx, header)
+	h, err := c.greetAndVet(ctx, addr)
 	refuted := errors.Is(err, errRefuted)
-	if err != nil && !refuted {
+	if err != nil && !refuted || h.Cluster != c.State().ID || h.Displaced || h.Name == c.cfg.Name {
 		return answer{}
 	}
 	return answer{name: h.Name, charter: h.Charter, refuted: refuted}
+}
+
+func (c *Catalog) greetAndVet(ctx context.Context, addr string) (h hello, _ error) {
+	calling, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	body, header, err := c.exchange(calling, http.MethodGet, addr, "/catalog/hello")
+	if err == nil {
+		err = json.Unmarshal(body, &h)
+	}
+	if err != nil {
+		return h, err
+	}
+	return h, c.vet(ctx, header)
 }

@@ -46,6 +46,9 @@ type seat struct {
 	unseen atomic.Bool
 	// readAt is when the member last gave a state that a majority vouched for.
 	readAt atomic.Pointer[time.Time]
+	// has is the revision of that state, or of the map that the node started on. Runs is set while its process does.
+	has  atomic.Uint64
+	runs atomic.Bool
 	// reachedAt is when this node last reached the other members, which it does only while its own does not work.
 	reachedAt atomic.Pointer[time.Time]
 	// rebuilding is the id of a charter whose first member this node is to be.
@@ -60,6 +63,9 @@ type seat struct {
 
 func newSeat(c *Catalog) (*seat, error) {
 	s := &seat{c: c, wake: make(chan struct{}, 1)}
+	if c.loaded != nil {
+		s.has.Store(c.loaded.Revision)
+	}
 	cl := s.readClaim()
 	_, noMark := os.Stat(s.markPath())
 	s.ticket, s.used = cl.Ticket, cl.Charter != "" || noMark == nil
@@ -170,6 +176,9 @@ func (s *seat) serveOrRetire(ctx context.Context, cl claim) error {
 		s.c.log.Warn("this node's catalog member stopped", "reason", err)
 	}
 	s.damaged = errors.Is(err, member.ErrDamaged) || errors.Is(err, errBadValue) || errors.Is(err, errLeftOut)
+	if s.damaged {
+		s.has.Store(0)
+	}
 	return err
 }
 

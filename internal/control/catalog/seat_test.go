@@ -136,22 +136,39 @@ func TestMemberWaitsUntilItsDiskIsTrusted(t *testing.T) {
 	n.touch()
 }
 
-// The edit is on one member alone, and that one is the last to start.
 func TestMembersThatAreBehindDoNotElectEachOther(t *testing.T) {
+	_, away, holder, late := forgetAnEdit(t, 0, time.Hour)
+	edited := holder.State().Revision
+	for range 2 {
+		require.ErrorIs(t, away.Check(t.Context()), ErrDown)
+	}
+	close(late)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, away.Check(context.Background())) })
+	require.GreaterOrEqual(t, away.State().Revision, edited)
+}
+
+func TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart(t *testing.T) {
+	forgetful, away, holder, _ := forgetAnEdit(t, time.Millisecond, time.Millisecond)
+	require.Never(t, func() bool { return forgetful.seat.runs.Load() || away.seat.runs.Load() }, 3*time.Second, 20*time.Millisecond)
+	require.NoError(t, holder.DisownMember())
+	eventually(t, func(t *assert.CollectT) { require.True(t, forgetful.seat.runs.Load() && away.seat.runs.Load()) })
+}
+
+// forgetAnEdit leaves an edit on one member alone, which starts only once late is closed.
+func forgetAnEdit(t *testing.T, firstTurn, secondTurn time.Duration) (forgetful, away, holder *testNode, late chan struct{}) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
 	for _, n := range nodes {
 		n.voterID()
 	}
-	forgetful, away, holder := nodes[0], nodes[1], nodes[2]
+	forgetful, away, holder = nodes[0], nodes[1], nodes[2]
 	away.stop()
 	forgetful.stop()
 	old := t.TempDir()
 	require.NoError(t, os.CopyFS(old, os.DirFS(forgetful.cfg.Dir)))
 	start(forgetful)
 	holder.touch()
-	edited := holder.State().Revision
 	forgetful.stop()
 	holder.stop()
 	require.NoError(t, os.RemoveAll(forgetful.cfg.Dir))
@@ -162,15 +179,10 @@ func TestMembersThatAreBehindDoNotElectEachOther(t *testing.T) {
 	for _, n := range nodes {
 		n.cfg.Disks.(*testDisks).runs, n.cfg.Trusted = make([]identity.Run, 1), early
 	}
-	holder.cfg.Trusted, away.cfg.turnTime = late, time.Hour
+	holder.cfg.Trusted, forgetful.cfg.turnTime, away.cfg.turnTime = late, firstTurn, secondTurn
 	start(nodes...)
 	close(early)
-	for range 2 {
-		require.ErrorIs(t, away.Check(t.Context()), ErrDown)
-	}
-	close(late)
-	eventually(t, func(t *assert.CollectT) { require.NoError(t, away.Check(context.Background())) })
-	require.GreaterOrEqual(t, away.State().Revision, edited)
+	return forgetful, away, holder, late
 }
 
 func TestSuspendAndResume(t *testing.T) {

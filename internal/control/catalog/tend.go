@@ -41,6 +41,8 @@ func (s *seat) serve(ctx context.Context, cl claim) error {
 		return err
 	}
 	defer process.Stop()
+	s.runs.Store(true)
+	defer s.runs.Store(false)
 
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -106,6 +108,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 		s.empty.Store(false)
 		s.unseen.Store(false)
 		s.readAt.Store(new(time.Now()))
+		s.has.Store(own.state.Revision)
 		_ = s.c.adopt(own.state) // The node then halts, or goes without a catalog.
 		if !slices.Equal(seats, own.state.Seats) {
 			seats = own.state.Seats

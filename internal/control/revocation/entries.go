@@ -74,6 +74,9 @@ func (e Entries) Has(r Revocation) bool {
 
 // Ends reports whether a token is revoked.
 func (e Entries) Ends(c token.Claims) bool {
+	if len(e) == 0 {
+		return false // Every stream asks ten times a second.
+	}
 	until, listed := e[c.Name]
 	since, whole := e[c.Name+anyDate]
 	return listed && c.Issued.Unix() <= until || whole && c.Follows.Unix() <= since ||

@@ -40,6 +40,9 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 	}
 	rank, hasSeq := q.rank(c)
 	s.push(waiter{rank: rank, hasSeq: hasSeq, until: c.Deadline - timeout.ToFinish, charge: charge, call: c}, c.Sender, q.floors.of(c.Sender))
+	if c.Sender != 0 {
+		s.came = append(s.came, q.now.Cluster)
+	}
 	a.waiting += charge.Work
 	if !s.listed {
 		s.listed, a.listed = true, append(a.listed, s)

@@ -7,6 +7,7 @@
 // There is one queue a node. Direct and forwarded calls share it, and the oldest
 // seq goes first, so a write that was refused and sent again has kept its place.
 // But no token's name can put itself far ahead of the others, by its seqs or by its numbers (line.go).
+// Half of a round is for the shards that would wait longer than others because of that.
 // A round admits calls until one of three limits is reached (limits.go):
 //
 //   - The round's own, which keeps it short, so that heartbeats leave on time.

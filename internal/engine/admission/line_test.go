@@ -72,3 +72,36 @@ func TestSendersThatAskForLittleGoOldestFirst(t *testing.T) {
 	r.Equal(1, retried.Copies())
 	r.Zero(r.waiting + r.shards[0].work + len(r.shards[0].named))
 }
+
+func TestASendersBusyShardWaitsNoLongerThanItsOthers(t *testing.T) {
+	const shards, perRound = 500, 200
+	r := newRig(t, shards, 1<<30)
+	r.limits.table.Set(limit.RoundWork, perRound)
+	// It keeps a second's work open, and sends a tenth of its calls to shard 0.
+	for sent := 0; r.now.Mono < time.Minute+10*time.Second; r.round(10 * time.Millisecond) {
+		r.finishAll()
+		for r.allowance.room = (call.Charge{}); r.waiting < 100*perRound; sent++ {
+			r.offerAs(1, min(sent%10, 1)*(sent%(shards-1)), write(r.now.Cluster))
+		}
+	}
+	r.Zero(r.refused)
+	r.Less(r.shards[0].work, r.waiting/5)
+}
+
+func TestLongQueuesOfOtherShardsDoNotHoldUpANewcomer(t *testing.T) {
+	r := newRig(t, 9, 1<<30)
+	r.limits.table.Set(limit.RoundWork, 2*batch)
+	for n := range 5000 {
+		r.offerAs(1, 1+n%8, write(epoch))
+	}
+	rounds := func(count int) {
+		for range count {
+			r.finishAll()
+			r.round(10 * time.Millisecond)
+		}
+	}
+	rounds(60)
+	c := r.offerAs(honest, 0, write(r.now.Cluster))
+	rounds(10)
+	r.True(slices.Contains(r.order, c))
+}

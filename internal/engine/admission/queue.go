@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -175,15 +176,42 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 		s.listed = len(s.lines) > 0
 		return !s.listed
 	})
-	q.ready = q.ready[:0]
+	half, first := room.Work/2, uint64(math.MaxUint64)
 	for _, s := range q.listed {
 		if q.takes(s) {
+			first = min(first, s.rank())
+		}
+	}
+	// A busy sender's turns would give each of its shards the same, and so starve one that needs more.
+	kept := call.Charge{Work: room.Work - half}
+	room = q.grantBy((*Shard).since, first, room.Minus(kept), half, granted).Plus(kept)
+	room = q.grantBy((*Shard).rank, math.MaxUint64, room, half, granted)
+	if hasRoom(room) {
+		q.feedHotShards(room)
+	}
+	q.survey()
+	if q.oldest != 0 && room.Work <= 0 && !q.congested {
+		q.limits.hit(q.inProgress.Work - q.stalled)
+	}
+	return room
+}
+
+// grantBy serves the shards whose places are before an end, in their order. None gets another batch once it has so many calls.
+func (q *Queue) grantBy(place func(*Shard) uint64, end uint64, room call.Charge, most int, granted func(*Shard)) call.Charge {
+	wants := func(s *Shard) bool {
+		if !q.isReady(s) || len(s.granted) >= max(most, 1) {
+			return false
+		}
+		s.place = place(s)
+		return s.place < end
+	}
+	q.ready = q.ready[:0]
+	for _, s := range q.listed {
+		if wants(s) {
 			q.ready = append(q.ready, s)
 		}
 	}
-	heap.Init(&q.ready)
-
-	for half := room.Work / 2; hasRoom(room) && len(q.ready) > 0; {
+	for heap.Init(&q.ready); hasRoom(room) && len(q.ready) > 0; {
 		s := q.ready[0]
 		if len(s.granted) == 0 {
 			granted(s)
@@ -191,18 +219,11 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 		for i := 0; i < batch && hasRoom(room) && q.isReady(s); i++ {
 			room = room.Minus(q.admitOldest(s))
 		}
-		if q.isReady(s) && len(s.granted) < half {
+		if wants(s) {
 			heap.Fix(&q.ready, 0)
 		} else {
 			heap.Pop(&q.ready)
 		}
-	}
-	if hasRoom(room) {
-		q.feedHotShards(room)
-	}
-	q.survey()
-	if q.oldest != 0 && room.Work <= 0 && !q.congested {
-		q.limits.hit(q.inProgress.Work - q.stalled)
 	}
 	return room
 }

@@ -20,6 +20,10 @@ type Shard struct {
 	// work is that of the calls that wait.
 	work     int
 	arrivals uint64
+	// came has when the calls in the named lines did, oldest first. Whichever leaves takes the oldest with it.
+	came []uint64
+	// place orders it among the shards that are ready.
+	place uint64
 	// listed is set while the queue knows that the shard may have calls waiting.
 	listed bool
 
@@ -64,8 +68,26 @@ func (s *Shard) push(w waiter, sender call.Sender, floor uint64) {
 // take removes the oldest call of a line. Then the line must be settled.
 func (s *Shard) take(l *line) waiter {
 	w := l.waiting.pop()
-	s.work, l.work = s.work-w.charge.Work, l.work-w.charge.Work
+	s.left(l, w)
 	return w
+}
+
+func (s *Shard) left(l *line, w waiter) {
+	s.work, l.work = s.work-w.charge.Work, l.work-w.charge.Work
+	if l.sender != 0 {
+		s.came = s.came[1:]
+	}
+}
+
+// rank is that of the line whose turn it is.
+func (s *Shard) rank() uint64 { return s.lines[0].rank() }
+
+// since is the rank, unless calls have in fact waited for longer.
+func (s *Shard) since() uint64 {
+	if len(s.came) == 0 {
+		return s.rank()
+	}
+	return min(s.came[0], s.rank())
 }
 
 // settle finds a line its place again, behind those of the same rank.
@@ -98,7 +120,8 @@ func (s *Shard) takeOverdue(now time.Duration) (overdue []waiter) {
 			if now < w.until {
 				return false
 			}
-			overdue, s.work, l.work = append(overdue, w), s.work-w.charge.Work, l.work-w.charge.Work
+			overdue = append(overdue, w)
+			s.left(l, w)
 			return true
 		})
 		if len(overdue) > before {
@@ -131,12 +154,12 @@ func (s *Shard) stalled(now time.Duration) bool {
 	return s.inProgress.Work > 0 && now-s.movedAt > timeout.InProgress
 }
 
-// oldestFirst is a heap of shards, by their first lines.
+// oldestFirst is a heap of shards, by their places.
 type oldestFirst []*Shard
 
 func (ss oldestFirst) Len() int           { return len(ss) }
 func (ss oldestFirst) Swap(i, j int)      { ss[i], ss[j] = ss[j], ss[i] }
-func (ss oldestFirst) Less(i, j int) bool { return ss[i].lines[0].rank() < ss[j].lines[0].rank() }
+func (ss oldestFirst) Less(i, j int) bool { return ss[i].place < ss[j].place }
 func (ss *oldestFirst) Push(s any)        { *ss = append(*ss, s.(*Shard)) }
 
 func (ss *oldestFirst) Pop() any {

@@ -128,7 +128,7 @@ func (s *serving) readLogs(toRead []int) error {
 		}
 		cursors := s.starts(toRead[:min(len(toRead), readAtOnce)])
 		logs := s.source.Read(cursors, s.room())
-		s.out.buf = slices.Grow(s.out.buf, sizeOf(logs))
+		s.out.buf = slices.Grow(s.out.buf, longlog.SizeOf(logs))
 		for n, at := range cursors {
 			i, log := toRead[n], &logs[n]
 			r := &s.runs[i]
@@ -172,15 +172,6 @@ func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
 		}
 	}
 	return cursors
-}
-
-func sizeOf(logs []longlog.Run) (size int) {
-	for i := range logs {
-		for _, e := range logs[i].Entries {
-			size += len(e.Stored)
-		}
-	}
-	return size
 }
 
 // take adds entries to a run, up to an index.

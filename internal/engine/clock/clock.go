@@ -36,19 +36,15 @@ type Now struct {
 	Cluster uint64
 	// Stale means that the node has lost the time, and Cluster is the last that it had. That will do for the calls that had arrived by then.
 	Stale bool
-	Counts
+	// These two only rise, in µs since the process started. Stopwatch has surely passed, give or take
+	// a thousandth. Jumped sums the steps by which cluster time has outrun the monotonic clock.
+	Stopwatch, Jumped uint64
+	// Moment is the present one. Until the time is settled it is past the stopwatch, which may yet catch up.
+	Moment Moment
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
 	Covered time.Duration
 	// Leapt is the Mono after the last step that may have been a leap. A wait that began before it may have been shorter than it seems.
 	Leapt time.Duration
-}
-
-// Counts only rise, in µs since the process started. Only their differences mean anything.
-type Counts struct {
-	// Stopwatch has surely passed, give or take a thousandth.
-	Stopwatch uint64
-	// Jumped sums the steps by which cluster time has outrun the monotonic clock.
-	Jumped uint64
 }
 
 // Sure reports whether the node knows what time it is.
@@ -66,11 +62,15 @@ type Clock struct {
 	floor int64
 	// These turn the monotonic clock into cluster time, and into the bounds of most wall clocks. They are as of the last vote.
 	offset, wallsLow, wallsHigh int64
+	// vouched is offset, less what rests only on a guess at the rows' ways.
+	vouched int64
 	// lag is the age of that vote's rows, and steeredAt the uptime then.
 	lag, steeredAt int64
 	// doubtful is set if it was a vote of exactly half, or on rows that outlasted the patience. A first such vote waits until waryUntil.
 	doubtful  bool
 	waryUntil int64
+	// differedAt is when a row last showed another wall clock than ours.
+	differedAt int64
 	// othersTell is set once a peer is known to tell the time.
 	othersTell bool
 	// lostAt is when the node started, or last lost the time.
@@ -80,6 +80,7 @@ type Clock struct {
 // New returns a clock that does not know the time yet. The nonce tells this run of the node from any other.
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
+	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
 	c.fence.ahead = int64(saved.Ahead)
 	c.random = rand.New(rand.NewPCG(nonce, 0))
@@ -95,13 +96,16 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	if first {
 		own.guess, c.lostAt = own.wall, mono
 	}
-	if c.stopwatch.step = step; first || step > slack {
-		c.stopwatch.step, c.waryUntil, c.now.Leapt = 0, own.mono+wariness, mono
+	ran := step
+	if first || step > slack {
+		ran, own.adrift, c.waryUntil, c.now.Leapt = 0, true, own.mono+wariness, mono
 	}
-	own.uptime, own.heldSince = own.uptime+c.stopwatch.step, own.mono
+	if own.uptime, own.heldSince = own.uptime+ran, own.mono; c.now.Cluster != 0 {
+		c.now.Moment = c.stopwatch.tick(step)
+	}
 	if step-walled > slack {
 		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
-		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+c.stopwatch.step))
+		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+ran))
 	}
 }
 
@@ -117,14 +121,14 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 	}
 	now.Cluster = max(now.Cluster, uint64(own.mono+c.offset))
 	now.Stopwatch = c.stopwatch.run()
+	now.Moment = Moment(now.Stopwatch)
 	own.logged = max(own.logged, int64(now.Cluster))
-	c.mark.Follow(now.Cluster, c.Walls(), time.Duration(c.stopwatch.ran)*time.Microsecond)
+	c.mark.Follow(uint64(own.mono+c.vouched), c.Walls(), time.Duration(c.stopwatch.ran)*time.Microsecond)
 }
 
 func (c *Clock) vote() {
 	own, now := c.own, &c.now
 	own.guess = max(own.guess, c.floor)
-	c.stopwatch.bound(&c.table)
 	lag, enough := c.count()
 	if !enough {
 		c.waryUntil = own.mono + wariness
@@ -141,20 +145,22 @@ func (c *Clock) vote() {
 	c.steer()
 	c.floor = max(c.floor, c.reached(func(r *row) int64 { return r.guess }))
 	own.guess = max(own.guess, c.floor)
-	c.stopwatch.voted = c.reached(func(r *row) int64 { return r.tally })
+	c.stopwatch.vote(&c.table, own.adrift || !now.Sure())
 
-	offset := c.borneOut() - own.mono
+	best, least := c.borneOut()
+	offset := best - own.mono
 	// Late rows may have held the time back by their age.
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
 		now.Jumped += uint64(rise)
 	}
-	c.offset, c.lag, c.doubtful = offset, lag, doubtful
+	c.offset, c.vouched, c.lag, c.doubtful = offset, least-own.mono, lag, doubtful
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))
 	now.Covered = max(now.Covered, time.Duration(c.covered(int64(now.Cluster)))*time.Microsecond)
 	c.weighAhead()
+	c.crossOutage()
 }
 
-// steer keeps the guess between the bounds of most wall clocks, and there by its own if that is near.
+// steer keeps the guess between the bounds of most wall clocks, and there abreast of the others if its own is near.
 func (c *Clock) steer() {
 	own := c.own
 	low := c.reached(func(r *row) int64 { return r.wall + c.aged(r, 0) })
@@ -162,7 +168,7 @@ func (c *Clock) steer() {
 	c.wallsLow, c.wallsHigh = min(low, high)-own.mono, high-own.mono
 	aim := own.guess
 	if max(own.wall-aim, aim-own.wall) <= tolerance {
-		aim = own.wall
+		aim = c.abreast()
 	}
 	most := (own.uptime - c.steeredAt) / steering
 	own.guess += min(max(min(max(aim, low), high)-own.guess, -most), most)
@@ -170,14 +176,15 @@ func (c *Clock) steer() {
 }
 
 // borneOut returns the nearest time to the guess that the rows allow for. If that is far off, it returns their best time.
-func (c *Clock) borneOut() int64 {
+// That can be ahead by half of a slow trip, so the mark, which all nodes take for good, goes by their least.
+func (c *Clock) borneOut() (best, least int64) {
 	after := func(halvesOfTrips int64) int64 {
 		return c.reached(func(r *row) int64 { return r.guess + c.aged(r, halvesOfTrips) })
 	}
 	if near := min(max(c.own.guess, after(0)), after(2)); max(near-c.own.guess, c.own.guess-near) <= tolerance {
-		return near
+		return near, near
 	}
-	return after(1)
+	return after(1), after(0)
 }
 
 // split reports whether the rows that count disagree, so that more of them could raise the vote.

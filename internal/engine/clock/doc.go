@@ -20,7 +20,7 @@
 // # Cluster time (clock.go)
 //
 //   - A node's guess starts as its wall clock, and runs on its monotonic clock. It is steered towards most wall clocks by at
-//     most 1%, so a step of those neither expires ids nor stops writes.
+//     most 1%, so a step of those neither expires ids nor stops writes. Where sound ones differ, many nodes aim at the middle one (abreast.go).
 //   - Its floor is a time that half have reached. It rises to the vote on guesses, to any peer's floor, and to any logged time
 //     less the lead. It is only ever copied, and never aged, so errors don't add up in it. The guess is raised to the floor.
 //   - It tells its guess if the vote on guesses, with the rows' ages, bears that out. Otherwise it tells the time of that vote.
@@ -30,7 +30,8 @@
 // # The stopwatch (stopwatch.go)
 //
 // A node's uptime sums the steps of its monotonic clock, less those that may be leaps. The stopwatch follows the vote on how far
-// the nodes' uptimes have risen, but never runs faster than its own. No wall clock has a part in it.
+// the nodes' uptimes have risen, but never runs faster than its own. No wall clock has a part in it. What befalls a minority must not slow it:
+// a node that was paused or cut off counts as much of that as the vote has risen, and its tally is then set level with the others'.
 //
 // latest.go has the time that a fence needs, mark.go that by which tokens end, and saved.go what a node logs of all this.
 package clock

@@ -17,16 +17,20 @@ const (
 	round = timeout.Heartbeat
 )
 
-// A fleet plays real clocks on a fake network, in rounds of a heartbeat. Node i is in region i%3.
+// A fleet plays real clocks on a fake network, as a rule in rounds of a heartbeat. Node i is in region i%3.
 type fleet struct {
 	t      *testing.T
 	random *rand.Rand
 	layout *cluster.Map
 	nodes  []*machine
 	now    time.Duration
+	// step is the time from one round to the next.
+	step time.Duration
 	// way returns how long a packet takes, or less than 0 if it is lost. It may be nil.
 	way     func(from, to int) time.Duration
 	contact time.Duration
+	// jitter is the most that chance adds to each half of a round trip.
+	jitter time.Duration
 	// tables counts those that have been sent.
 	tables int
 }
@@ -46,7 +50,7 @@ type letter struct {
 }
 
 func newFleet(t *testing.T, size int) *fleet {
-	f := &fleet{t: t, random: rand.New(rand.NewPCG(uint64(size), 1)), layout: new(cluster.Map), contact: timeout.Contact}
+	f := &fleet{t: t, random: rand.New(rand.NewPCG(uint64(size), 1)), layout: new(cluster.Map), contact: timeout.Contact, step: round}
 	f.layout.Window, f.layout.Replicas = 15*time.Minute, 3
 	for i := range size {
 		f.layout.Nodes, f.nodes = append(f.layout.Nodes, cluster.Node{ID: cluster.NodeID(i + 1)}), append(f.nodes, new(machine))
@@ -71,10 +75,10 @@ func (f *fleet) stop(i int) { f.nodes[i].Clock = nil }
 // run calls check, unless it is nil, after each round of each node.
 func (f *fleet) run(span time.Duration, check func(*machine)) {
 	for end := f.now + span; f.now < end; {
-		f.now += round
+		f.now += f.step
 		// Packets that take no time come later in the same round, so all read their clocks first.
 		f.each(func(_ int, m *machine) {
-			m.mono += round + m.gain
+			m.mono += f.step + m.gain
 			m.Tick(m.mono, uint64((epoch + f.now + m.wallOff).Microseconds()))
 		})
 		f.each(func(i int, m *machine) {
@@ -84,7 +88,7 @@ func (f *fleet) run(span time.Duration, check func(*machine)) {
 				}
 				return l.due <= f.now
 			})
-			m.Settle(true, f.contact)
+			m.Settle(f.now%(round/4) == 0, f.contact)
 			m.Logged(m.Now().Cluster)
 			f.send(i)
 			if check != nil {
@@ -111,7 +115,11 @@ func (f *fleet) send(from int) {
 		}
 		if peer, note := f.nodes[to-1], m.NoteFor(to); took >= 0 && peer.Clock != nil {
 			note.Table, f.tables = slices.Clone(note.Table), f.tables+min(len(note.Table), 1)
-			peer.inbox = append(peer.inbox, letter{m.own.node, note, f.now + took, 2 * took})
+			back := took
+			if f.jitter > 0 {
+				took, back = took+time.Duration(f.random.Int64N(int64(f.jitter))), back+time.Duration(f.random.Int64N(int64(f.jitter)))
+			}
+			peer.inbox = append(peer.inbox, letter{m.own.node, note, f.now + took, took + back})
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // a log, and does not count the time that this log's node was away. Nodes that are lost went on, and a fence must cover them.
 //
 // So a node that has been away takes the others to be as far ahead of the wall clocks as it last was itself, until it has met them again.
-// That holds unless those clocks were stepped meanwhile. Where that shows, only an operator can say by how much.
+// That holds unless those clocks were stepped meanwhile. Where that shows, only a machine that stayed up or an operator can say by how much.
 
 const (
 	// maxMissed is the longest that a shard is closed on that reckoning. The clocks may have been slow instead, by years, and been mended.
@@ -32,6 +32,8 @@ type fence struct {
 	ahead, walls int64
 	// missed is the offset that others may have gone on with while the node was away, or 0. It came back at missedAt.
 	missed, missedAt int64
+	// atStart is that offset by the last run's time, and the machine's boot clock.
+	atStart int64
 }
 
 // tied reports whether the time may be behind, as the wall clocks disagree.
@@ -77,10 +79,12 @@ func (c *Clock) weighAhead() {
 	}
 	// A machine that stood still sees the wall clocks leap.
 	if f.missedAt == 0 || c.wallsLow-f.walls > slack {
-		f.missedAt = c.own.mono
 		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
 			f.missed = anyTime
+		} else if f.missedAt == 0 && f.atStart > f.missed+slack {
+			f.missed = f.atStart + Lead(len(c.rows)).Microseconds()
 		}
+		f.missedAt = c.own.mono
 	}
 	f.walls, f.ahead = c.wallsHigh, max(max(c.offset, f.missed)-c.wallsHigh, 0)
 }

@@ -19,6 +19,8 @@ type Mark struct {
 	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood.
 	own         uint64
 	ran, waited time.Duration
+	// atStart is what the mark was as the process started, by the monotonic clocks of its machine alone.
+	atStart uint64
 }
 
 // Raise takes a mark from a peer or from the log.
@@ -36,4 +38,15 @@ func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 		m.waited = 0
 	}
 	m.own, m.ran = m.At, ran
+}
+
+// Reckoned returns how far the mark would have got if the node had kept the time. Only its own machine vouches for that.
+func (c *Clock) Reckoned() uint64 { return c.mark.atStart + uint64(c.own.uptime) }
+
+// crossOutage spares the mark its wait, as far as the machine has itself counted a gap.
+func (c *Clock) crossOutage() {
+	if m := &c.mark; m.At != 0 {
+		m.Raise(min(c.Reckoned(), uint64(c.own.mono+c.vouched), c.Walls()))
+		m.atStart = m.At - uint64(c.own.uptime)
+	}
 }

@@ -11,6 +11,8 @@ type Saved struct {
 	// Mark is Mark.At.
 	Mark uint64
 	Legacy
+	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
+	Age uint64
 }
 
 // Legacy is what a node knew when it last ran a format below 5. A shard whose last entry is of then starts its odometer from it.

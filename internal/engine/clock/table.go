@@ -33,8 +33,9 @@ type row struct {
 	nodes, revision int64
 	// It has been in tables since heldSince, by our monotonic clock. Travel bounds its time on the way.
 	heldSince, travel int64
-	// tally is how far its uptime has risen, in the terms of our stopwatch.
-	tally int64
+	// tally is how far its uptime has risen, in the terms of our stopwatch. It is adrift once it has missed some time, until it is set level.
+	tally  int64
+	adrift bool
 	partner
 }
 
@@ -180,9 +181,12 @@ func (c *Clock) take(r row) {
 	case c.counts(old) && !c.counts(&r):
 		return // It came by way of a node that has been paused.
 	case r.boot == old.boot && r.mono > old.mono:
-		r.tally = old.tally + r.uptime - old.uptime
+		r.tally, r.adrift = old.tally, old.adrift || r.mono-r.uptime != old.mono-old.uptime
+		if !old.adrift {
+			r.tally += r.uptime - old.uptime
+		}
 	case r.boot != old.boot && (c.age(&r) < c.age(old) || !c.counts(old)):
-		r.tally = c.stopwatch.ran
+		r.tally, r.adrift = old.tally, true
 	default:
 		return
 	}

@@ -81,7 +81,7 @@ func (r *Raft) ProposeMembers(next *membership.Group) error {
 
 // ApplyChange returns the members after an entry that changes them, and tells the library.
 func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
-	change, group, err := readChange(e)
+	change, group, err := ReadChange(e)
 	if err != nil {
 		return group, err
 	}
@@ -90,11 +90,12 @@ func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
 
 // MembersAfter returns the members that such an entry would lead to.
 func MembersAfter(e *raftlog.Entry) membership.Group {
-	_, group, _ := readChange(e) // One that can't be read stops the node when it is applied.
+	_, group, _ := ReadChange(e) // One that can't be read stops the node when it is applied.
 	return group
 }
 
-func readChange(e *raftlog.Entry) (*pb.ConfChangeV2, membership.Group, error) {
+// ReadChange returns the change of members in an entry, and the group that it leads to.
+func ReadChange(e *raftlog.Entry) (*pb.ConfChangeV2, membership.Group, error) {
 	change := &pb.ConfChangeV2{}
 	if err := proto.Unmarshal(e.Data, change); err != nil {
 		return nil, membership.Group{}, err

@@ -1,9 +1,13 @@
 package core
 
 import (
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/changes"
 )
+
+// OutOfContact reports whether a node is known to be silent.
+func (c *Core) OutOfContact(node cluster.NodeID) bool { return c.peers.OutOfContact(node) }
 
 // Tips is changes.Source.Tips, between two rounds.
 func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {

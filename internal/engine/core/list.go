@@ -53,3 +53,13 @@ func (c *Core) Kept(p *Proving) bool {
 	}
 	return true
 }
+
+// Skipped returns the shards that have skipped time since they were proven. It is called between rounds.
+func (p *Proving) Skipped() (shards []uint32) {
+	for _, was := range p.proven {
+		if was.replica.Summary().Times.Skipped != p.Times[was.shard].Skipped {
+			shards = append(shards, was.shard)
+		}
+	}
+	return shards
+}

@@ -70,7 +70,7 @@ func (c *Core) Round(in *Input) error {
 	c.noteGap(in.Mono)
 	c.clock.Tick(in.Mono, in.Wall)
 	c.proofClock.Tick(in.Mono, in.Boot, in.Wall)
-	c.now.Mono = in.Mono
+	c.now.Mono, c.now.Moment = in.Mono, c.clock.Now().Moment
 	c.round.diskShort = in.DiskShort
 	c.round.beat = c.round.beats.advance(in.Mono)
 	if in.Map != nil {

@@ -89,6 +89,9 @@ func (c *Core) Walls() uint64 { return c.clock.Walls() }
 // Witnessed returns the time up to which tokens have ended for good, or 0.
 func (c *Core) Witnessed() uint64 { return c.clock.Witnessed() }
 
+// Reckoned is Witnessed, run on by this machine alone.
+func (c *Core) Reckoned() uint64 { return c.clock.Reckoned() }
+
 // CheckFence returns nil if the node knows a time that has surely not passed. WasAhead is as for Recover.
 func (c *Core) CheckFence(wasAhead *time.Duration) error {
 	_, err := c.clock.Latest(wasAhead)

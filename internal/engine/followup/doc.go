@@ -26,6 +26,7 @@
 //     It lists as in doubt what it has queued and cannot tell the fate of. It then lists the gap, takes that mark for
 //     its own, and sends nothing more until that has committed. It ignores a mark of a later term than its own.
 //  8. A target takes no delivery from an earlier generation of its source. Every node knows of a new one before that is founded.
+//  9. A target notes the id of each follow-up, so a source can tell an outbox that one has outlived its write (owner/orphans.go).
 //
 // Slots, marks, receipts and the list are private records. To the log, the store, snapshots and
 // backups they are heads like any other. The tests of this package check the rules in an exhaustive model.

@@ -82,17 +82,25 @@ type State struct {
 	Spill uint64
 	// Orphaned is the highest number of a follow-up that was done, and whose write a recovery has lost.
 	Orphaned uint64
+	// OrphanedIn has the targets that have done any such.
+	OrphanedIn []uint32
+	// OrphansBelow is what the shard's times had as Lost when all targets last agreed with it. Until the next recovery, no more can turn up.
+	OrphansBelow uint64
 }
 
 // Append appends the state's head to buf.
 func (s State) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Last)
 	buf = codec.AppendUint(codec.AppendUint(codec.AppendUint(buf, s.Slots), s.Cleared), s.Refused)
-	if s.Spill != 0 || s.Orphaned != 0 {
+	recovered := s.Orphaned != 0 || s.OrphansBelow != 0
+	if s.Spill != 0 || recovered {
 		buf = codec.AppendUint(buf, s.Spill)
 	}
-	if s.Orphaned != 0 {
-		buf = codec.AppendUint(buf, s.Orphaned)
+	if recovered {
+		buf = codec.AppendUint(codec.AppendUint(buf, s.Orphaned), s.OrphansBelow)
+	}
+	for _, target := range s.OrphanedIn {
+		buf = codec.AppendUint(buf, target)
 	}
 	return buf
 }
@@ -108,7 +116,10 @@ func ReadState(head []byte) (State, error) {
 		s.Spill = r.Uint()
 	}
 	if r.More() {
-		s.Orphaned = r.Uint()
+		s.Orphaned, s.OrphansBelow = r.Uint(), r.Uint()
+	}
+	for r.More() {
+		s.OrphanedIn = append(s.OrphanedIn, uint32(r.Uint()))
 	}
 	return s, r.Err()
 }

@@ -13,7 +13,8 @@
 //   - A shard that one node can't serve is asked of the next. If none can, there is no page.
 //   - Only so many erased or hidden records are passed over. The page then ends early, at the start of such a key.
 //   - Only its owner can tell whether a record has expired, unless the shard's log has passed the deadline. So one
-//     that looks expired is given without its fields, and must be read alone.
+//     that looks expired is given without its fields, and must be read alone. So must those of a shard that has skipped time
+//     since its proof, as their deadlines may count from after that.
 //
 // journal/lists.md has the measurements. The package starts no goroutine and reads no clock.
 package list

@@ -41,6 +41,7 @@ type world struct {
 	// fails says whether a node does not answer or is busy, a proof does not come, or a replica leaves.
 	fails          func() bool
 	left           bool
+	skipped        []uint32
 	taken, queries int
 }
 
@@ -60,7 +61,8 @@ func newWorld(t *testing.T, shards int, heads map[string][]byte) *world {
 
 func (w *world) Owner(uint32) cluster.NodeID { return 0 }
 func (w *world) Silent(cluster.NodeID) bool  { return false }
-func (w *world) Kept() (bool, error)         { return !w.left, nil }
+
+func (w *world) Kept() (bool, []uint32, error) { return !w.left, w.skipped, nil }
 
 func (w *world) Prove(shards []uint32) (map[uint32]entry.Times, uint64, error) {
 	times := map[uint32]entry.Times{}
@@ -145,6 +147,20 @@ func TestPagesHaveEachLiveRecordOnceWhateverFails(t *testing.T) {
 			request.After = page.Next
 		}
 		require.Equal(t, slices.Sorted(slices.Values(want)), got, "seed %d", seed)
+	}
+}
+
+func TestRecordsOfAShardThatHasSkippedTimeAreReadAlone(t *testing.T) {
+	heads := map[string][]byte{}
+	for n := range 20 {
+		heads[fmt.Sprint("parcel/", n)] = headOf(1)
+	}
+	w := newWorld(t, 3, heads)
+	w.skipped = []uint32{api.ShardOf("parcel/0", 3)}
+	records := w.page(new(api.ListRequest)).Records
+	require.Len(t, records, len(heads))
+	for _, r := range records {
+		require.Equal(t, api.ShardOf(r.Key, 3) != w.skipped[0], r.Found, r.Key)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // pastText is above every key that a client can name, as no text has this byte.
 const pastText = "\xff"
 
-// An item is a record as an encoded api.Record, which is empty if it may have expired.
+// An item is a record as an encoded api.Record, which is empty if it must be read alone.
 type item struct {
 	key    string
 	record []byte

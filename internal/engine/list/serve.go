@@ -24,8 +24,8 @@ type Source interface {
 	Prove(shards []uint32) (_ map[uint32]entry.Times, now uint64, _ error)
 	// List reads the store, from a key on.
 	List(shards []uint32, from string, into state.Collector) error
-	// Kept reports whether the node still has all the replicas that were proven.
-	Kept() (bool, error)
+	// Kept reports whether the node still has all the replicas that were proven, and which of their shards have skipped time since.
+	Kept() (kept bool, skipped []uint32, _ error)
 }
 
 // Serve answers a query.
@@ -54,8 +54,14 @@ func Serve(q *Query, layout *cluster.Map, source Source) (*Reply, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if kept, err := source.Kept(); !kept {
+	kept, skipped, err := source.Kept()
+	if !kept {
 		return none, err
+	}
+	for i, it := range c.items {
+		if slices.Contains(skipped, api.ShardOf(it.key, layout.Shards)) {
+			c.items[i].record, c.size = nil, c.size-len(it.record)
+		}
 	}
 	return &c.Reply, nil
 }

@@ -49,6 +49,8 @@ type outlier struct {
 	lagging, outdone evidence
 	// overrun is set while the node is slow, and its rounds are late all the same.
 	overrun bool
+	// unwantedUntil outlasts that, so that a load balancer is not told otherwise with each heartbeat.
+	unwantedUntil time.Duration
 	// reason is what it was last found slow for.
 	reason string
 	// until is set while the node is slow. delay is what it took when it was found so.
@@ -62,6 +64,8 @@ type outlier struct {
 }
 
 func (o *outlier) slow() bool { return o.until != 0 }
+
+func (o *outlier) unwanted(now time.Duration) bool { return now < o.unwantedUntil }
 
 func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, peers+lagMargin) }
 
@@ -87,7 +91,9 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	// Where the cause is known, a smaller lag is proof enough.
 	byRivals := toBlame && robbed && own.delay() > usual+usual/4
 	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds || byRivals), span, max(timeout.Lag, lagSamples*usual))
-	o.overrun = lagging && o.slow() && byRounds && !byDisk
+	if o.overrun = lagging && o.slow() && byRounds && !byDisk; o.overrun {
+		o.unwantedUntil = now + timeout.Lag
+	}
 	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span, timeout.Lag)
 
 	switch {

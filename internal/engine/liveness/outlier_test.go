@@ -134,3 +134,15 @@ func TestRestsDoNotAddUpWhereEveryNodeLagsNowAndThen(t *testing.T) {
 		require.False(t, j.run(2*time.Second, following, sound))
 	}
 }
+
+func TestReadinessDoesNotFlickerOnANodeThatLagsMostOfTheTime(t *testing.T) {
+	var j judged
+	j.run(2*timeout.Lag, slowCPU, sound)
+	for range 20 {
+		j.run(timeout.Heartbeat, following, sound)
+		require.True(t, j.unwanted(j.now))
+		j.run(2*timeout.Heartbeat, slowCPU, sound)
+	}
+	j.run(timeout.Lag, following, sound)
+	require.False(t, j.unwanted(j.now))
+}

@@ -135,7 +135,7 @@ func (t *Table) Overrun() bool {
 
 // Unwanted reports whether clients that have a choice should stay away. It is true whenever Overrun is, and does not come and go as that may.
 func (t *Table) Unwanted() bool {
-	return t.outlier.overrun || t.remote.unwanted(t.now, t.self.pace.Link)
+	return t.outlier.overrun || t.outlier.unwanted(t.now) || t.remote.unwanted(t.now, t.self.pace.Link)
 }
 
 // Streams takes whether this node sends snapshots that can wait, and returns whether they should, as they may be what makes its links late.

@@ -23,6 +23,11 @@ func FollowUpOf(client []byte, seq uint64) Note {
 	return noteOf(append(codec.AppendFixed(append(make([]byte, 0, 128), 'f'), seq), client...))
 }
 
+// FollowUpsOf is noted for each follow-up from another shard. Its record holds the seq of the write.
+func FollowUpsOf(client []byte, source uint32) Note {
+	return noteOf(append(codec.AppendFixed(append(make([]byte, 0, 128), 's'), uint64(source)), client...))
+}
+
 func noteOf(what []byte) (n Note) {
 	sum := sha256.Sum256(what)
 	n[0] = entry.PrivateMark
@@ -30,7 +35,7 @@ func noteOf(what []byte) (n Note) {
 	return n
 }
 
-// Noted is a note's completion record. Only its presence counts.
+// Noted is the completion record of a note of which only the presence counts.
 var Noted = entry.Completion{Answer: []byte{0}}
 
 // Has reports whether the notes since a time will be kept for as long from now as outcomes are promised.

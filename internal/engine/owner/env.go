@@ -64,6 +64,7 @@ type Env struct {
 	warmUps    int
 	nextWarmUp time.Duration
 	evaluator  record.Evaluator
+	spareLoads *headLoad
 	// These are scratch space, so each is good only until the next owner on this goroutine uses it.
 	// Loaded is set while the tasks that have waited for it are resumed.
 	head, loaded  head
@@ -81,6 +82,7 @@ type Env struct {
 	privateKey  followup.Key
 	privateHead []byte
 	note        once.Note
+	notedSeq    [8]byte
 	then        [api.MaxFollowUps][]byte
 }
 

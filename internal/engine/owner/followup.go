@@ -54,6 +54,7 @@ func (f *followUps) state() followup.State {
 	queue := f.source.queue
 	return followup.State{
 		Last: queue.Last(), Slots: queue.Slots(), Cleared: f.refused.cleared, Refused: f.refused.last, Spill: f.refused.spill, Orphaned: f.source.orphaned,
+		OrphanedIn: f.source.orphanedIn, OrphansBelow: f.source.orphansBelow,
 	}
 }
 
@@ -112,6 +113,7 @@ func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f.refused.cleared, f.refused.last, f.refused.spill = kept.Cleared, kept.Refused, kept.Spill
 	f.source.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, &f.source, kept, found, f.target.allMarks)
 	f.source.sweepAt, f.source.orphaned = o.env.Now.Mono+sweepSlotsPeriod, kept.Orphaned
+	f.source.orphanedIn, f.source.orphansBelow = kept.OrphanedIn, kept.OrphansBelow
 	f.source.send()
 	for _, t := range f.waiting {
 		o.decide(t)
@@ -130,6 +132,8 @@ func (o *Owner) decidePrivate(t *task) {
 	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards:
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the cluster has no such shard"))
 	case !o.awaitFollowUps(t):
+	case delivery.GetSought() != nil:
+		o.followUps.target.seek(t, delivery)
 	case delivery != nil:
 		o.followUps.target.take(t, delivery)
 	case len(targets) > 0:

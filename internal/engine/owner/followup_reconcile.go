@@ -43,6 +43,9 @@ func (s *source) listForeign(d *api.Delivery, foreign followup.Mark) {
 		} else {
 			gap := s.queue.Adopt(d, foreign)
 			s.orphaned = max(s.orphaned, foreign.Number)
+			if !slices.Contains(s.orphanedIn, d.Target) {
+				s.orphanedIn = append(s.orphanedIn, d.Target)
+			}
 			s.refused.add(&api.RefusedFollowUp{Gap: gap, Reason: "these follow-ups were done, and this shard lost their writes in a forced recovery"})
 			s.LogReceipt(d.Target, s.queue.Receipt(d.Target))
 		}

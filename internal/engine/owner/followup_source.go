@@ -30,6 +30,10 @@ type source struct {
 	orphaned uint64
 	agreed   uint32
 	tracing  bool
+	// These are for orphans.go. The first two are as in followup.State.
+	orphansBelow uint64
+	orphanedIn   []uint32
+	inquiries    map[*api.WriteID]*inquiry
 }
 
 // mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task is answered.
@@ -138,6 +142,10 @@ func (o *Owner) Delivered(d *api.Delivery, response *api.Response) (acted bool) 
 func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool) {
 	o := s.owner
 	done := response.GetDelivered()
+	if d.Sought != nil {
+		s.takeSign(d.Sought, done)
+		return true
+	}
 	mark, reconciling := followup.MarkOf(done.GetMark()), len(s.reconciling) > 0
 	o.notBefore = max(o.notBefore, done.GetTime())
 	switch {

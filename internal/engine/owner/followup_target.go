@@ -118,13 +118,11 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times(), o.applied.Lineage)
 	if err != nil {
 		if done = tg.refuse(t, encoded[0], err); done {
-			o.noteFollowUp(source, queued.Client, queued.Seq)
+			o.noteFollowUp(source, queued.Client, queued.Seq, true)
 		}
 		return done
 	}
-	if len(effect.Events) > 0 {
-		o.noteFollowUp(source, queued.Client, queued.Seq)
-	}
+	o.noteFollowUp(source, queued.Client, queued.Seq, len(effect.Events) > 0)
 	w := entry.Write{Client: queued.Client, Seq: queued.Seq}
 	if len(effect.Patch) > 0 {
 		o.change(head, effect, &w)

@@ -200,14 +200,38 @@ func (o *Owner) loadHead(h *head, t *task) {
 		return
 	}
 	o.env.Stats.HeadLoads++
-	key := string(h.key)
-	loaded := head{key: codec.View(key), id: h.id}
-	read := func(store state.Reader) (err error) {
-		loaded.latest, err = store.Head(o.shard, key)
+	l := o.env.newHeadLoad()
+	l.owner, l.head = o, head{key: bytes.Clone(h.key), id: h.id}
+	o.env.LoadHead(o.shard, l.read, l.done)
+	o.considerWarmUp()
+}
+
+// A headLoad serves one read of the store after another, as nearly every write to an old store needs one.
+type headLoad struct {
+	owner *Owner
+	head
+	read func(state.Reader) error
+	done func()
+	next *headLoad
+}
+
+func (env *Env) newHeadLoad() *headLoad {
+	if l := env.spareLoads; l != nil {
+		env.spareLoads = l.next
+		return l
+	}
+	l := new(headLoad)
+	l.read = func(store state.Reader) (err error) {
+		l.latest, err = store.Head(l.owner.shard, codec.ViewString(l.key))
 		return err
 	}
-	o.env.LoadHead(o.shard, read, o.unlessResigned(func() { o.headLoaded(loaded) }))
-	o.considerWarmUp()
+	l.done = func() {
+		if !l.owner.resigned {
+			l.owner.headLoaded(l.head)
+		}
+		l.owner, l.head, l.next, env.spareLoads = nil, head{}, env.spareLoads, l
+	}
+	return l
 }
 
 // prefetchHead has a head loaded that a write will soon need.

@@ -1,7 +1,8 @@
 package owner
 
 import (
-	"github.com/parcelwise/waybill/api"
+	"encoding/binary"
+
 	"github.com/parcelwise/waybill/internal/base/digest"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -13,11 +14,15 @@ func (o *Owner) moment() uint64 { return max(o.applied.Times.Time, o.applied.Hig
 
 // note logs one with a seq above least, and leaves the entry open for its cause. It returns the seq and the entry's number.
 func (o *Owner) note(n once.Note, least uint64) (seq, number uint64) {
+	return o.noteWith(n, least, once.Noted)
+}
+
+func (o *Owner) noteWith(n once.Note, least uint64, content entry.Completion) (seq, number uint64) {
 	joining := o.pending.joining
 	o.pending.joining = true
 	seq = max(o.open().times.Time, o.pending.highest, least) + 1
 	o.env.note = n
-	number = o.add(&entry.Write{Client: o.env.note[:], Seq: seq, Completion: once.Noted})
+	number = o.add(&entry.Write{Client: o.env.note[:], Seq: seq, Completion: content})
 	o.pending.joining = joining
 	return seq, number
 }
@@ -34,14 +39,19 @@ func noteID(n once.Note) once.ClientKey { return digest.Bytes(n[:]) }
 // A follow-up shows its write's id under its own key, in an event or in the list of the refused.
 // Its shard has no completion record of that id, and must not take that to mean that the write never applied.
 
-func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64) {
-	if source != o.shard {
+// noteFollowUp is for each that is done or refused, as orphans.go needs to know of those too that show nothing.
+func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64, shown bool) {
+	if source == o.shard {
+		return
+	}
+	o.noteWith(once.FollowUpsOf(client, source), seq, entry.Completion{Answer: binary.BigEndian.AppendUint64(o.env.notedSeq[:0], seq)})
+	if shown {
 		o.note(once.FollowUpOf(client, seq), seq)
 	}
 }
 
 // unlessFollowedUp goes on with a look-up or a cancel that has found no record, if no follow-up has borne its id.
-func (o *Owner) unlessFollowedUp(t *task, goOn func()) {
+func (o *Owner) unlessFollowedUp(t *task, found state.Found, goOn func()) {
 	if o.followUps == nil || t.answered() {
 		goOn()
 		return
@@ -49,8 +59,7 @@ func (o *Owner) unlessFollowedUp(t *task, goOn func()) {
 	brief := t.call.Brief()
 	o.findNote(once.FollowUpOf(brief.Client(), brief.Seq), brief.Seq, func(noted bool) {
 		if noted {
-			o.answer(t, api.Refusal(api.Cause_ID_REUSED,
-				"this id is of a write that was applied to another key, and only its follow-up came here: its results are under that key"))
+			o.answerFollowedUp(t, found)
 		} else {
 			goOn()
 		}

@@ -32,8 +32,8 @@ const (
 // Applied is the applied state that an owner starts from.
 type Applied struct {
 	Times entry.Times
-	// Got is the node's stopwatch at some moment after those times were made.
-	Got uint64
+	// Got is some moment after those times were made.
+	Got clock.Moment
 	// Highest is the highest seq that the shard has ever recorded.
 	Highest uint64
 	// Expiring is set once any record has had a time to live, if only in a pending entry.
@@ -55,8 +55,9 @@ type Owner struct {
 	ownership uint64
 
 	applied Applied
-	// counted is what the node's clock showed at the last entry.
-	counted clock.Counts
+	// These two are what the node's clock showed at the last entry.
+	counted clock.Moment
+	jumped  uint64
 	recent  once.Recent
 	reach   reach
 	pending pending
@@ -97,7 +98,8 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		env:       env,
 		shard:     shard,
 		applied:   applied,
-		counted:   clock.Counts{Stopwatch: applied.Got, Jumped: env.Now.Jumped},
+		counted:   applied.Got,
+		jumped:    env.Now.Jumped,
 		recent:    once.NewRecent(applied.Highest),
 		pending:   pending{highest: applied.Highest},
 		ownership: env.ownerships,
@@ -186,11 +188,11 @@ func (o *Owner) Tick() {
 	if o.applied.Expiring {
 		o.patrolDeadlines()
 	}
-	if o.owesTime() { // Before the patrol, that entry could take its room at every tick.
-		o.LogTime()
-	}
 	if o.followUps.known() {
 		o.followUps.source.tick()
+	}
+	if o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.
+		o.LogTime()
 	}
 }
 

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -73,7 +74,7 @@ func (o *Owner) open() *batch {
 	}
 	open := o.env.newBatch()
 	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, *o.times()
-	o.counted = o.env.Now.Counts
+	o.counted, o.jumped = clock.Moment(o.env.Now.Stopwatch), o.env.Now.Jumped
 	open.data = entry.AppendTimes(open.data, open.times)
 	open.number = p.applied + 1
 	if !p.empty() {

@@ -145,7 +145,7 @@ func (o *Owner) lookUp(t *task) {
 	passed := func(was, is uint64) bool { return was <= seq && seq < is }
 	switch {
 	case seq < applied.KeptFrom:
-		o.answer(t, once.LookUp(attempt, state.Found{}, applied, applied.KeptFrom))
+		o.answerForgotten(t)
 	case passed(applied.Horizon, now.Horizon) || passed(applied.KeptFrom, now.KeptFrom):
 		// Time has changed the answer, but that counts only once it is in the log.
 		open := o.open()
@@ -153,12 +153,16 @@ func (o *Owner) lookUp(t *task) {
 	default:
 		o.query(t.query(applied), func(found state.Found) {
 			answer := func() {
-				o.answer(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
+				if seq < o.applied.Times.KeptFrom && !t.answered() {
+					o.answerForgotten(t)
+					return
+				}
+				o.answerSearch(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
 			}
 			if found.Record != nil {
 				answer()
 			} else {
-				o.unlessFollowedUp(t, answer)
+				o.unlessFollowedUp(t, found, answer)
 			}
 		})
 	}

@@ -174,7 +174,7 @@ func (r *rig) applyNext() {
 	for w := (entry.Write{}); reader.Next(&w); {
 		r.applied.Highest = max(r.applied.Highest, w.Seq)
 	}
-	r.applied.Times, r.applied.Got = reader.Times, r.now.Stopwatch
+	r.applied.Times, r.applied.Got = reader.Times, clock.Moment(r.now.Stopwatch)
 	r.store.Apply(0, data)
 	summary := state.Summary{KeptFrom: reader.Times.KeptFrom}
 	require.NoError(r.t, r.store.BeginCheckpoint(state.Checkpoint{Summaries: []state.Summary{summary}})())

@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -28,31 +29,19 @@ func (o *Owner) times() *entry.Times {
 		*next = o.applied.Times
 	}
 	o.env.Policy.Advance(next, &once.Step{
-		Now: max(now.Cluster, o.notBefore), Ran: now.Stopwatch - o.counted.Stopwatch, Jumped: now.Jumped - o.counted.Jumped,
+		Now: max(now.Cluster, o.notBefore), Ran: now.Since(o.counted), Jumped: now.Jumped - o.jumped,
 		Reached: o.env.Legacy.Reached, Owed: o.env.Legacy.Owed,
 	})
 	return next
 }
 
-// Counted returns the node's stopwatch as of the last entry.
-func (o *Owner) Counted() uint64 { return o.counted.Stopwatch }
-
-// AtStake returns for how long the shard has had no entry, if it has deadlines that the loss of that time would put off.
-func (o *Owner) AtStake() time.Duration {
-	if !o.applied.Expiring || !o.pending.empty() {
-		return 0
-	}
-	return o.idle()
-}
-
-func (o *Owner) idle() time.Duration {
-	return time.Duration(o.env.Now.Stopwatch-o.counted.Stopwatch) * time.Microsecond
-}
+// Counted returns the moment of the last entry.
+func (o *Owner) Counted() clock.Moment { return o.counted }
 
 // LogTime makes sure that an entry is proposed, if only to carry the time.
 func (o *Owner) LogTime() { o.open() }
 
-// The time since a shard's last entry is known only to the processes that got it, so a restart may cost the odometer all of that.
+// The time since a shard's last entry is known only to its replicas' processes, so a restart of them all may cost the odometer all of that.
 // An idle shard therefore logs the time, but only if it has something to end, and the more rarely the longer that has waited.
 const (
 	leastIdle, mostIdle = 5 * time.Second, 5 * time.Minute
@@ -68,10 +57,10 @@ func (o *Owner) owesTime() bool {
 		return false
 	}
 	// The next owner could not tell a jump from an outage, nor has every node a word on the time before the upgrade.
-	if now.Jumped != o.counted.Jumped || last.Unmetered || last.Time == 0 {
+	if now.Jumped != o.jumped || last.Unmetered || last.Time == 0 {
 		return true
 	}
-	idle := o.idle()
+	idle := time.Duration(now.Since(o.counted)) * time.Microsecond
 	if o.applied.Highest >= last.KeptFrom && idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) {
 		return true
 	}

@@ -34,7 +34,7 @@ func (o *Owner) judge(t *task) {
 			return
 		}
 		if brief.Kind == call.Cancel && found.Record == nil && !t.notFollowedUp {
-			o.unlessFollowedUp(t, func() {
+			o.unlessFollowedUp(t, found, func() {
 				t.notFollowedUp = true
 				o.decide(t)
 			})

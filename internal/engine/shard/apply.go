@@ -59,6 +59,8 @@ func (h host) applyChange(e *raftlog.Entry) error {
 	h.state.Group = group
 	h.hasSidelined = slices.ContainsFunc(group.Members, isSidelined)
 	h.roster.env.Regrouped = true
+	h.strangers.movedOn = false
+	h.doubt.skipReplaced(&before)
 	if h.raft.Leads() {
 		h.leader.regrouped(&before)
 	}

@@ -60,6 +60,12 @@ func (q inquiry) verdict() verdict {
 			absent = append(absent, node)
 		}
 	}
+	for _, m := range q.state.Group.Members {
+		// The shard may have moved away from the only voter that has run in both histories.
+		if node := m.ID.Node(); q.asking && q.estranged(m) && q.needsWordOf(node) && !slices.Contains(absent, node) {
+			absent = append(absent, node)
+		}
+	}
 	if len(gone) > 0 {
 		// Those that could have told of a move may not have.
 		for _, node := range q.mayKnowOfAMove() {
@@ -214,7 +220,7 @@ func (q inquiry) furthest() (term uint64, last raftlog.EntryID) {
 func (q inquiry) reached(node cluster.NodeID) raftlog.EntryID {
 	w := q.words[node]
 	switch m, _ := q.group.Member(w.Replica); {
-	case q.waived(node) && q.cannotWin(node):
+	case q.waived(node) && (w.Lost || !q.isLive(m)): // Its node may be back on an empty disk.
 		return raftlog.EntryID{}
 	case m.Votes() && (!w.Lost || q.env.Identity.InDoubt):
 		return w.Last

@@ -1,11 +1,8 @@
 package shard
 
 import (
-	"slices"
-
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/owner"
@@ -31,7 +28,7 @@ type ownership struct {
 	returned []*call.Call
 
 	// These are the replica's.
-	got    *uint64
+	got    *clock.Moment
 	proofs *stale.Proofs
 
 	// The rest lasts for one term.
@@ -40,10 +37,6 @@ type ownership struct {
 	requests      int
 	load          float64
 	confirmations confirmations
-	// laggards are the live members that were short of lacked at the last tick, and wereLaggards those of the tick before.
-	laggards, wereLaggards []membership.ReplicaID
-	// lacked is the last entry after which the shard was idle, with deadlines at stake.
-	lacked uint64
 }
 
 func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
@@ -68,7 +61,7 @@ func (o *ownership) begin() {
 func (o *ownership) resign() {
 	if o.owner != nil {
 		o.returned = append(o.returned, o.owner.Resign()...)
-		*o.got = max(*o.got, o.owner.Counted())
+		*o.got = o.lastEntry()
 		o.owner, o.suspended = nil, false
 	}
 }
@@ -90,7 +83,6 @@ func (o *ownership) resume() {
 func (o *ownership) endTerm() {
 	o.resign()
 	o.requests, o.load, o.confirmations = 0, 0, confirmations{}
-	o.laggards, o.wereLaggards = nil, nil
 }
 
 func (o *ownership) submit(c *call.Call) bool {
@@ -136,39 +128,12 @@ func (o *ownership) applied() {
 // logTime has the owner add an entry, if only an empty one.
 func (o *ownership) logTime() { o.owner.LogTime() }
 
-// logTimeForReturned lets a member that may have restarted since the last entry take over with no loss to the odometer.
-func (o *ownership) logTimeForReturned() {
-	idle, peers := o.owner.AtStake(), o.env.Peers
-	if idle < timeout.Tick {
-		return
+// lastEntry returns some moment after the last entry of writes was made.
+func (o *ownership) lastEntry() clock.Moment {
+	if o.owner != nil {
+		return max(*o.got, o.owner.Counted())
 	}
-	for _, m := range o.state.Group.Members {
-		if node := m.ID.Node(); peers.Live(node) && !peers.LiveFor(node, idle) {
-			o.logTime()
-		}
-	}
-}
-
-// logTimeForCaughtUp does the same for a member that got the last entry long after it was made.
-func (o *ownership) logTimeForCaughtUp() {
-	if o.laggards, o.wereLaggards = o.wereLaggards[:0], o.laggards; o.owner.AtStake() >= timeout.Tick {
-		o.lacked = o.raft.Last().Index
-	} else if len(o.wereLaggards) == 0 {
-		return
-	}
-	o.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
-		if progress.Match < o.lacked && o.env.Peers.Live(id.Node()) {
-			o.laggards = append(o.laggards, id)
-		}
-	})
-	if len(o.laggards) < len(o.wereLaggards) {
-		o.logTime()
-	}
-}
-
-// awaitsTime reports whether a member has yet to be sent that entry.
-func (o *ownership) awaitsTime(id membership.ReplicaID) bool {
-	return slices.Contains(o.laggards, id) || slices.Contains(o.wereLaggards, id)
+	return *o.got
 }
 
 func (o *ownership) tick() {
@@ -178,8 +143,6 @@ func (o *ownership) tick() {
 	if o.owns() {
 		o.owner.Tick()
 		o.answerQuestions(true)
-		o.logTimeForCaughtUp()
-		o.logTimeForReturned()
 		o.openIfRestored()
 		if !o.owner.Serves() {
 			o.countVoters() // The map may have come to want fewer.

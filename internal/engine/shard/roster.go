@@ -36,6 +36,13 @@ func (r roster) listed(node cluster.NodeID) bool {
 	return listed
 }
 
+// mayReturn reports whether a node's word is worth a wait. One that an operator has drained and switched off is as good as removed.
+func (r roster) mayReturn(node cluster.NodeID) bool {
+	n, listed := r.env.Map.Node(node)
+	off := n.Draining && n.Gone && !r.env.Peers.Live(node) && !r.env.Peers.Estranged(node)
+	return listed && !off && !slices.Contains(r.env.Waived, node)
+}
+
 // isLive reports whether the member's node is live on the member's own disk.
 func (r roster) isLive(m membership.Member) bool {
 	return r.env.Peers.Live(m.ID.Node()) && r.env.Peers.Disk(m.ID.Node()) == m.Disk

@@ -82,7 +82,7 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 	// A node that answers or syncs late would take so long that a transfer cost more than it gained.
 	quick := peers.Delay(preferred) < timeout.Election || t.isSlow(t.state.Replica.Node()) && !t.isSlow(preferred)
 	m, ok := t.state.Group.On(preferred, peers.Disk(preferred))
-	if ok && quick && t.canTakeOver(m) && !slices.Contains(t.unwilling, m.ID) && !t.ownership.awaitsTime(m.ID) {
+	if ok && quick && t.canTakeOver(m) && !slices.Contains(t.unwilling, m.ID) {
 		t.begin(m)
 	}
 }

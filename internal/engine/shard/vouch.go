@@ -5,8 +5,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
-	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
 // Marks are between disks, so a member that is newer than a copy of the cluster can't tell that copy's replicas from the
@@ -16,11 +14,13 @@ import (
 // Those may come from a member of another history, which has no mark against this disk.
 func (r *Replica) MayHaveForked(next membership.ReplicaID) bool {
 	d := &r.doubt
-	estranged := func(m membership.Member) bool {
-		// One that was removed will never send the packet that could clear it.
-		return m.Votes() && d.env.Peers.Estranged(m.ID.Node()) && !d.inquiry().removed(m.ID.Node())
-	}
-	return !r.Superseded() && (!d.isVouched() || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, estranged))
+	unvouched := !d.isVouched() || r.hasSidelined && r.awaitsReferee()
+	return !r.Superseded() && (unvouched || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, d.inquiry().estranged))
+}
+
+// estranged reports whether a voter may have a mark against the disk. One that was removed will never send the packet that could clear it.
+func (q inquiry) estranged(m membership.Member) bool {
+	return m.Votes() && q.env.Peers.Estranged(m.ID.Node()) && !q.removed(m.ID.Node())
 }
 
 // isVouched keeps a copy's replica from following members that are newer than the copy, and so have no mark against it.
@@ -36,25 +36,18 @@ func (d *doubt) agreesWith(m membership.Member) bool {
 // unweighed returns the nodes of its own voters that may yet have a mark against the disk.
 func (d *doubt) unweighed() (nodes []cluster.NodeID) {
 	for _, m := range d.state.Group.Members {
-		if node := m.ID.Node(); m.Votes() && d.env.Peers.Agreed(node) == 0 && d.listed(node) && !slices.Contains(d.env.Waived, node) {
+		if node := m.ID.Node(); m.Votes() && d.env.Peers.Agreed(node) == 0 && d.mayReturn(node) {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
 }
 
-// isOfAnotherHistory reports whether Raft would take an append to fit a log that it cannot fit. A member's log begins
-// after the entry that added it, so a log that shares any entry with the sender's has that one too. Only a fork repeats an index and a term.
-func (r *Replica) isOfAnotherHistory(m *wire.RaftMessage) bool {
-	return r.neverHeardOf(membership.ReplicaID(m.From)) &&
-		(m.Index < r.Log().Hard.Commit || r.Log().Contains(raftlog.EntryID{Index: m.Index, Term: m.LogTerm}))
-}
-
-// HearsStranger reports whether the leader's heartbeats are all that the replica has of it. Their logs may be of two histories.
-func (r *Replica) HearsStranger() bool { return r.neverHeardOf(r.raft.Leader()) }
-
-// neverHeardOf reports whether no entry that the replica has can have added that member.
-func (r *Replica) neverHeardOf(id membership.ReplicaID) bool {
-	_, member := r.state.Group.Member(id)
-	return !member && !r.state.Group.Removed(id) && !slices.ContainsFunc(r.Log().Unapplied(), raftlog.Entry.ChangesMembers)
+// skipReplaced notes the sidelined voters whose nodes run on other disks. A move reinstates them unseen, and a start may have spared them.
+func (d *doubt) skipReplaced(group *membership.Group) {
+	for _, m := range group.Members {
+		if m.Sidelined && d.env.Peers.Agreed(m.ID.Node()) != 0 && !d.agreesWith(m) && !slices.Contains(d.env.Identity.Skipped, m.Disk) {
+			d.env.Unnoted, d.env.Skipping = true, append(d.env.Skipping, m.Disk)
+		}
+	}
 }

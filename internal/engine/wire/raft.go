@@ -32,6 +32,14 @@ type RaftMessage struct {
 	HeldBy cluster.DiskID
 	// Unwilling, in the answer to a heartbeat, says that the sender would refuse a leadership transfer.
 	Unwilling bool
+	// Age, unless it is 0, is for how many µs the sender's log has surely had no new writes. That log ends with Last.
+	Age  uint64
+	Last raftlog.EntryID
+}
+
+// TellsAge reports whether a message of its kind has an Age.
+func (m *RaftMessage) TellsAge() bool {
+	return m.Type != pb.MsgApp && m.Type != pb.MsgAppResp && m.Type != pb.MsgHeartbeatResp
 }
 
 // FromLibrary converts a message of the Raft library.
@@ -76,6 +84,11 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 	case pb.MsgHeartbeatResp:
 		buf = codec.AppendBool(buf, m.Unwilling)
 	}
+	if m.TellsAge() {
+		if buf = codec.AppendUint(buf, m.Age); m.Age != 0 {
+			buf = codec.AppendUints(buf, m.Last.Index, m.Last.Term)
+		}
+	}
 	return buf
 }
 
@@ -101,6 +114,11 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 		m.LeaderCommit, m.HeldBy = r.Uint(), cluster.DiskID(r.Uint())
 	case pb.MsgHeartbeatResp:
 		m.Unwilling = r.Bool()
+	}
+	if m.TellsAge() {
+		if m.Age = r.Uint(); m.Age != 0 {
+			m.Last.Index, m.Last.Term = r.Uint(), r.Uint()
+		}
 	}
 	if !travels(m.Type) || m.Term == 0 {
 		r.Fail()

@@ -38,10 +38,7 @@ type Evidence struct {
 
 // Judge is the whole table. The first case that fits decides.
 func (id *Identity) Judge(e Evidence) Verdict {
-	skipped, lack := slices.Contains(id.Skipped, e.From), id.Lacks
-	if skipped {
-		lack = id.fails // Nothing was made up for with this peer's word.
-	}
+	skipped, lack := slices.Contains(id.Skipped, e.From), func(m Mark) bool { return id.Owes(e.From, m) }
 	lacks, lacksRun := lack(e.Seen), func(m Mark) bool { return lack(m.start()) }
 	switch {
 	case !lacks && !skipped:
@@ -69,6 +66,11 @@ func (e Evidence) marks() Trail { return append(slices.Clip(e.Trail), e.Seen) }
 
 // Lacks reports whether the disk neither lives up to a mark, nor has owned up to that.
 func (id *Identity) Lacks(m Mark) bool { return id.fails(m) && !id.Missed.has(m) }
+
+// Owes is Lacks for the mark of one peer. Nothing was made up for with the word of one that was skipped.
+func (id *Identity) Owes(peer cluster.DiskID, m Mark) bool {
+	return id.Lacks(m) || id.fails(m) && slices.Contains(id.Skipped, peer)
+}
 
 // tookPartOnlyIn reports whether a trail has the last run that took part, up to its end. A running volume may have been copied.
 func (id *Identity) tookPartOnlyIn(t Trail) bool {
@@ -102,12 +104,15 @@ func (id *Identity) Trail() Trail {
 		trail[i].Position = math.MaxUint64 // The word of all voters makes up for the whole run.
 	}
 	ends := Trail{{}} // It is never empty.
+	var idle Trail
 	for i, run := range id.Runs[:len(id.Runs)-1] {
-		if !run.Idle {
-			ends = append(ends, id.end(i))
+		if end := id.end(i); run.Idle {
+			idle = append(idle, Mark{Boot: end.Boot, Position: end.Position})
+		} else {
+			ends = append(ends, end)
 		}
 	}
-	return append(trail, last(ends, maxTrail/2)...)
+	return slices.Concat(trail, last(ends, maxTrail/2), last(idle, maxIdle))
 }
 
 // TakePart notes that the present run may vote and acknowledge, without the word of these voters' disks.
@@ -137,7 +142,11 @@ func (id *Identity) Accept(v Verdict, e Evidence) {
 	if id.Unproven = true; v == Behind {
 		id.InDoubt, id.Cut, id.Witnesses = true, true, with(id.Witnesses, e.From)
 	}
-	lacked := slices.DeleteFunc(e.marks(), func(m Mark) bool { return !id.Lacks(m) })
+	marks := e.marks()
+	for i := 0; i < len(marks) && v == Behind; i++ {
+		marks[i].Disk = id.Disk // That takes in the idle runs, as another peer may have gone on by the word of one.
+	}
+	lacked := slices.DeleteFunc(marks, func(m Mark) bool { return !id.Lacks(m) })
 	id.Missed = last(slices.Concat(id.Missed, lacked), maxRuns)
 	id.Skipped = without(id.Skipped, e.From)
 }

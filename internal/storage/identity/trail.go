@@ -9,7 +9,11 @@ import (
 // maxTrail bounds a trail. A disk that has gone back by more than half as many such runs passes for a fork.
 const maxTrail = 64
 
+// maxIdle bounds the idle runs besides.
+const maxIdle = 8
+
 // Trail has marks of one disk: of its last runs that took part, and of those that it has missed.
+// Those of its idle runs name no disk, so that none fails them.
 type Trail []Mark
 
 func (m Mark) start() Mark { return Mark{Disk: m.Disk, Boot: m.Boot} }

@@ -2,12 +2,13 @@ package longlog
 
 import (
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // spareSpaces are where a track's entries are grouped by shard.
-var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
+var spareSpaces = make(recycle.Few[[]byte], 1)
 
 // BeginCheckpoint marks the present end, while no Append runs. The returned
 // function makes the log durable up to there, and must end before the store's checkpoint does.
@@ -59,7 +60,7 @@ func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
 	if err != nil {
 		return err
 	}
-	space := spareSpaces.Get().(*[]byte)
+	space := spareSpaces.Get()
 	defer spareSpaces.Put(space)
 	done := 0
 	for i := range l.tracks {

@@ -74,3 +74,13 @@ type Run struct {
 	// Entries have no gaps, and belong to the reader.
 	Entries []Entry
 }
+
+// SizeOf returns the bytes of the runs' entries.
+func SizeOf(runs []Run) (size int) {
+	for i := range runs {
+		for _, e := range runs[i].Entries {
+			size += len(e.Stored)
+		}
+	}
+	return size
+}

@@ -41,7 +41,7 @@ type girth struct {
 
 var (
 	// Past a link's limit, more strands would only lose more.
-	linkGirth = girth{strands: 32, congested: 20}
+	linkGirth = girth{strands: 32, congested: 6}
 	// A node sends eight streams at once, and they must leave the route to its links.
 	streamGirth = girth{strands: 8, congested: 100, yields: true}
 )
@@ -86,14 +86,15 @@ func (b *braid) stop() {
 	}
 }
 
+func (b *braid) isDue() bool { return !b.braided && b.strands[0].distantAndLossy.Load() }
+
 // prepare is called between frames, and begins to braid if it is time to.
 func (b *braid) prepare() error {
-	first := b.strands[0]
-	if b.braided || !first.distantAndLossy.Load() {
+	if !b.isDue() {
 		return nil
 	}
 	b.braided, b.dialed = true, make(chan *idleConn)
-	_, err := first.Write(appendFrameHeader(nil, chunksFollow, 0))
+	_, err := b.strands[0].Write(appendFrameHeader(nil, chunksFollow, 0))
 	return err
 }
 

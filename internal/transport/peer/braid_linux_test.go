@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/drill/rig"
 )
 
@@ -161,4 +162,29 @@ func carryUnlessBroken(t *testing.T, a, b *node, count int) (whole bool) {
 		}
 	}
 	return true
+}
+
+func TestABacklogOnALinkThatLosesMuchIsBraided(t *testing.T) {
+	a, b, regions := overRoute(t, rig.StockRoutes(), func(b *node) {
+		b.config.Address = func(cluster.NodeID) (string, bool) { return "", false } // Its dials would not take the route.
+	})
+	require.NoError(t, regions.Reroute([]time.Duration{25 * time.Millisecond, 0, 0}, 0.08))
+	// One connection would need two minutes for this. Such a link breaks now and then, and drops its packets.
+	const backlog = 1000
+	sent, had := a.Stats().PacketsSent+a.Stats().DroppedUnreachable, uint64(0)
+	// A few strands may be added before the loss shows.
+	for end := time.Now().Add(time.Minute); a.Stats().Strands < had+12; {
+		stats := a.Stats()
+		require.True(t, time.Now().Before(end), "%+v", stats)
+		if stats.PacketsSent+stats.DroppedUnreachable >= sent {
+			sent, had = sent+backlog, stats.Strands
+			for range backlog {
+				a.Send(2, make([]byte, 20_000))
+			}
+		}
+		select {
+		case <-b.packets:
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
 }

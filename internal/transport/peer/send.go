@@ -2,9 +2,9 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/recycle"
@@ -36,9 +36,6 @@ func (o *outbound) pump(k *link, conn *braid) error {
 		packets = o.mu.queue.takeAll(packets)
 		o.mu.Unlock()
 		if len(packets) > 0 {
-			if err := conn.prepare(); err != nil {
-				return err
-			}
 			if err := o.flush(conn, packets); err != nil {
 				return err
 			}
@@ -63,15 +60,23 @@ func (o *outbound) pump(k *link, conn *braid) error {
 }
 
 // flush writes packets with as few system calls as their size allows.
-func (o *outbound) flush(conn io.Writer, packets []queued) error {
+func (o *outbound) flush(conn *braid, packets []queued) error {
 	size := 0
+	var unprepared error
 	err := writeBuffered(conn, func(out *bufio.Writer) {
 		for _, p := range packets {
+			// A backlog could take minutes on one lossy connection, so braiding can't wait for its end.
+			if conn.isDue() && out.Flush() == nil {
+				if unprepared = conn.prepare(); unprepared != nil {
+					return
+				}
+			}
 			writeFrame(out, p.packet)
 			size += len(p.packet)
 			recycle.Put(p.packet)
 		}
 	})
+	err = cmp.Or(unprepared, err)
 	clear(packets)
 	o.lastUsed = time.Now()
 

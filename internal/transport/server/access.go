@@ -168,14 +168,14 @@ func (s *Server) turnAway(w http.ResponseWriter, refusal *api.Answer) {
 
 // watchLapse ends a stream whose token has expired or been revoked, or that was sent away. The
 // requests that it has open are answered first.
-func (st *stream) watchLapse(now time.Time) {
+func (st *stream) watchLapse(tokens *token.Moment) {
 	switch {
 	case st.lapsed.Load() != nil:
 		if st.open.Load() == 0 {
 			st.failed.Store(true)
 		}
 	case st.pass.grant != nil:
-		if refusal := st.server.tokens.Lapsed(st.pass.grant, now); refusal != nil {
+		if refusal := tokens.Lapsed(st.pass.grant); refusal != nil {
 			st.lapsed.Store(refusal)
 			st.notify(refusal)
 			st.server.metrics.dropped(droppedLapsed)

@@ -117,6 +117,29 @@ func TestARevokedStreamIsAnsweredAndEnded(t *testing.T) {
 	})
 }
 
+func TestAWaitingReadGetsNoEventOnceItsTokenIsRevoked(t *testing.T) {
+	tell := func(c *call.Call) {
+		reply(c, &api.Response{Response: &api.Response_History{History: &api.HistoryPage{Events: []*api.Event{{Event: "afterwards"}}}}})
+	}
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		r := start(func(c *call.Call) { i.revoked.Store(true); tell(c) }).as(i, "a")
+		r.header += "Connection: close\r\n"
+		require.Contains(t, r.once("/v1/history?key=k&field=f&wait=5s"), "UNAUTHENTICATED")
+	})
+	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
+		calls := make(chan *call.Call, 1)
+		read := &api.Request{Tag: 7, Request: &api.Request_History{History: &api.HistoryRequest{Key: "k", Field: "f"}}}
+		p := start(func(c *call.Call) { calls <- c }).as(i, "a").dial(read)
+		open := <-calls
+		i.revoked.Store(true)
+		require.Equal(t, api.Cause_UNAUTHENTICATED, p.receive().GetAnswer().GetCause())
+		tell(open)
+		response := p.receiveAnswer()
+		require.Equal(t, read.Tag, response.Tag)
+		require.Equal(t, api.Cause_UNAUTHENTICATED, response.GetAnswer().GetCause())
+	})
+}
+
 func TestMoreConnectionsGainAClientNothing(t *testing.T) {
 	eachGuarded(t, func(t *testing.T, start func(func(*call.Call)) *rig, i *issuer) {
 		const each = maxPerClient / 8

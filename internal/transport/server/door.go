@@ -119,17 +119,17 @@ func (v *visit) serve(request *api.Request) *api.Response {
 func (v *visit) awaitEvent(history *api.HistoryRequest) *api.Response {
 	for end := time.Now().Add(history.Wait()); ; {
 		response := v.ask(v.pass, &api.Request{Request: &api.Request_History{History: history}})
+		if v.pass.grant != nil {
+			if lapsed := v.tokens.Lapsed(v.pass.grant, time.Now()); lapsed != nil {
+				return v.stamp(lapsed.Response())
+			}
+		}
 		page, left := response.GetHistory(), time.Until(end)
 		if page == nil || len(page.Events) > 0 || left <= 0 || v.ctx.Err() != nil {
 			return response
 		}
 		if v.calls.closed.Load() {
 			return v.refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
-		}
-		if v.pass.grant != nil {
-			if lapsed := v.tokens.Lapsed(v.pass.grant, time.Now()); lapsed != nil {
-				return v.stamp(lapsed.Response())
-			}
 		}
 		history = history.Again(page, left)
 	}

@@ -37,6 +37,11 @@ const answeredCall = unsafe.Offsetof(streamCall{}.call) + 128
 // Reply runs in the node's round. It encodes the response while that is in
 // this processor's cache, and leaves the rest to the stream's poller.
 func (c *streamCall) Reply(response *api.Response) {
+	if lapsed := c.stream.lapsed.Load(); lapsed != nil && response.GetHistory() != nil { // It may have waited for its events.
+		refused := lapsed.Response()
+		refused.Tag, refused.Now = response.Tag, response.Now
+		response = refused
+	}
 	answer := response.GetAnswer()
 	if answer.GetStuck() {
 		c.stream.server.door.noteStuck(&c.call.Call, response)

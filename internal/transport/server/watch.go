@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/transport/turn"
 )
@@ -42,7 +43,12 @@ func (p *progress) note(now time.Time, bytes int64, excused bool) {
 // watchStreams looks at each stream, and learns from that how long a lap of those that wait takes.
 func (s *Server) watchStreams(now time.Time, forecast *turn.Forecast) {
 	lineage, waiting, turns := s.lineage(), 0, 0
+	var tokens token.Moment
+	if s.tokens != nil {
+		tokens = s.tokens.At(now)
+	}
 	s.eachStream(func(st *stream) {
+		st.watchLapse(&tokens)
 		if st.seen.held && st.seen.turns != st.turns.Load() {
 			turns++
 		}
@@ -58,7 +64,6 @@ func (s *Server) watchStreams(now time.Time, forecast *turn.Forecast) {
 // turn.WatchInterval. A client that vanishes while idle is left to TCP's keep-alive.
 func (st *stream) watch(now time.Time) {
 	st.copies.expire(now, st.server.backend.Now, st.held.Load() || st.behind.Load())
-	st.watchLapse(now)
 	seen := &st.seen
 	first := seen.healthy.IsZero()
 	sent, turns, received := st.out.sent.Load(), st.turns.Load(), st.received.Load()

@@ -112,6 +112,8 @@ func resultsFlaw(ops []*api.Op, results []*api.Result) string {
 			fits = op.GetTrim() != nil && result.First > 0
 		case *api.Result_Existed:
 			fits = op.GetDelete() != nil
+		case *api.Result_ExpiresAt:
+			fits = op.GetExpire() != nil
 		}
 		if !fits {
 			return "a result does not fit its operation"

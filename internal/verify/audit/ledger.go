@@ -18,6 +18,9 @@ type ledger struct {
 	followUps []*exchange
 	fields    []*field
 	byName    map[fieldName]*field
+	// lastSeen is when the last exchange ended, and expired says that a read found the record gone after its deadline.
+	lastSeen micros
+	expired  bool
 }
 
 type kind int
@@ -74,6 +77,7 @@ func (f *field) show(v value) string {
 func newLedger(key string, exchanges []*exchange) *ledger {
 	l := &ledger{key: key, byID: map[id]*write{}, byName: map[fieldName]*field{}}
 	for _, x := range exchanges {
+		l.lastSeen = at(x.Received)
 		if isFollowUp(x) {
 			l.followUps = append(l.followUps, x)
 			continue
@@ -105,6 +109,7 @@ func (a *auditor) checkLedger(l *ledger) {
 		a.checkWindow(w)
 		checkable = checkable && (w.fate == refused || !w.ambiguous)
 	}
+	checkable = checkable && a.allowExpiry(l)
 	switch {
 	case len(l.followUps) > 0 && len(l.writes) > 0:
 		a.counts.Mixed++
@@ -160,6 +165,10 @@ func (a *auditor) closeAccount(l *ledger, w *write) {
 	case applied:
 		a.counts.Applied++
 		a.spillForOrder(l.key, w)
+		if !vouched && l.expired {
+			a.counts.Expired++
+			return
+		}
 		if !vouched {
 			a.counts.Unread++
 			return

@@ -104,6 +104,10 @@ type Counts struct {
 	Undecided int64 `json:"undecided"`
 	// Mixed keys had both writes and follow-ups, whose effects are not checked.
 	Mixed int64 `json:"mixed,omitempty"`
+	// Expired writes were not read back before their records' time was up.
+	Expired int64 `json:"expired,omitempty"`
+	// Reborn keys had a write that may have come after an expiry, so their effects are not checked.
+	Reborn int64 `json:"reborn,omitempty"`
 }
 
 // tally is one worker's share of the findings.
@@ -157,4 +161,6 @@ func (t *tally) merge(other *tally) {
 	c.Unread += o.Unread
 	c.Undecided += o.Undecided
 	c.Mixed += o.Mixed
+	c.Expired += o.Expired
+	c.Reborn += o.Reborn
 }

@@ -63,6 +63,12 @@ func (r *Report) Print(out io.Writer) {
 	if c.Unread > 0 {
 		fmt.Fprintf(out, "%d acknowledged writes were never read back, so their loss could go unseen.\n", c.Unread)
 	}
+	if c.Expired > 0 {
+		fmt.Fprintf(out, "%d acknowledged writes were not read back before their records expired.\n", c.Expired)
+	}
+	if c.Reborn > 0 {
+		fmt.Fprintf(out, "%d keys may have been written after they had expired, so their records were not checked.\n", c.Reborn)
+	}
 	if c.Undecided > 0 {
 		fmt.Fprintf(out, "Porcupine ran out of time on %d keys, which have only the ledger's check.\n", c.Undecided)
 	}

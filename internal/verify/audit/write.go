@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,6 +35,10 @@ type write struct {
 	ambiguous bool
 	// results is nil unless it applied and its results fit its operations.
 	results []*api.Result
+	// A write that sets a time to live, or clears it with 0, keeps its other operations apart.
+	setsLife bool
+	life     time.Duration
+	fieldOps []*api.Op
 	// copies is the least number of times that it was sent.
 	copies int
 
@@ -50,6 +55,9 @@ func (w *write) String() string { return fmt.Sprintf("(%s, %d)", w.client, w.seq
 func (w *write) ops() []*api.Op {
 	if w.content == nil {
 		return nil
+	}
+	if w.setsLife {
+		return w.fieldOps
 	}
 	return w.content.Request.GetWrite().Ops
 }
@@ -87,6 +95,7 @@ func (a *auditor) settle(w *write) {
 		w.fate = applied
 		a.takeResults(w)
 	}
+	w.setLifeAside()
 	w.earliest, w.latest = w.sent, w.settled
 }
 
@@ -116,7 +125,7 @@ func (a *auditor) compareAnswer(w *write, x *exchange) {
 }
 
 func sameResult(a, b *api.Result) bool {
-	return a.GetTotal() == b.GetTotal() && a.GetPosition() == b.GetPosition() && a.GetState() == b.GetState()
+	return a.GetTotal() == b.GetTotal() && a.GetPosition() == b.GetPosition() && a.GetState() == b.GetState() && a.GetExpiresAt() == b.GetExpiresAt()
 }
 
 // findContent picks the operations that w stands for, and checks that no other

@@ -59,7 +59,7 @@ func (o *openWrite) end(receipt client.Receipt, err error) {
 
 func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt client.Receipt, err error) {
 	r := s.run
-	s.took(call)
+	s.took(w.Target, call)
 	wait := call.ended - a.due()
 	if err == nil {
 		r.ledger.Applied(w, receipt.ID, receipt.Results)
@@ -113,7 +113,9 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 			request.GetRecord().MaxStaleMillis = api.StaleMillis(r.MaxStale)
 			s.record(a, call, 0, request, recordResponse(record, err))
 		}
-		s.took(call)
+		if r.MaxStale == 0 {
+			s.took(target, call)
+		}
 		wait := meter.Never
 		if err == nil || errors.Is(err, client.ErrNotFound) {
 			r.ledger.EndRead(read, record)
@@ -131,9 +133,9 @@ func (s *seat) read(m *member, a arrival, target ledger.Target) {
 	}
 }
 
-func (s *seat) took(call span) {
+func (s *seat) took(target ledger.Target, call span) {
 	if !s.bad {
-		s.run.ledger.Took(call.ended - call.began)
+		s.run.ledger.Took(target, call.ended-call.began)
 	}
 }
 

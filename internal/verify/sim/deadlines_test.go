@@ -39,16 +39,16 @@ func (s script) lives(m *machine, wr *write, life, mayBeLate time.Duration) {
 // putOffBy is how late an outage may make a record: by its length, the start, and the time since its idle shard last logged.
 func putOffBy(down time.Duration) time.Duration { return down + 8*time.Second }
 
-// A new owner has counted since it got the last entry. One that has restarted is given one that is a tick old at most.
+// A new owner has counted since it got the last entry. One that has restarted is told its age.
 func TestAFailoverPutsOffNoDeadline(t *testing.T) {
-	for name, c := range map[string]struct{ down, late time.Duration }{"the owner stays down": {forGood, 0}, "it comes back": {20 * time.Second, 2 * time.Second}} {
+	for name, down := range map[string]time.Duration{"the owner stays down": forGood, "it comes back": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, 3, func(s script) {
 				owner, follower, _ := s.cast()
 				wr := s.applyFor(owner, time.Minute)
 				s.runFor(9 * time.Second)
-				owner.restart(powerCut, c.down)
-				s.lives(follower, wr, time.Minute, c.late)
+				owner.restart(powerCut, down)
+				s.lives(follower, wr, time.Minute, 0)
 			})
 		})
 	}
@@ -208,6 +208,13 @@ func TestHalfOnFastClocksShortenALifeByThatMuch(t *testing.T) {
 func TestOneFastClockShortensNoLife(t *testing.T) {
 	for name, spoil := range map[string]func(script, *machine){
 		"slew": func(_ script, m *machine) { m.slew(1.1) },
+		"slew, while its peers restart in turn": func(s script, m *machine) {
+			_, first, second := s.cast()
+			m.slew(1.1)
+			for i := range time.Duration(10) {
+				s.after((1+i)*25*time.Second, func() { [...]*machine{first, second}[i%2].restart(killed, time.Second) })
+			}
+		},
 		"small leaps": func(s script, m *machine) {
 			for i := range time.Duration(50) {
 				s.after(i*time.Second, func() { m.leap(time.Second/2, true) })

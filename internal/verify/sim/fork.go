@@ -257,10 +257,21 @@ func (w *world) divide(copies []*machine) bool {
 	if w.shape.nodes > w.shape.replicas || slices.ContainsFunc(copies, func(m *machine) bool { return len(m.disk.foreign) < w.shape.shards }) {
 		return false
 	}
+	served := map[*ledger]uint64{}
+	for _, l := range w.ledgers {
+		served[l] = l.last.index
+	}
+	// A node that has been paused since the copy still calls itself ready.
+	lags := func(m *machine) bool {
+		return slices.ContainsFunc(w.ledgers, func(l *ledger) bool {
+			r := m.process.core.Replica(l.shard)
+			return r == nil || r.Summary().Applied.Index < served[l]
+		})
+	}
 	w.awaitThat("all the others have served too", func() bool {
 		w.doWithout(isAbsent)
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
-			return !m.absent && (m.process == nil || m.process.core.Ready() != nil)
+			return !m.absent && (m.process == nil || m.process.core.Ready() != nil || lags(m))
 		})
 	})
 	w.divided = true

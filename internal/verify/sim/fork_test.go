@@ -7,21 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
 // tellFork plays a story in which a cluster at rest is copied. Its shard is on n1, n2 and n3, and n1 owns it. The original is settled afterwards.
 func tellFork(t *testing.T, nodes int, before, elsewhere func(script), after func(s script, copied *world)) {
+	tellForkOn(t, calmShape(nodes), before, elsewhere, after)
+}
+
+func tellForkOn(t *testing.T, shape shape, before, elsewhere func(script), after func(s script, copied *world)) {
 	t.Parallel()
-	shape := calmShape(nodes)
 	shape.window = 5 * time.Minute
 	as := func(w *world) script { return script{world: w, Assertions: require.New(t)} }
 	for seed := range timings {
 		result := fork{
 			before: func(w *world) {
 				w.runFor(2 * time.Second)
-				w.place(0, 1, 2, 3)
+				w.place(0, []cluster.NodeID{1, 2, 3, 4, 5}[:shape.replicas]...)
 				as(w).rest()
 				before(as(w))
 			},
@@ -85,7 +89,9 @@ func TestCopyOfAStoppedNodeStopsNobody(t *testing.T) {
 		n1.restart(killed, 0)
 		s.runFor(2 * timeout.Longest)
 		s.insist(s.keys[0])
-		s.Equal(n3.id, n1.accuser())
+		if n1.accuser() != n3.id {
+			s.violate(Liveness, "%v does not name the fork", n1)
+		}
 		s.replays(n2, wr)
 		s.giveUp(n3)
 	})

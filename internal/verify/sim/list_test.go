@@ -70,3 +70,24 @@ func TestAListNoticesThatItsReplicaHasLeft(t *testing.T) {
 		}
 	})
 }
+
+// The store may by then have deadlines that count from after the skip, and the list would show those too early.
+func TestAListNoticesThatItsShardHasSkippedTime(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.applyFor(owner, time.Hour)
+		p, applied := s.proveForList(owner)
+		s.apply(owner)
+		s.True(applied != 0 && p.Skipped() == nil)
+		for _, m := range s.machines {
+			m.process.pause(5 * time.Second)
+		}
+		s.runFor(6 * time.Second)
+		s.rest()
+		s.clearDeadline(owner)
+		s.rest()
+		if p.Skipped() == nil {
+			s.violate(StrongReads, "%v lists deadlines by the time that was skipped before the pause", owner)
+		}
+	})
+}

@@ -86,7 +86,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-waits-on-for-the-longest-log", breaks: Liveness, script: "TestLongestLogAnswersAndDies",
 		file: "engine/shard/inquiry.go",
-		old:  "case q.waived(node) && q.cannotWin(node):", new: "case false:",
+		old:  "case q.waived(node) && (w.Lost || !q.isLive(m)):", new: "case false:",
 	},
 	{
 		name: "reboot-waits-in-silence", breaks: Liveness, script: "TestLongestLogAnswersAndIsLost",
@@ -119,7 +119,12 @@ var plantedDiskBugs = []plantedBug{
 		old:  " && !q.newerThanMap(node)", new: "",
 	},
 	{
-		name: "fork-heeded", breaks: SameEntries, seeds: ForkSeeds,
+		name: "fork-given-way-to", breaks: SameEntries, seeds: ForkSeeds,
+		file: "storage/identity/judge.go",
+		old:  "return Forked\n}", new: "return Behind\n}",
+	},
+	{
+		name: "fork-heeded", breaks: Liveness, script: "TestCopyOfAStoppedNodeStopsNobody",
 		file: "storage/identity/judge.go",
 		old:  "return Forked\n}", new: "return Sound\n}",
 	},
@@ -164,7 +169,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "case slices.Contains(id.GivenUp, e.From):", new: "case false:",
 	},
 	{
-		name: "fork-of-an-empty-original-unseen", breaks: SameEntries, seeds: ForkSeeds,
+		name: "fork-of-an-empty-original-unseen", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
 		file: "storage/identity/judge.go",
 		old:  " && !id.provenSince(e.marks())", new: "",
 	},
@@ -190,8 +195,13 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-fits-a-new-members-log", breaks: SyncedOnMajority, script: "TestCopyWithALongerLogAcknowledgesNothingToNewMembers",
-		file: "engine/shard/vouch.go",
-		old:  "return r.neverHeardOf(membership.ReplicaID(m.From)) &&", new: "return false &&",
+		file: "engine/shard/stranger.go",
+		old:  "return m.Type == pb.MsgApp &&", new: "return m.Type == pb.MsgApp && false &&",
+	},
+	{
+		name: "missed-move-waits-for-a-drained-node", breaks: Liveness, script: "TestReplicaThatMissedAMoveWaitsForNoDrainedNode",
+		file: "engine/shard/roster.go",
+		old:  "off := n.Draining &&", new: "off := false &&",
 	},
 	{
 		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
@@ -207,5 +217,50 @@ var plantedDiskBugs = []plantedBug{
 		name: "fork-asks-while-a-third-is-down", breaks: Liveness, script: "TestReturnOfASkippedNodeStopsNoShardThatServes",
 		file: "engine/core/doubt.go",
 		old:  "slices.ContainsFunc(c.standing.watched, away)", new: "away == nil",
+	},
+	{
+		name: "fork-cleared-before-a-skipped-node", breaks: SameEntries, script: "TestCopyOwnsUpToNoNodeThatItDidWithout",
+		file: "engine/liveness/table.go",
+		old:  "t.identity.Owes(h.Mark.Disk, h.Witnessed)", new: "t.identity.Lacks(h.Witnessed)",
+	},
+	{
+		name: "fork-feared-of-a-lost-idle-run", breaks: NoPanic, script: "TestOldDiskOwnsUpToTheIdleRunsThatItLost",
+		file: "storage/identity/trail.go",
+		old:  "maxIdle = 8", new: "maxIdle = 0",
+	},
+	{
+		name: "fork-fits-a-member-on-another-disk", breaks: SyncedOnMajority, script: "TestCopyThatMovedItsShardAcknowledgesNothingToNewMembers",
+		file: "engine/shard/stranger.go",
+		old:  "if !r.isStranger(from) {", new: "if _, is := r.state.Group.Member(from); is || !r.isStranger(from) {",
+	},
+	{
+		name: "fork-fits-a-member-that-seems-removed", breaks: SyncedOnMajority, script: "TestCopyThatMovedItsShardAcknowledgesNothingToNewMembers",
+		file: "engine/shard/stranger.go",
+		old:  "if !r.isStranger(from) {", new: "if !r.isStranger(from) || r.state.Group.Removed(from) {",
+	},
+	{
+		name: "fork-of-a-stranger-overwrites-a-real-replica", breaks: SameEntries, script: "TestMemberThatACopyAddedOverrulesNobody",
+		file: "engine/shard/stranger.go",
+		old:  "r.askReferees() ||", new: "",
+	},
+	{
+		name: "fork-of-a-stranger-takes-the-fast-path", breaks: SameEntries, script: "TestMemberThatACopyAddedLeadsTheSameTerm",
+		file: "engine/shard/replica.go",
+		old:  "m.From == uint64(r.raft.Leader()) ||", new: "true ||",
+	},
+	{
+		name: "fork-forgotten-with-its-witness", breaks: SameEntries, script: "TestCopyWaitsForAWitnessThatHasLeftItsShard",
+		file: "engine/shard/inquiry.go",
+		old:  "q.asking && q.estranged(m)", new: "false",
+	},
+	{
+		name: "fork-follows-a-sidelined-voter", breaks: SameEntries, script: "TestCopyFollowsNoVoterThatItSpared",
+		file: "engine/shard/stranger.go",
+		old:  "return r.hasSidelined &&", new: "return false &&",
+	},
+	{
+		name: "fork-reinstates-a-voter-unseen", breaks: SameEntries, script: "TestCopyFollowsNoVoterThatItSpared",
+		file: "engine/shard/vouch.go",
+		old:  "if m.Sidelined &&", new: "if false &&",
 	},
 }

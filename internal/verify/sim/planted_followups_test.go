@@ -91,7 +91,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "if len(effect.Events) > 0 {", new: "if false {",
+		old:  "queued.Seq, len(effect.Events) > 0)", new: "queued.Seq, false)",
 	},
 	{
 		name: "refused-follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,

@@ -13,4 +13,9 @@ var plantedListBugs = []plantedBug{
 		file: "engine/core/list.go",
 		old:  "c.slots[was.shard].replica != was.replica", new: "was.replica == nil",
 	},
+	{
+		name: "list-misses-a-skip", breaks: StrongReads, script: "TestAListNoticesThatItsShardHasSkippedTime",
+		file: "engine/core/list.go",
+		old:  "Skipped != p.Times", new: "Skipped < p.Times",
+	},
 }

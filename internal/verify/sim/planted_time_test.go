@@ -55,7 +55,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "own-guess-is-told", breaks: TrueTime,
 		file: "engine/clock/clock.go",
-		old:  "c.borneOut() - own.mono", new: "own.guess - own.mono",
+		old:  ":= c.borneOut()", new: ":= own.guess, own.guess",
 	},
 	{
 		name: "floor-takes-a-logs-lead", breaks: TrueTime, script: "TestSmallLeapsDoNotAddUp",
@@ -66,6 +66,11 @@ var plantedTimeBugs = []plantedBug{
 		name: "floor-is-lost-in-a-restart", breaks: TrueTime, script: "TestStartOnSlowClocksResumesFromTheLog",
 		file: "engine/clock/clock.go",
 		old:  "floor: int64(saved.Floor), ", new: "",
+	},
+	{
+		name: "the-boot-clock-is-not-asked", breaks: TokensEnd, script: "TestTokensThatEndInALongOutageStayEnded",
+		file: "engine/clock/clock.go",
+		old:  "saved.Mark+saved.Age", new: "saved.Mark",
 	},
 
 	// The stopwatch.
@@ -82,10 +87,35 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "stopwatch-runs-slow", breaks: OnTime, seeds: ClockSeeds,
 		file: "engine/clock/stopwatch.go",
-		old:  "s.ran + s.ran/drift", new: "s.ran - s.ran/10",
+		old:  "+ (s.ran+s.step)/drift", new: "- (s.ran+s.step)/10",
+	},
+	{
+		name: "own-absence-never-counts", breaks: OnTime, script: "TestFaultsOfEachNodeInTurnPutOffNoDeadline",
+		file: "engine/clock/stopwatch.go",
+		old:  "t.reached(tally) - s.voted;", new: "int64(0);",
+	},
+	{
+		name: "own-absence-needs-no-witness", breaks: OnTime, script: "TestALeapOfAllErasesNothing",
+		file: "engine/clock/stopwatch.go",
+		old:  "s.step > rise+tolerance", new: "false",
+	},
+	{
+		name: "tallies-keep-no-reserve", breaks: OnTime, script: "TestFaultsOfEachNodeInTurnPutOffNoDeadline",
+		file: "engine/clock/stopwatch.go",
+		old:  "s.reserve = room", new: "s.reserve = 0",
 	},
 
 	// The odometer.
+	{
+		name: "no-age-is-heard", breaks: OnTime, script: "TestFaultsOfEachNodeInTurnPutOffNoDeadline",
+		file: "engine/shard/age.go",
+		old:  "m.Age != 0 &&", new: "false &&",
+	},
+	{
+		name: "any-entrys-age-is-taken", breaks: OnTime, script: "TestTheAgeOfAnEarlierEntryShortensNoLife",
+		file: "engine/shard/age.go",
+		old:  " && m.Last == r.raft.Last()", new: "",
+	},
 	{
 		name: "nothing-is-skipped", breaks: OnTime, seeds: ExpiringSeeds,
 		file: "engine/once/times.go",
@@ -104,12 +134,12 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "new-owner-counts-from-its-start", breaks: OnTime, seeds: ClockSeeds,
 		file: "engine/owner/owner.go",
-		old:  "Stopwatch: applied.Got, ", new: "",
+		old:  "applied.Got,", new: "0,",
 	},
 	{
 		name: "new-owner-counts-nothing", breaks: OnTime, script: "TestAFailoverPutsOffNoDeadline",
 		file: "engine/owner/owner.go",
-		old:  "Stopwatch: applied.Got, ", new: "Stopwatch: env.Now.Stopwatch, ",
+		old:  "applied.Got,", new: "env.Now.Moment,",
 	},
 	{
 		name: "outcomes-go-by-cluster-time", breaks: FullWindow,

@@ -184,6 +184,11 @@ func TestConsumersCatchUpWithEmptyLogs(t *testing.T) {
 	}
 }
 
+// The shard logged the time at every tick, which left no room to blank its spent slots.
+func TestSlotsAreSweptThoughEveryTickLogsTheTime(t *testing.T) {
+	require.Nil(t, Run(SettingSeeds+21000127, nil).Failure)
+}
+
 func testFamily(t *testing.T, first uint64, marks []Mark) {
 	checkSeeds(t, first, defaultSeeds).checkReached(t, seedsToReachAll, marks...)
 	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
@@ -207,4 +212,13 @@ func TestSeedsReplayExactly(t *testing.T) {
 		require.Equal(t, first.Digest, second.Digest, "seed %d", seed)
 		require.NotEqual(t, first.Digest, Run(seed+1000, nil).Digest)
 	}
+}
+
+// n3 started on a fast clock, and gets the time back from rows that took two seconds one way, while most clocks are fast.
+func TestAGuessAtASlowTripEndsNoToken(t *testing.T) {
+	require.Nil(t, Run(TightSeeds+25003587, nil).Failure)
+}
+
+func TestAnOwnerThatMissedItsRemovalStepsDown(t *testing.T) {
+	require.Nil(t, Run(RestoredFollowUpSeeds+90002393, nil).Failure)
 }

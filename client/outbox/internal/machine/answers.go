@@ -45,7 +45,7 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		return false
 	}
 	if !e.hasID() {
-		return m.searchAnswered(f.lanes[i], f.call.Items[i].Seq, a)
+		return searchAnswered(f.lanes[i], a)
 	}
 	if e.Size > maxRequest {
 		e.invalid = oversize

@@ -43,6 +43,8 @@ type shard struct {
 	recovered                   int
 	// orphaned is the time of the last follow-up that has outlived its write.
 	orphaned int64
+	// orphans has the writes of all such.
+	orphans []record
 }
 
 // cluster judges ids as internal/engine/once does.
@@ -84,7 +86,7 @@ func (s *shard) cut(at int64) (claims bool) {
 		} else if r.event != "" {
 			claims = true
 		} else if r.scan != nil && r.scan.followedUp {
-			s.orphaned = max(s.orphaned, r.at, r.seq)
+			s.orphaned, s.orphans = max(s.orphaned, r.at, r.seq), append(s.orphans, r)
 		}
 	}
 	return claims
@@ -101,7 +103,7 @@ func (c *cluster) restore(at int64) {
 	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
 	for _, s := range c.shards {
 		s.cut(at)
-		s.recovered, s.fence, s.orphaned = 0, 0, 0
+		s.recovered, s.fence, s.orphaned, s.orphans = 0, 0, 0, nil
 	}
 }
 
@@ -257,7 +259,15 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}
-			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Cause == "LOST" && a.Position == 0) {
+			if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && s.latest[id.Client] >= c.now-c.keep {
+				a.Position = s.latest[id.Client]
+			}
+			for _, r := range s.orphans {
+				if a.Outcome == "EXPIRED" && id.Lineage == "" && r.client == id.Client && r.seq >= id.Seq && r.at >= c.now-c.keep {
+					a.Position = r.seq
+				}
+			}
+			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
 				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true
 			}
 			r.Answers = append(r.Answers, a)

@@ -19,8 +19,6 @@ type Machine struct {
 	contact
 	// limit bounds the weight of unanswered ids, and used is that weight.
 	limit, used int64
-	// reach is how far back a write is looked for.
-	reach int64
 
 	flights  map[int64]*flight
 	lastCall int64
@@ -35,7 +33,7 @@ type Machine struct {
 // New starts from the file's unsettled writes, in the order of their numbers.
 func New(config Config, writes []Write) *Machine {
 	m := &Machine{
-		config: config, reach: firstReach, limit: min(firstLimit, config.MaxInFlight),
+		config: config, limit: min(firstLimit, config.MaxInFlight),
 		entries: map[int64]*entry{}, lanes: map[int64]*lane{}, flights: map[int64]*flight{}, changed: map[int64]*entry{},
 		contact: contact{shards: 1, patience: firstPatience},
 	}

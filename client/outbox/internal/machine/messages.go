@@ -4,7 +4,6 @@ package machine
 const (
 	millisecond = 1000
 	second      = 1000 * millisecond
-	hour        = 3600 * second
 )
 
 // Config is what an opening of an outbox starts from.

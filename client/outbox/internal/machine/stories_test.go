@@ -292,6 +292,16 @@ var stories = []story{
 		w.recover(w.shardOf(key), w.now)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED"},
+	{"lost-claim-and-write", "A recovery loses a claim and its write, whose follow-up was done. LOST names that, so a backup does not send it again.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		d.rows[1].scan.followedUp = true
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(claims, 0)
+		w.recover(w.shardOf(key), 0)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
 	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		w.sleep(hour)
@@ -465,6 +475,14 @@ var stories = []story{
 		w.shardOf(there).add(record{client: "van/d", seq: seq, answer: done})
 		d.open()
 	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
+	{"sent-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is about to be forgotten. It is found all the same.", func(w *world, d *device) {
+		sent := w.newScan(here)
+		d.queue(sent, Write{Stream: "van/a"})
+		d.queue(w.newScan(here), Write{Stream: "van/b"})
+		w.write(Item{Client: "van/a", Seq: w.now}, sent)
+		w.sleep(w.keep - minute)
+		d.open()
+	}, "EXPIRED APPLIED"},
 	{"lost-own-claim", "A recovery loses the claim that the outbox knows last. It reads the record from the start, past events that are no claims.", func(w *world, d *device) {
 		stream := d.life.machine.own.name
 		d.scanOffline(here)

@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-const minute, day = 60 * second, 24 * hour
+const minute, hour, day = 60 * second, 60 * minute, 24 * hour
 
 // world has a cluster, devices and the network between them. It checks each answer and each result.
 type world struct {

@@ -87,8 +87,6 @@ class Search:
     record: Record | None = None
     floor: int = 0
     lineage: str = ""
-    # Outcomes are not kept as far back as the floor.
-    too_old: bool = False
     done: bool = False
     found: bool = False
 

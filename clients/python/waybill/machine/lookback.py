@@ -1,10 +1,11 @@
 """A recovery or a restore may lose a claim, and older libraries made none. So a write of another lineage, or none, is looked for first."""
 
 from .lanes import Entry, Lane, Search
-from .messages import MILLISECOND, Answer, Item
+from .messages import Answer, Item
 from .state import State
 
-_LEAST_REACH = 100 * MILLISECOND
+# The lowest that a node takes.
+_MIN_SEQ = 1_577_836_800_000_000
 
 
 def cleared(m: State, lane: Lane, e: Entry) -> bool:
@@ -26,13 +27,12 @@ def needs_search(m: State, lane: Lane) -> bool:
 
 def search_item(m: State, lane: Lane) -> Item:
     """It has no lineage, so that the owner judges it by its records alone."""
-    first, s = lane.writes[0], lane.search
+    first = lane.writes[0]
     if first.former and first.absent_under != m.lineage:
         lane.search = Search(lineage=m.lineage)
         return Item(first.number, first.stream, first.former)
-    too_old = first.floor == 0 or s.too_old and s.record is first.record and s.floor == first.floor
-    lane.search = Search(first.record, first.floor, m.lineage, too_old)
-    return Item(first.number, first.stream, max(first.floor + 1, m.earliest() - m.reach) if too_old else first.floor + 1)
+    lane.search = Search(first.record, first.floor, m.lineage)
+    return Item(first.number, first.stream, max(first.floor + 1, _MIN_SEQ))
 
 
 def _former_answered(lane: Lane, answer: Answer) -> bool:
@@ -47,17 +47,12 @@ def _former_answered(lane: Lane, answer: Answer) -> bool:
     return True
 
 
-def search_answered(m: State, lane: Lane, seq: int, answer: Answer) -> bool:
+def search_answered(lane: Lane, answer: Answer) -> bool:
     s = lane.search
     if not s.record:
         return _former_answered(lane, answer)
-    if answer.cause == "LOST":  # Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
+    if answer.outcome == "EXPIRED":  # An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
         s.done, s.found = True, answer.position != 0
-    elif answer.outcome == "EXPIRED":  # The device may have slept since it asked, so what is halved is the age that the id has now.
-        half = (m.latest() - seq) // 2
-        progress = not s.too_old or half >= _LEAST_REACH
-        s.too_old, m.reach = True, min(m.reach, max(half, _LEAST_REACH))
-        return progress
     elif answer.cause in ("NEVER_ARRIVED", "STILL_OPEN") or answer.outcome == "INVALID":
         s.done = True
     elif answer.outcome in ("APPLIED", "NOT_APPLIED"):

@@ -10,8 +10,6 @@ from .messages import MILLISECOND, SECOND, Answer, Output
 _FIRST_LIMIT = 16
 # For how long an answer shows that the cluster is in reach, counted from its request: the device may have slept since.
 FIRST_PATIENCE = 5 * SECOND
-# It is halved until the cluster keeps outcomes for so long. It then falls just short of a day, or of four.
-_FIRST_REACH = 188 * 3600 * SECOND
 # A node's limits on a batch.
 MAX_ITEMS, MAX_REQUEST = 1000, 2 << 20
 
@@ -28,8 +26,6 @@ class State:
         # The limit bounds the weight of unanswered ids, which is used.
         self.limit = self.first_limit = min(_FIRST_LIMIT, max_in_flight)
         self.used = 0
-        # How far back a write is looked for.
-        self.reach = _FIRST_REACH
         self.flights: dict[int, Flight] = {}
         self.last_call = 0
         # The writes that the next step saves, and that step as it is made.

@@ -4,7 +4,7 @@ import type { Flight } from "./flight.js";
 import type { Entry, Lane } from "./lane.js";
 import { searchAnswered } from "./lookback.js";
 import type { Machine } from "./machine.js";
-import { divide, garbled, isTokenCause, refusesToken, second, type Answer, type Item, type Reply } from "./messages.js";
+import { divide, garbled, isTokenCause, refusesToken, second, type Answer, type Reply } from "./messages.js";
 import { maxRequest } from "./send.js";
 import { needsRecord } from "./settle.js";
 
@@ -28,14 +28,14 @@ export function answersOf(f: Flight, r?: Reply): (Answer | undefined)[] {
 }
 
 /** Each lane goes by the first of its items that the call has left where it was. */
-export function itemsAnswered(m: Machine, f: Flight, items: Item[], answers: (Answer | undefined)[]): void {
+export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefined)[]): void {
   let [answered, failed] = [0, false];
   f.entries.forEach((e, i) => {
     const [l, a] = [f.lanes[i], answers[i]];
     const first = l !== f.lanes[i - 1];
     failed &&= !first;
     const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
-    if (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(m, l, items[i].seq, a))) {
+    if (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(l, a))) {
       answered += e.weight;
       if (first) {
         l.recover();

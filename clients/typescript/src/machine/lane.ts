@@ -80,8 +80,6 @@ export interface Search {
   stream?: Stream;
   floor?: number;
   lineage?: string;
-  /** Outcomes are not kept as far back as the floor. */
-  tooOld?: boolean;
   done?: boolean;
   found?: boolean;
 }

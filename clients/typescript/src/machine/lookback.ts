@@ -2,11 +2,10 @@
 
 import type { Entry, Lane } from "./lane.js";
 import type { Machine } from "./machine.js";
-import { divide, hour, millisecond, type Answer, type Item } from "./messages.js";
+import type { Answer, Item } from "./messages.js";
 
-/** It is halved until the cluster keeps outcomes for so long. It then falls just short of a day, or of four. */
-export const firstReach = 188 * hour;
-const leastReach = 100 * millisecond;
+/** The lowest that a node takes. */
+const minSeq = 1_577_836_800_000_000;
 
 /** Whether the record of claims is sure to list any id that e has had. */
 export function cleared(m: Machine, { search: s }: Lane, e: Entry): boolean {
@@ -25,14 +24,13 @@ export function needsSearch(m: Machine, l: Lane): boolean {
 
 /** It has no lineage, so that the owner judges it by its records alone. */
 export function searchItem(m: Machine, l: Lane): Item {
-  const [{ number, stream, absentUnder, state: { floor, former } }, s] = [l.writes[0], l.search];
+  const { number, stream, absentUnder, state: { floor, former } } = l.writes[0];
   if (former && absentUnder !== m.lineage) {
     l.search = { lineage: m.lineage };
     return { number, client: stream.name, seq: former };
   }
-  const tooOld = floor === 0 || (s.tooOld && s.stream === stream && s.floor === floor);
-  l.search = { stream, floor, lineage: m.lineage, tooOld };
-  return { number, client: stream.name, seq: Math.max(floor + 1, tooOld ? m.earliest() - m.reach : 0) };
+  l.search = { stream, floor, lineage: m.lineage };
+  return { number, client: stream.name, seq: Math.max(floor + 1, minSeq) };
 }
 
 /** Gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict. */
@@ -48,18 +46,13 @@ function formerAnswered({ search, writes: [e] }: Lane, a: Answer): boolean {
   return true;
 }
 
-export function searchAnswered(m: Machine, l: Lane, seq: number, a: Answer): boolean {
+export function searchAnswered(l: Lane, a: Answer): boolean {
   const s = l.search;
   if (!s.stream) {
     return formerAnswered(l, a);
   }
-  if (a.cause === "LOST") { // Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
+  if (a.outcome === "EXPIRED") { // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
     [s.done, s.found] = [true, Boolean(a.position)];
-  } else if (a.outcome === "EXPIRED") { // The device may have slept since it asked, so what is halved is the age that the id has now.
-    const half = divide(m.latest() - seq, 2);
-    const progress = !s.tooOld || half >= leastReach;
-    [s.tooOld, m.reach] = [true, Math.min(m.reach, Math.max(half, leastReach))];
-    return progress;
   } else if (a.cause === "NEVER_ARRIVED" || a.cause === "STILL_OPEN" || a.outcome === "INVALID") {
     s.done = true;
   } else if (a.outcome === "APPLIED" || a.outcome === "NOT_APPLIED") {

@@ -7,7 +7,7 @@ import { Contact } from "./contact.js";
 import { occupy, type Flight, type Load } from "./flight.js";
 import { hashOf } from "./hash.js";
 import { byNumber, Entry, Lane, Stream, weightOf } from "./lane.js";
-import { firstReach, needsSearch } from "./lookback.js";
+import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
 import { send } from "./send.js";
@@ -35,8 +35,6 @@ export class Machine extends Contact {
   /** It bounds the weight of unanswered ids, and used is that weight. */
   limit: number;
   used = 0;
-  /** How far back a write is looked for. */
-  reach = firstReach;
 
   /** The stream of new writes. */
   #own: Stream;
@@ -131,7 +129,7 @@ export class Machine extends Contact {
     } else if (f.call.kind === "read") {
       readAnswered(this, f, r, answers[0]);
     } else {
-      itemsAnswered(this, f, f.call.items, answers);
+      itemsAnswered(this, f, answers);
     }
   }
 

@@ -2,7 +2,6 @@
 
 export const millisecond = 1000;
 export const second = 1000 * millisecond;
-export const hour = 3600 * second;
 
 export const divide = (a: number, b: number): number => Math.trunc(a / b);
 

@@ -48,6 +48,9 @@ const dataFolder, cutsFolder, savedFolder, offersFolder, marksFolder = "data", "
 // Manifest records a complete cut: with its ancestors it has, for each shard,
 // an image from no later than Cut, and the log from there to beyond Cut.
 type Manifest struct {
+	// name is set in one that was read.
+	name string
+
 	Version int            `json:"version"`
 	Format  cluster.Format `json:"format"`
 	// Draft is that of Format, in the program that wrote it.
@@ -59,7 +62,7 @@ type Manifest struct {
 	// Cut is a shard time. The cut holds the entries with a time up to it.
 	Cut    uint64 `json:"cut"`
 	Parent string `json:"parent,omitempty"`
-	// Ahead is how far the cluster's time was ahead of its wall clocks, in µs. Backups of 1.0.0 don't say.
+	// Ahead is how far the cluster's time was ahead of its wall clocks or the backup's, in µs. Backups of 1.0.0 don't say.
 	Ahead uint64 `json:"ahead,omitempty"`
 	// Lag is only in backups of format 4.
 	Lag struct {
@@ -151,7 +154,7 @@ func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 		return nil, err
 	}
 	// Settings that are newer than the backup have their defaults.
-	m := Manifest{Settings: cluster.DefaultSettings()}
+	m := Manifest{Settings: cluster.DefaultSettings(), name: name}
 	if err := json.Unmarshal(data, &m); err != nil || m.Version < oldestVersion || m.Version > version {
 		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d to %d", s, m.Version, oldestVersion, version), err)
 	}
@@ -192,6 +195,11 @@ func (s Series) Latest(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	return nil, err
+}
+
+// Age returns how long ago a cut was saved, if the destination can tell.
+func (s Series) Age(ctx context.Context, m *Manifest) (time.Duration, error) {
+	return bucket.Age(ctx, s.Bucket, path.Join(s.String(), cutsFolder, m.name))
 }
 
 var clusterID = regexp.MustCompile(`^[A-Z2-7]{26}$`)

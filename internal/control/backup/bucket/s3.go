@@ -126,6 +126,19 @@ func (s *s3) Stat(ctx context.Context, name string) (int64, error) {
 	return info.Size, s.explain(name, err)
 }
 
+// Age returns how long ago an object was stored, to a second, by the destination's own clock. It is 0 if there is none.
+func Age(ctx context.Context, b Bucket, name string) (time.Duration, error) {
+	s, ok := b.(*s3)
+	if !ok {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	info, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{})
+	now, _ := http.ParseTime(info.Headers.Get("Date")) // Without one, the age is 0.
+	return max(now.Sub(info.LastModified), 0), s.explain(name, err)
+}
+
 func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) {
 	// A folder may have any number of pages, so each object that comes renews the time.
 	ctx, cancel := context.WithCancelCause(ctx)

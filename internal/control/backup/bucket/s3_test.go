@@ -13,20 +13,35 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAListWhoseBodyStallsEnds(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprint(w, "<ListBucketResult>")
-		w.(http.Flusher).Flush()
-		<-r.Context().Done()
-	}))
-	defer server.Close()
+func served(t *testing.T, handle http.HandlerFunc) Bucket {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "here", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "key"} {
 		t.Setenv(name, value)
 	}
 	b, err := Open("s3://backups")
 	require.NoError(t, err)
+	return b
+}
+
+func TestAnObjectsAgeIsByTheServersClockAlone(t *testing.T) {
+	b := served(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		w.Header().Set("Date", "Mon, 02 Jan 2006 15:05:05 GMT")
+	})
+	age, err := Age(t.Context(), b, "cut")
+	require.NoError(t, err)
+	require.Equal(t, time.Minute, age)
+}
+
+func TestAListWhoseBodyStallsEnds(t *testing.T) {
+	b := served(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult>")
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	})
 	b.(*s3).patience = 100 * time.Millisecond
-	_, err = b.List(t.Context(), "")
+	_, err := b.List(t.Context(), "")
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 

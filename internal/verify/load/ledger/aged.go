@@ -176,8 +176,7 @@ func (l *Ledger) checkDeadline(r Read, record *api.Record) error {
 	case r.began > got+int64(clockSlack.Seconds()):
 		return fmt.Errorf("it is still there %d s after its deadline", r.began-got)
 	case got > latest && !open:
-		life := int64(cmp.Or(l.config.KeepParcels, Life).Seconds())
-		l.delays.add(r.target, putOff{set: latest - life, shown: time.Now().Unix(), by: got - latest})
+		l.delays.add(r.target, latest, cmp.Or(l.config.KeepParcels, Life), time.UnixMicro(int64(record.GetExpiresAt())))
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func New(config Config, findings *Findings) *Ledger {
 		counters: newCounters(config),
 		drivers:  newDrivers(config),
 		findings: findings,
-		delays:   delays{stalled: map[int64]bool{}, putOffs: map[putOff][]Target{}},
+		delays:   delays{stalls: map[int][]stall{}, putOffs: map[putOff][]Target{}},
 		farewell: client.ExpireAfter(config.KeepParcels),
 	}
 	l.parcels.endAtDelivery = config.KeepParcels > 0

@@ -172,7 +172,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
     private Output commit(List<Put> puts) throws IOException {
         long now = Moment.micros();
         Queue.Batch batch = queue.new Batch();
-        Map<Long, Entry> added = new HashMap<>();
+        Map<Long, Entry> atHand = new HashMap<>();
         for (Put put; !putsFailed && (put = nextPut(now)) != null; ) {
             try {
                 if (damage != null) {
@@ -184,15 +184,16 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
                 continue;
             }
             puts.add(put);
-            added.put(put.number, put.entry);
+            atHand.put(put.number, put.entry);
             machine.put(now, put.number, put.write.key, put.size);
         }
         putsFailed = !puts.isEmpty();
         Output out = machine.step(now);
         List<Entry> entries = new ArrayList<>();
         try {
+            readInactive(out.saves, atHand);
             for (Queued save : out.saves) {
-                entries.add((added.containsKey(save.number) ? added.get(save.number) : entryOf(save.number)).with(save));
+                entries.add((atHand.containsKey(save.number) ? atHand.get(save.number) : entryOf(save.number)).with(save));
             }
         } catch (IOException e) {
             machine.unsaved();
@@ -210,6 +211,17 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         putsFailed = false;
         noteSaved(entries);
         return out;
+    }
+
+    /** Each query locks the file anew, so a claim's writes are read together. */
+    private void readInactive(List<Queued> saves, Map<Long, Entry> atHand) throws IOException {
+        List<Long> numbers = new ArrayList<>();
+        for (Queued save : saves) {
+            if (!atHand.containsKey(save.number) && !active.containsKey(save.number)) {
+                numbers.add(save.number);
+            }
+        }
+        queue.each(numbers, entry -> atHand.put(entry.state.number, entry));
     }
 
     private void noteSaved(List<Entry> entries) {

@@ -7,6 +7,7 @@ import com.parcelwise.waybill.Outbox.Full;
 import com.parcelwise.waybill.Outbox.InDoubt;
 import com.parcelwise.waybill.Outbox.Locked;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -150,8 +151,16 @@ final class Queue {
     /** Null if there is no such write. */
     Entry get(long number) throws IOException {
         Entry[] found = {null};
-        select("number = " + number, 1, entry -> found[0] = entry);
+        select("number = ?", 1, entry -> found[0] = entry, Long.toString(number));
         return found[0];
+    }
+
+    /** It passes over those that the file lacks. */
+    void each(List<Long> numbers, Reader reader) throws IOException {
+        for (int at = 0; at < numbers.size(); at += ROWS_AT_ONCE) {
+            String list = numbers.subList(at, Math.min(at + ROWS_AT_ONCE, numbers.size())).toString();
+            select("number IN (" + list.substring(1, list.length() - 1) + ")", ROWS_AT_ONCE, reader);
+        }
     }
 
     void eachUnsettled(Reader reader) throws IOException {
@@ -161,11 +170,16 @@ final class Queue {
     }
 
     /** Returns the number of the last write that it has read, or 0. */
-    long select(String condition, int limit, Reader reader) throws IOException {
+    long select(String condition, int limit, Reader reader, String... args) throws IOException {
         confirm();
-        checkHead();
+        List<String[]> rows = new ArrayList<>();
+        transact("DEFERRED", () -> { // Apart, each query would lock the file anew.
+            checkHead();
+            rows.addAll(run("SELECT number, settled, entry, checksum FROM writes WHERE " + condition + " ORDER BY number LIMIT " + limit, args));
+            run("COMMIT");
+        });
         long number = 0;
-        for (String[] row : run("SELECT number, settled, entry, checksum FROM writes WHERE " + condition + " ORDER BY number LIMIT " + limit)) {
+        for (String[] row : rows) {
             if (!checksum(row[0] + " " + row[1] + " " + row[2]).equals(row[3])) {
                 throw new Damaged("write " + row[0] + " in the outbox is damaged");
             }
@@ -207,13 +221,13 @@ final class Queue {
         String json = entry.encode(), text = json + blanks(entry.rowSize - json.getBytes(UTF_8).length);
         String number = Long.toString(entry.state.number), settled = entry.isSettled() ? "1" : "0", sum = checksum(number + " " + settled + " " + text);
         if (entry.state.number > head.last) {
-            run("INSERT INTO writes VALUES (" + number + ", ?, ?, ?)", settled, text, sum);
+            run("INSERT INTO writes VALUES (?, ?, ?, ?)", number, settled, text, sum);
             return;
         }
         if (entry.rowSize > LARGE_ROW) {
             run("UPDATE writes SET entry = '' WHERE number = " + number);
         }
-        run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = " + number, settled, text, sum);
+        run("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", settled, text, sum, number);
     }
 
     private void confirmEarlier() throws IOException {
@@ -227,7 +241,7 @@ final class Queue {
     /** Checks the file, and commits. A killed program can leave a commit that only the kernel holds. */
     private void takeOver() throws IOException {
         runAll(SETTINGS);
-        transact(() -> {
+        transact("IMMEDIATE", () -> {
             String version = value("PRAGMA user_version");
             if (!version.matches("[0-3]") || !value("PRAGMA integrity_check").equals("ok")) {
                 throw new Damaged("the outbox is damaged, or is from a later release");
@@ -302,7 +316,7 @@ final class Queue {
     }
 
     private void tryChange(Head next, Change change) throws IOException {
-        transact(() -> {
+        transact("IMMEDIATE", () -> {
             checkHead();
             change.make();
             doubted = next;
@@ -312,8 +326,8 @@ final class Queue {
         });
     }
 
-    private void transact(Change change) throws IOException {
-        run("BEGIN IMMEDIATE");
+    private void transact(String kind, Change change) throws IOException {
+        run("BEGIN " + kind);
         try {
             change.make();
         } catch (IOException | RuntimeException e) {

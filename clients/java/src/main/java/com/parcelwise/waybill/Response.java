@@ -57,8 +57,10 @@ final class Response {
             if (response.isFromNode(path)) {
                 return response;
             }
-        } catch (JSONException | NumberFormatException e) {
+        } catch (JSONException e) {
             // Its text could quote an echo of the token.
+        } catch (NumberFormatException e) {
+            // One clause for both would compile to their common class, which differs between Android's org.json and the JVM's.
         }
         throw new IOException("an answer with the status " + reply.status + " did not come from a node");
     }

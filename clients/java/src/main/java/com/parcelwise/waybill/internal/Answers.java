@@ -54,7 +54,7 @@ final class Answers {
             return false;
         }
         if (!write.hasId()) {
-            return machine.lookback.answered(flight.lanes.get(i), flight.call.items.get(i).seq, answer);
+            return Lookback.answered(flight.lanes.get(i), answer);
         }
         if (write.size > Sending.MAX_REQUEST) {
             write.invalid = OVERSIZE;

@@ -2,7 +2,8 @@ package com.parcelwise.waybill.internal;
 
 /** A recovery or a restore may lose a claim, and older libraries made none. So a write of another lineage, or none, is looked for before its claim. */
 final class Lookback {
-    private static final long LEAST_REACH = 100 * Machine.MILLISECOND;
+    /** The lowest that a node takes. */
+    private static final long MIN_SEQ = 1_577_836_800_000_000L;
 
     /** What a lane has learnt by a look-up above a floor, which any later record of the stream shows in. */
     static final class Search {
@@ -10,8 +11,7 @@ final class Lookback {
         Stream stream;
         long floor;
         String lineage = "";
-        /** The first says that outcomes are not kept as far back as the floor. */
-        boolean tooOld, done, found;
+        boolean done, found;
 
         boolean isFor(Pending write) {
             return stream == write.record && floor == write.floor;
@@ -19,8 +19,6 @@ final class Lookback {
     }
 
     private final Contact contact;
-    /** How far back a write is looked for. It is halved until the cluster keeps outcomes for so long, and then falls just short of a day, or of four. */
-    private long reach = 188 * Machine.HOUR;
 
     Lookback(Machine machine) {
         contact = machine.contact;
@@ -53,10 +51,8 @@ final class Lookback {
         }
         search.stream = first.record;
         search.floor = first.floor;
-        search.tooOld = first.floor == 0 || lane.search.tooOld && lane.search.isFor(first);
         lane.search = search;
-        long seq = search.tooOld ? Math.max(first.floor + 1, contact.earliest() - reach) : first.floor + 1;
-        return new Call.Item(first.number, first.stream, seq, "", 0);
+        return new Call.Item(first.number, first.stream, Math.max(first.floor + 1, MIN_SEQ), "", 0);
     }
 
     /** Gives the first write its former id back, if that has a result. If not, none behind it has applied, as they were strict. */
@@ -76,19 +72,13 @@ final class Lookback {
     }
 
     /** Returns whether the answer has brought the search a step on. */
-    boolean answered(Lane lane, long seq, Answer answer) {
+    static boolean answered(Lane lane, Answer answer) {
         Search search = lane.search;
         if (search.stream == null) {
             return formerAnswered(lane, answer);
         }
-        if (answer.because("LOST")) {
-            search.found = answer.position != 0; // Below a recovery's fence nothing is SUPERSEDED, so the owner names a later record.
-        } else if (answer.is("EXPIRED")) {
-            long half = (contact.latest() - seq) / 2; // The device may have slept since it asked, so what is halved is the age that the id has now.
-            boolean progress = !search.tooOld || half >= LEAST_REACH;
-            search.tooOld = true;
-            reach = Math.min(reach, Math.max(half, LEAST_REACH));
-            return progress;
+        if (answer.is("EXPIRED")) {
+            search.found = answer.position != 0; // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
         } else if (!answer.because("NEVER_ARRIVED") && !answer.because("STILL_OPEN") && !answer.is("INVALID")) {
             if (!answer.is("APPLIED") && !answer.is("NOT_APPLIED")) {
                 return false;

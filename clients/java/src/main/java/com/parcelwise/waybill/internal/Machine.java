@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * and only then makes the step's calls. Only one method may run at a time. Each "now" counts through sleep, and is never set.
  */
 public final class Machine {
-    static final long MILLISECOND = 1000, SECOND = 1000 * MILLISECOND, HOUR = 3600 * SECOND;
+    static final long MILLISECOND = 1000, SECOND = 1000 * MILLISECOND;
     /** How long a put may wait for an answer that would give it an id, and so spare it a claim. */
     public static final long PUT_WAIT = 250 * MILLISECOND;
     /** This bounds what a restart must read: after so many claims, new writes get a new stream. */

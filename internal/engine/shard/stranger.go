@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/wire"
+)
+
+// A stranger is a member that a replica's own log does not list, on that disk. It may have joined while the replica was away,
+// or in a copy of the cluster, and no mark tells which. So it is heard only once a referee, which is one of the replica's own
+// members, has said that the shard has moved on, or too few of those are left. Even then only a snapshot can follow.
+// A voter that the log has as sidelined needs a referee too before it may lead, as either history can have gone on without it.
+
+// strangers has what the replica had applied when one last called, and whether a referee has told of later members than its present ones.
+type strangers struct {
+	calledAt raftlog.EntryID
+	movedOn  bool
+}
+
+func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id, true) }
+
+// lists reports whether the log has a member on its node's present disk.
+func (r *Replica) lists(id membership.ReplicaID, evenSidelined bool) bool {
+	isIn := func(g *membership.Group) bool {
+		m, listed := g.Member(id)
+		return listed && m.Disk == r.roster.env.Peers.Mark(id.Node()).Disk && (evenSidelined || !m.Sidelined)
+	}
+	return isIn(&r.state.Group) || slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
+		if !e.ChangesMembers() {
+			return false
+		}
+		_, next, _ := consensus.ReadChange(&e) // One that can't be read adds nobody.
+		return isIn(&next)
+	})
+}
+
+// HearsStranger reports whether the leader's heartbeats are all that the replica has of it. Their logs may be of two histories.
+func (r *Replica) HearsStranger() bool { return r.raft.Leader() != 0 && r.isStranger(r.raft.Leader()) }
+
+// shuns reports whether a message must be dropped as a stranger's. Two histories give out the same serial numbers, so one
+// that seems removed may be of another. If it truly was, it finds no majority, and the present members elect one of their own.
+func (r *Replica) shuns(m *wire.RaftMessage) bool {
+	from := membership.ReplicaID(m.From)
+	if !r.isStranger(from) {
+		return r.hasSidelined && !raft.IsResponseMsg(m.Type) && !r.lists(from, false) && r.askReferees()
+	}
+	if _, taken := r.state.Group.Member(from); taken || r.state.Group.Removed(from) {
+		// Raft only answers an older term's heartbeat with its own term. An owner that missed its removal learns of it so.
+		return taken || m.Type != pb.MsgHeartbeat || m.Term >= r.raft.Term()
+	}
+	return r.askReferees() || r.seemsToFit(m)
+}
+
+// askReferees reports whether it had to.
+func (r *Replica) askReferees() bool {
+	r.strangers.calledAt = r.state.Applied
+	referees := r.referees()
+	for _, node := range referees {
+		r.roster.tell(node, wire.Message{Kind: wire.HowFar, ID: r.roster.env.Nonce})
+	}
+	return len(referees) > 0
+}
+
+// seemsToFit reports whether Raft would take a stranger's append to fit the log. A member's log begins after the entry
+// that added it, so a log that shares any entry with the sender's has that one too. Only a fork repeats an index and a term.
+func (r *Replica) seemsToFit(m *wire.RaftMessage) bool {
+	return m.Type == pb.MsgApp && (m.Index < r.Log().Hard.Commit || r.Log().Contains(raftlog.EntryID{Index: m.Index, Term: m.LogTerm}))
+}
+
+func (r *Replica) hearReferee(from cluster.NodeID, w *Word) {
+	m, own := r.state.Group.On(from, r.roster.env.Peers.Mark(from).Disk)
+	// A sidelined voter stands in for a player that has lost its replica.
+	plays := func(ours membership.Member) bool {
+		theirs, _ := w.Group.Member(ours.ID)
+		return ours.Sidelined && (!w.Holds || w.Lost || w.Changing || !theirs.Sidelined && r.state.Applied.Before(w.Applied))
+	}
+	moved := w.Group.LastSerial > r.state.Group.LastSerial || !w.Holds && w.Replica >= m.ID
+	if own && !m.Sidelined && (moved || slices.ContainsFunc(r.state.Group.Members, plays)) {
+		r.strangers.movedOn = true
+	}
+}
+
+// referees returns the nodes one of whose words a stranger waits for.
+func (r *Replica) referees() (nodes []cluster.NodeID) {
+	isLeft := func(m membership.Member) bool {
+		node, env := m.ID.Node(), r.roster.env
+		return (!m.Sidelined || m.ID == r.state.Replica) && r.roster.mayReturn(node) &&
+			(env.Peers.Agreed(node) == 0 || r.doubt.agreesWith(m))
+	}
+	if r.strangers.calledAt != r.state.Applied || r.strangers.movedOn || !r.state.Group.HasMajority(isLeft) {
+		return nil
+	}
+	if r.doubt.inquiry().group.LastSerial > r.state.Group.LastSerial {
+		return nil // The disk may have forgotten the move itself, and all the later voters have weighed each other.
+	}
+	for _, m := range r.state.Group.Members {
+		if m.ID != r.state.Replica && isLeft(m) {
+			nodes = append(nodes, m.ID.Node())
+		}
+	}
+	return nodes
+}
+
+func (r *Replica) awaitsReferee() bool { return r.raft.Leader() == 0 && len(r.referees()) > 0 }

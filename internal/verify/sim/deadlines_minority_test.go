@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// In these stories half of the nodes run throughout, so the odometer must lose next to nothing.
+
+// lostTime returns all that the odometer has skipped, or holds against the next loss, as of a new entry.
+func (s script) lostTime() time.Duration {
+	s.awaitOwner()
+	s.apply(s.owner(0))
+	times := s.ledgers[0].last.times
+	return micros(times.Skipped + uint64(times.Excess))
+}
+
+func (s script) hasLostNoTime() {
+	if lost := s.lostTime(); lost > 50*time.Millisecond {
+		s.violate(OnTime, "the odometer has lost %v", lost)
+	}
+}
+
+func TestFaultsOfEachNodeInTurnPutOffNoDeadline(t *testing.T) {
+	for name, fault := range map[string]func(script, *machine, time.Duration){
+		"pause":   func(_ script, m *machine, d time.Duration) { m.process.pause(d) },
+		"cut":     func(s script, m *machine, d time.Duration) { s.isolate(m, d) },
+		"restart": func(_ script, m *machine, d time.Duration) { m.restart(killed, d) },
+	} {
+		for _, d := range []time.Duration{600 * time.Millisecond, 1050 * time.Millisecond, 3 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", d), func(t *testing.T) {
+				tell(t, 3, func(s script) {
+					s.applyFor(s.owner(0), time.Hour)
+					for turn := range 6 {
+						fault(s, s.machines[turn%3], d)
+						s.runFor(d + time.Second)
+						s.rest()
+						s.hasLostNoTime()
+					}
+					s.clearDeadline(s.owner(0))
+				})
+			})
+		}
+	}
+}
+
+// It gets the idle shard's last entry as it wakes, and the owner then dies. Only the third node's vote can tell it that entry's age.
+func TestALaggardThatTakesOverAtOncePutsOffNoDeadline(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, laggard, third := s.cast()
+		laggard.process.pause(4 * time.Second)
+		wr := s.applyFor(owner, time.Minute)
+		s.runFor(4*time.Second + 50*time.Millisecond)
+		owner.stop(killed)
+		s.hasLostNoTime()
+		s.lives(third, wr, time.Minute, 0)
+	})
+}
+
+// A voter whose log ends with an old entry must not lend its age to a newer one, or a start on fast clocks would pass for time.
+func TestTheAgeOfAnEarlierEntryShortensNoLife(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, heir, behind := s.cast()
+		s.apply(owner)
+		s.runFor(time.Second)
+		s.isolate(behind, 21*time.Second)
+		s.runFor(20 * time.Second)
+		wr := s.applyFor(owner, 30*time.Second)
+		for _, m := range []*machine{owner, heir} {
+			m.stop(killed)
+			m.setClock(time.Hour)
+			m.start()
+		}
+		s.until("it has the wrong time", heir.process.tellsTime)
+		owner.stop(killed)
+		s.lives(heir, wr, 30*time.Second, putOffBy(0))
+	})
+}

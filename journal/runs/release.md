@@ -1,0 +1,90 @@
+# An independent test of the release of 1.2.0
+
+Someone who had written none of the code followed the manual. Upgrades and installs had two cores, on a machine with a load of 70 to 150, so no time here is a measurement.
+**No write was lost or doubled by an upgrade, a restore or an install.** The test's own scripts are not in the repository.
+
+## Found
+
+| What | Now |
+|---|---|
+| The jar that `mvn` builds threw `VerifyError` at its first answer, on a JVM with Android's `org.json`. That of 1.1.0 did not. | Fixed: `TestJavaAsItsReadmeBuildsIt` |
+| A snippet of Java's README did not compile, in 1.1.0 too. | Fixed, with the same test |
+| Beside a dead node, an upgrade from 1.1.0 waits for `node do-without`. The manual said so only of 1.0.0, and left out `--accept-loss`. The suite misses this, as its old disks have new marks. | The manual is mended. |
+| No page said how to depend on the Go library, that an upgrade puts deadlines off, or that it leaves a gap in `backup --follow`. | They do. |
+| After most nodes were away, [a Go client's write can wait 16 s more](../bugs/outage-spends-the-resends.md). | Fixed since: 7 s |
+
+## The scripts of earlier finds
+
+All 127 ran at 52c63067, where 119 exited 0, and again at f980c6f0, where 116 did. An exit of 1 shows a bug, and 2 is no verdict. Nobody else has checked the changed copies.
+
+| Script | Exits | Verdict |
+|---|---|---|
+| recovery-applies-a-refused-write, old-cluster-serves-after-restore | 1, 1 | Known issues. Each has its line, and its expected failure exits 1. |
+| cold-start-on-fast-clocks | 1, 1 | By design the id is `EXPIRED`. A copy passes that demands its result in `original`. |
+| resumed-node-sets-the-time | 1, 1 | By design the outage puts the deadline off. A copy passes that demands the record gone 28 s after it. |
+| last-copy, scrub-reads-the-cache | 2, 2 | They look for `*.sst`. With `*.table` they pass. |
+| sound-backup-mixes-two-histories | 2, 2 | It puts all disks back, and the nodes notice. With `node do-without --accept-loss` it passes. |
+| copy-that-did-without-overrules | 2, 2 | Its real nodes stop for over a lease, and so wait. With `--window 60m` it passes, and reads the true total. |
+| dead-shard-starves-resends | 0, 1 | The bug above. Alone it exited 0. |
+| ttl-stops-cold-writes | 0, 1 | 26,751 of 210,000 writes had no answer in 10 s, beside some twenty other scripts. Alone it exited 0. |
+| flipped-tail | 0, 2 | It did not find its text in the log, likely as a sector's checksum split that. Alone it exited 0. |
+| stalled-reads-keep-owner | 0, 0 | That shows nothing, as it too looks for `*.sst`. With `*.table` a read stalls, and it passes. |
+
+The 12 scripts with wrong clocks also ran with the newer shim of `test/known`, the two above as changed, and passed. Five that show a race passed five runs of five.
+
+## Upgrades
+
+Each of cf9abb2 (1.0.0) and 50b458a6 (1.1.0) ran three nodes with TLS, tokens, 64 shards and `backup --follow`, and got:
+
+- A million writes to 100,000 parcels from eight hub servers. A tenth failed their conditions, and a tenth did two follow-ups each. 20,000 records got deadlines, of 45 s or a day.
+- A revoked token, and a saved cursor of a feed.
+- Four outboxes in each language, each with 20 results and 80 writes to go. A proxy lost write 21 or its answer, and the program was killed.
+
+[The manual's steps](../../docs/operators/upgrade.md) then led to f980c6f0. A *check* looks up all million outcomes, retries a write of each parcel, and reads every record, event, deadline and follow-up.
+
+| Step | From both versions |
+|---|---|
+| `waybill status`, 30 s, `waybill backup --to single`, stop all | |
+| One new node starts alone, and then the old program again | It names those that it waits for. The old cluster is healthy again. |
+| All start with the new program and the same flags | Healthy in 13 s, and finalized unasked. The old program is refused. |
+| Half of the outboxes open with the old library, and half with the new | Each write applied once and in order, with its true result, note and follow-up. |
+| A check by the old library, a restart, and a check by the new | Right. The token stays revoked, and the cursor goes on. |
+| `waybill backup verify`, `waybill restore --from single`, and a check | Right. The cursor gets `REWOUND`, with its position. |
+| The same for the series that the new `--follow` went on with | Right, with the outboxes' writes. |
+| With 20,000 writes and n3 dead: `--upgrade-without n3`, `waybill node do-without n3 --accept-loss` | Right, also once n3 is back. The old program restores its backup. |
+
+An earlier run, to 32443476, passed up to the restore. There the check itself was wrong, as it wanted the cursor to go on.
+
+## Programs of 1.1.0
+
+Its billing example, Go's examples, and the examples and snippets of the other three READMEs ran against a new `waybill dev`: with their own libraries, and unchanged with the new ones. Java's ran as compiled against the old jar.
+All gave the right totals, once Java's one bad line had a variable. Of the public names that were compared, only `api.CutApplied` is gone, which no page names. TypeScript's `Outbox.trouble` is now read-only.
+
+## Installing
+
+In a fresh clone of 32443476, outside the checkout:
+
+    go run -C deploy/release . 1.2.0 && (cd dist/1.2.0 && sha256sum --check SHA256SUMS)
+    go install ./cmd/waybill
+    pip install ./clients/python
+    (cd clients/typescript && npm ci && npm pack) && npm install clients/typescript/parcelwise-waybill-1.2.0.tgz
+    mvn -f clients/java install
+    go mod edit -replace github.com/parcelwise/waybill=CLONE && go mod tidy
+    dpkg --install waybill_1.2.0_amd64.deb
+
+Maven and pip took their tools from Debian's packages. The package went into three mount namespaces, and each node ran with the unit's user and settings, TLS and 2,000 shards.
+A scanner in each language sent 2,000 writes with a narrow token, through a proxy that broke 81 connections, and hub servers sent 200,000. Each scanner and one node were killed meanwhile. Every result, record and outcome was right.
+
+Java's 104 conformance cases also ran with the JVM's usual `org.json` (20250517), in two parts, and none failed. At 30a3139f the upgrades, programs and package passed again, with a tenth of the writes and fewer steps.
+
+Not run: a running systemd, containers, Kubernetes, arm64, Android, and a package of an older version.
+
+## The final code
+
+The server was frozen at 96a82292. There all the scripts above ran again, with the same verdicts, and the upgrades, old programs and installs passed at a smaller size.
+
+Of 50,490 fresh seeds over all 20 families, two failed, and neither by a wrong answer. One is [open](../bugs/two-seeds-wait-too-long.md).
+In the other, an owner missed its own removal. Its peers dropped its heartbeats as a stranger's, so it never stepped down. They now answer an older term's heartbeat.
+
+That and [one more fix](../bugs/waiting-read-outlasts-its-token.md) came after the freeze. Of 9,000 more seeds of six families, two failed, which also fail without those fixes. They are on the same page.
+All 351 planted bugs ran at 121362bb. One was caught only by another promise than it names, so it now names that.

@@ -1,0 +1,101 @@
+# A third of the target
+
+## The question
+
+The target is the largest carrier's peak: 400,000 writes a second of [the aged load](../aged-load.md) on 36 machines of 8 cores, in three regions that are 12, 20 and 25 ms apart.
+A write's p99 is to be 50 ms from each region. If a region is lost, answers come again in 2 s, with a p99 of 100 ms. Each change reaches a consumer within 5 s.
+
+**Does a third of that hold, with TLS, narrow tokens, a backup, a consumer and Java's library beside it? And is every write kept through a lost region, a reboot meanwhile, the loss of all power and a restore?**
+
+One machine can't say. Twelve such nodes and their load need five times its cores, its nodes share one disk and one kernel, and it can't lose power.
+No version since 1.0.0 has run on separate machines. The smallest fleet that answers has 12 machines for the nodes, 9 for the load, and 3 for the backup's bucket, the consumer and Java.
+
+## The answer
+
+**Every write was kept, and the rate was carried. Most of the target's waits were missed**, so we did not go on to 36 machines.
+The story ran three times, with the same settings, seed and faults. Fixes came between the first two. The last is of 1.2.0, on new machines whose hosts were quieter, and that is probably most of its gain.
+
+| | Target | First, `5df1b140` | Second, `702b0522` | Last, `16a7f7c4` |
+|---|--:|--:|--:|--:|
+| Writes audited, with the fill | | 70,384,920 | 79,180,918 | 79,184,067 |
+| Lost, doubled, reordered or stale | none | none | none | none |
+| Applied a second, over all faults | 133,000 | **104,700** | 133,000 | 133,000 |
+| Before the faults: p50 and p99, ms | p99 50 | 45, **159** | 48, **133** | 35, **68** |
+| A region is cut off: the longest wait | 2 s | **2.5 s** at first | **2.9 s** | 1.7 s |
+| p99 from 10 s after that | 100 ms | **collapsed** | **220 ms** | **113 ms** |
+| Another machine is off for 5 or 6 s meanwhile: the longest wait | 10 s more | **209 s** | **18.0 s** | 13.6 s |
+| The same for Java's hub servers | 10 s more | **22.6 s** | **18.2 s** | **20.2 s** |
+| The region returns: the longest wait | | in that backlog | 9.8 s, in that backlog | 0.87 s |
+| All power is off for 6 s: the longest wait | 10 s more | **in that backlog** | 15.1 s | 11.4 s |
+| Changes' longest lag: before the faults, and at the cut | 5 s | 2.4, **11.0 s** | 1.0, **5.2 s** | 1.2, **7.1 s** |
+| Changes that came twice, or out of order | none | none | none | none |
+| The longest time between two cuts of the backup | | 24 s | 19 s | 47 s |
+| The restore, which gave the same records | | 27 GB in 144 s | not run | 29 GB in 91 s |
+| CPU withheld before the faults: the median node's, and the worst's | | 9%, 40% for a minute | 10%, 31% | 3%, 12% |
+| The same for the load's machines | | 6%, 49% | 13%, 56% | 5%, 23% |
+
+The first two audits say that `bounded-wait` was broken. The last found no promise broken. Java's writes are not in the audit: their results and records were checked by the program that sent them.
+
+In the last run, p99 before the faults was 61, 64 and 74 ms from the three regions. Over all three it was 65 before the backup began. A write then took 161 µs of the nodes' CPU, and 5.1 KB of their disks' writes. No node passed 1,251 MiB.
+
+## How it was run
+
+[bench/target](../../bench/target/README.md) has the steps. These were the settings:
+
+    DURATION=420 JAVA_HUBS=8 MACHINE_MEMORY=1400M
+    SERVE_FLAGS="--memory 1280MiB --window 60s --keep-outcomes 90s --retained-log 1GiB"
+    LOAD_FLAGS="--aged 18000000 --rate 133000 --scanners 100000 --hubs 500 --clock-error 50ms"
+
+| Second | |
+|--:|---|
+| 0 | The consumer runs, in four parts. Java's hub servers add 2,000 writes a second from the far region. |
+| 60 | Three workers begin a backup to SeaweedFS, with its full copy. |
+| 200 | The four nodes of region a, which own half of the shards, are cut off. Its clients go on, with the other regions. |
+| 270 | A machine of region b loses power, and reboots. A quarter of the shards have no majority meanwhile. |
+| 300 | Region a returns. |
+| 380 | All twelve lose power, with whatever they had not synced. |
+| 420 | The load reads every parcel back with its history. Then the nodes are wiped, and the load's nine machines restore the backup. |
+
+**Harder than the target.** The machines were virtual, and their hosts withheld much of their CPU, each by turns. Up to three nodes at a time gave their shards away for that.
+All traffic went through tunnels, which took about one of each machine's cores. Processors may differ between machines, and speeds between runs.
+A node had a fiftieth of the target's memory, and all of its connections. A process could open only 20,000 files, so with a region gone, the next one's nodes turned clients away at 17,952.
+
+**Easier.** A node's files were 5 to 7 GB, or **4 times its memory and not 20**, as the disk that could lose power had 8 GiB. Most records were therefore in a cache: a write took 0.1 to 0.6 reads, where [a cold store takes 0.78](../aged-load.md#the-roofline).
+The disks were not slowed. Packets could have 60,000 bytes, and none was lost. The run took seven minutes, and the region was away for 100 s.
+
+**What the checks can't see.** The audit allows 50 ms for each load machine's clock. About 8 million of the fill's writes expired before they were read back, as planned, and the audit calls up to 293,265 more unread. We take those for the ones that only set a deadline, which the load checks and the audit does not.
+It checks no effect on a key that may have been written after its expiry, but no run had such a key.
+The restore was compared by a digest of every record that was not about to expire, and of one in 32 histories, but not by outcomes or deadlines.
+The consumer counted just as many writes as were acknowledged. In the first story it had 13 more, which is within the 50,955 whose clients gave up.
+
+## A colder store
+
+One more trial, on the last run's machines and code, had a store of **8 times the memory**, on a larger disk that could not lose power. It had `DURATION=150` and `--aged 60000000 --trace= --check-time 10s`, and no backup, consumer, Java or audit.
+The load checked every answer, and read a sample of 954,000 parcels back. None was wrong. The median node's host withheld 5%.
+
+| Seconds | Applied a second | p99 | Longest | Reads a write |
+|---|--:|--:|--:|--:|
+| 0 to 89 | 133,000 | **65 ms** | 0.39 s | 0.65 |
+| 89 to 100, as region a is cut off | 133,000 | 976 ms | 1.7 s | |
+| 100 to 150, without it | 133,000 | 91 ms | 1.1 s | 0.71 |
+
+## What we found
+
+**A trial with `--memory 768MiB` carried only 50,000 a second** (`0d666e81`), and we stopped it. Three hosts withheld 30 to 60%, so one node got 500 shards. With 11,000 connections its heap was full, and it collected without a pause.
+We raised the memory, and took three other machines once, which proved little better. **Allow 10 KB of heap for each connection.**
+
+**In the first story the cluster sank to 60,000 a second, half a minute after the cut, and stayed there until it lost power.** Three things met on one node:
+
+- Its heap had 600 MB live, and was collected up to six times a second. The deadlines of 500 shards were 100 MB of that, and half of all objects. They now [have no pointers](../aged-tail.md).
+- The backup, the consumer and catching up made two thirds of the garbage, as their buffers grew by a quarter at a time. Those are now sized first, or used again. With that and the last change, two nodes allocated 3.1 and 4.4 KB a write before the faults, down from 6.4 and 5.6. We did not measure the two apart.
+- Once it was behind, [its busiest key starved](../admission.md#turns-starved-a-busy-key). Retries of that key then took its time, and filled the hub servers' places.
+
+**A consumer whose node was cut off waited 7 s for it, or 35 s if a page had begun**, as the rehearsal showed. Its next node could then wait 2 s for each lost peer in turn, or 12 s within a reply.
+Go's library now has a quiet node race a few others to `/readyz`, and leaves it if it loses by far. A shorter time-out would have failed slow links. A node gives up a query when its heartbeats do. The other libraries are unchanged.
+
+**What is left.** With a region gone, four nodes own all shards, at 33,000 writes a second each. The target's sums assume 17,000, with owners in all regions. Their rounds were then up to 80% busy in the second run, so a backlog took a minute to drain, against seconds in the last.
+The rebooted node served 3 to 6 s after its start. We can't say how much of the calm p99 is the hosts', nor why Java's writes waited longer for the reboot.
+A node that has no file left resets an operator's connection too. That may be why, in the last run, another worker took over the backup's cuts at the reboot. It first read back what was saved, hence the 47 s.
+The worker that it replaced ended with "no cut was saved" when it was stopped, which misleads. We also mended the bucket's ports in that run, near second 350, and did not look into either.
+
+**Not run:** the target's 600,000 reads, a store of 20 times the memory, slow disks, and a region that is away for hours.
