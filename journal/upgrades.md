@@ -60,6 +60,7 @@ The flag is refused if the absent nodes are half of a shard or of the catalog. T
 
 **Revisions.** Format 5 changes many times before its release. A number for each change would need a reader for each. So drafts refuse each other instead.
 They are a list and not a number, as two branches that both raise a number to the same value merge without a conflict.
+That was a mistake, and [revisions are gone](bugs/next-build-refuses-todays-data.md).
 
 **Samples.** CI opens disks and backups that the old programs made, about 250 kB a format. Building those programs takes longer, and needs the history.
 Making them showed that "format 2" had not always meant one thing. The directory got that number at `895f0e29`, and the store and the log changed within the hour, before the cluster had a format.

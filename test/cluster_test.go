@@ -36,7 +36,11 @@ type cluster struct {
 
 func start(t *testing.T, config devcluster.Config) cluster {
 	t.Parallel()
-	config.Dir, config.Binary = t.TempDir(), binary
+	return startProgram(t, binary, config)
+}
+
+func startProgram(t *testing.T, program string, config devcluster.Config) cluster {
+	config.Dir, config.Binary = t.TempDir(), program
 	if config.Shards == 0 {
 		config.Shards = 8
 	}

@@ -71,6 +71,10 @@ func makeSample(t *testing.T, dir, ending string) {
 	send("parcel/0", nil, move("out_for_delivery", "delivered")) // It is refused.
 	send(sampleKept, nil, add(4000), event("kept"), expire(int(keptFor.Seconds())))
 	collect(40)
+	require.NoError(t, os.MkdirAll(dir, 0o755))
+	if *oldFormat >= "5" {
+		c.saveCursors(dir, len(made))
+	}
 	// That much goes into the store's tables, and the rest stays in the logs.
 	require.NoError(t, c.stopAll())
 	c.restart(c.Nodes()...)
@@ -78,7 +82,6 @@ func makeSample(t *testing.T, dir, ending string) {
 	send(sampleDue, nil, add(4000), event("due"), expire(5))
 	collect(1)
 
-	require.NoError(t, os.MkdirAll(dir, 0o755))
 	switch ending {
 	case backedUp:
 		output, err := exec.Command(*oldProgram, "backup", "--to", filepath.Join(dir, "backup"), c.addr()).CombinedOutput()

@@ -70,7 +70,7 @@ func unpackSample(t *testing.T, format any, ending string) (dir string, writes [
 func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
 	formats := []any{firstOfFormat2}
-	for format := basics.OldestFormat; format <= basics.BaseFormat; format++ {
+	for format := basics.OldestFormat; format < basics.BaseFormat; format++ {
 		formats = append(formats, format)
 	}
 	for _, format := range formats {
@@ -89,6 +89,9 @@ func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 				}
 				c.awaitFormat(basics.BaseFormat)
 				c.requireWhole(writes)
+				if format == basics.Format(5) && ending != backedUp {
+					c.requireCursorsGoOn(dir, writes)
+				}
 
 				// Old and new bytes now lie side by side.
 				for _, key := range []string{"parcel/0", "parcel/1", "parcel/2", sampleKept} {

@@ -162,26 +162,19 @@ func TestABackupOfAnOlderProgramGetsNoData(t *testing.T) {
 	}
 }
 
-func TestAnotherRevisionIsRefusedUntouched(t *testing.T) {
+func TestALaterFormatIsRefusedUntouched(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
-	other := buildWith(t, "len(revisions)", "len(revisions) + 1")
-	run := func(args ...string) string {
-		output, err := exec.CommandContext(t.Context(), other, args...).CombinedOutput()
-		require.Error(t, err, "%s", output)
-		return string(output)
-	}
-	n1, archive := c.Node("n1"), t.TempDir()
+	fresh := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	later := buildWith(t, "BaseFormat Format = ", "BaseFormat Format = 1 + ")
+	c := startProgram(t, later, devcluster.Config{Nodes: 1, Shards: 2})
+	n1, archive, laterFormat := c.Node("n1"), t.TempDir(), fmt.Sprint("has format ", basics.BaseFormat+1)
 	c.collect(n1, parcel)
-	begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
-	require.Contains(t, run("backup", "--to", archive, c.addr()), "runs another version")
+	output, err := exec.CommandContext(t.Context(), later, "backup", "--to", archive, c.addr()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	begin(t, nil, "backup", "--to", archive, c.addr()).fails("runs another version")
+	begin(t, nil, "restore", "--from", archive, fresh.addr()).fails(laterFormat)
 
-	fresh, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: other, Nodes: 1, Shards: 2})
-	require.NoError(t, err)
-	defer fresh.Close()
-	require.Contains(t, run("restore", "--from", archive, "--addr", fresh.Node("n1").URL()), "has format "+basics.BaseFormat.Name())
-
-	c.JoinWith(other)
+	c.JoinWith(binary)
 	joining, cancel := context.WithCancel(t.Context())
 	var adding errgroup.Group
 	adding.Go(func() error { _, err := c.AddNode(joining); return err })
@@ -192,7 +185,7 @@ func TestAnotherRevisionIsRefusedUntouched(t *testing.T) {
 
 	require.NoError(t, c.stopAll())
 	before := contentOf(t, n1.Dir)
-	require.Contains(t, run(n1.Argv[1:]...), "has format "+basics.BaseFormat.Name())
+	begin(t, nil, n1.Argv[1:]...).fails(laterFormat)
 	require.Equal(t, before, contentOf(t, n1.Dir))
 }
 

@@ -9,24 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releases has the commit of each release whose libraries had an outbox.
-var releases = map[string]string{"1.0.0": "cf9abb2", "1.1.0": "50b458a6"}
-
-// upgraded has the libraries whose older releases are built here.
-var upgraded = []string{"java", "python", "typescript"}
+// releases has those whose libraries had an outbox. Go's files of the first two are in client/outbox/testdata.
+var releases = []struct{ name, commit, languages string }{
+	{"1.0.0", "cf9abb2", "java python typescript"},
+	{"1.1.0", "50b458a6", "java python typescript"},
+	{"format-5", "11942f21", "go java python typescript"},
+}
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.
 func TestOutboxesOfOlderReleases(t *testing.T) {
-	for _, language := range upgraded {
-		if !strings.Contains(*languages, language) {
-			continue
-		}
-		for release, commit := range releases {
-			t.Run(language+"/"+release, func(t *testing.T) {
+	for _, release := range releases {
+		for language := range strings.FieldsSeq(release.languages) {
+			if !strings.Contains(*languages, language) {
+				continue
+			}
+			t.Run(language+"/"+release.name, func(t *testing.T) {
 				t.Parallel()
 				_, newer := install(t, language)
 				dir := t.TempDir()
-				shell(t, dir, "git -C $CLIENTS/.. archive "+commit+" clients | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/")
+				shell(t, dir, "git -C $CLIENTS/.. archive "+release.commit+" | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/")
 				older := shell(t, dir, installs[language], "CLIENTS="+dir+"/clients")
 				for _, at := range []moment{leaving, answered} {
 					upgradeOutbox(t, newRig(t, older, time.Hour, 1), at, newer)
@@ -55,7 +56,9 @@ func upgradeOutbox(t *testing.T, r *rig, at moment, newer string) {
 	r.command = newer
 	d = r.start(settings)
 	again := d.wait(2)
-	again.ID.Seal = 0
+	if kept.ID.Seal == 0 { // 1.1.0 had none.
+		again.ID.Seal = 0
+	}
 	require.Equal(t, kept.ID, again.ID)
 	require.Equal(t, "stop 2", again.Note)
 	require.Equal(t, 6, d.put(parcel, "6"))
@@ -67,6 +70,9 @@ func upgradeOutbox(t *testing.T, r *rig, at moment, newer string) {
 		requireApplied(t, r.start(backup).wait(5), collected(5)...)
 	}
 	r.requireStored(parcel, "1", "2", "3", "4", "5", "6")
+	if strings.HasSuffix(t.Name(), "format-5") { // Its files are today's.
+		return
+	}
 
 	r.command = older
 	d, refused := r.tryStart(settings)

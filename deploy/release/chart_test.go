@@ -88,6 +88,8 @@ func TestChartReplacesOldPodsOnlyOnceAllAreGone(t *testing.T) {
 	upgrade := func() error { _, err := render(nil, set); return err }
 	require.NoError(t, upgrade(), "later upgrades roll")
 
+	set.Annotations["waybill/peer-protocol"] = "2" // That of format 5.
+	require.ErrorContains(t, upgrade(), "can't go pod by pod")
 	set.Annotations = nil
 	require.ErrorContains(t, upgrade(), "can't go pod by pod")
 	*set.Spec.Replicas = 0

@@ -80,7 +80,7 @@ A bug that loses a write also undoes what rests on it, such as a follow-up, and 
 | Nodes join, drain and are replaced while the cluster serves | in part | `JoinMoveDrainRemove`, `DeadBalancerIsReplaced` | [rejoined-node-is-removed-again](../bugs/rejoined-node-is-removed-again.md) |
 | Failover needs no catalog, and that returns with its majority | in part | `FailoverAndRestartWithTheCatalogDown` | [catalog-forgets-an-edit](../bugs/catalog-forgets-an-edit.md) |
 | A copy of the cluster does the real one no harm | in part | `RehearsedDiskOverrulesNobody` | It can cost data: [two-rehearsed-disks-overrule-most-nodes](../bugs/two-rehearsed-disks-overrule-most-nodes.md), [two-recoveries-in-one-minute](../bugs/two-recoveries-in-one-minute.md), [copy-of-a-stopped-node-condemns-sound-ones](../bugs/copy-of-a-stopped-node-condemns-sound-ones.md). It can stop nodes: [rehearsed-disk-overrules-sound-nodes](../bugs/rehearsed-disk-overrules-sound-nodes.md), [running-copy-stops-real-nodes](../bugs/running-copy-stops-real-nodes.md), [accusation-outlives-its-copy](../bugs/accusation-outlives-its-copy.md) |
-| An upgrade rolls under load, and can go back until it is finalized | **not kept** from 1.0.0 | `UpgradeHasAWayBackUntilItIsFinalized` | [rolling-upgrade-loses-writes](../bugs/rolling-upgrade-loses-writes.md): each hand-over to a node of 1.0.0 can set off [a bug of that version](../bugs/same-size-patch-is-lost.md). The test has no load, and its old program is this one, held to an old format. So [stop all nodes](../../docs/operators/upgrade.md#from-100-or-110). |
+| An upgrade rolls under load, and can go back until it is finalized | **not kept** from 1.0.0 | `UpgradeHasAWayBackUntilItIsFinalized` | [rolling-upgrade-loses-writes](../bugs/rolling-upgrade-loses-writes.md): each hand-over to a node of 1.0.0 can set off [a bug of that version](../bugs/same-size-patch-is-lost.md). The test has no load, and its old program is this one, held to an old format. So [stop all nodes](../../docs/operators/upgrade.md#from-an-earlier-version). |
 | A token does only what it may, while it lasts and is not revoked | in part | `Refusals`, `RevocationOutlastsFaults` | [replacement-dated-ahead](../bugs/replacement-dated-ahead.md), [starting-node-trusts-own-clock](../bugs/starting-node-trusts-own-clock.md). A good one is refused: [late-mended-clocks-refuse-new-tokens](../bugs/late-mended-clocks-refuse-new-tokens.md). |
 | One hostile token stops no other client | kept | *HostileSendersShutOutNobody*, *RefusedFollowUpsHoldUpNoOthers*, *UnreadAnswersLeaveRoomForANewcomer* | Six can keep large pages out, and hundreds follow-ups: [unread-answers](../bugs/unread-answers.md), [one-token-stops-follow-ups](../bugs/one-token-stops-follow-ups.md) |
 | `status`, `/readyz`, the metrics and the console tell the truth | in part | `ReportsFollowAClusterDownhill`, *LostDiskIsNotSettledUntilItIsMadeGood*, `AlertsAndDocsNameRealMetrics`, `ConsoleWhileNodesDie` | An early all-clear of `/readyz`: [ready-with-a-store-unchecked](../bugs/ready-with-a-store-unchecked.md), [ready-before-a-rebuilt-catalog-has-grown](../bugs/ready-before-a-rebuilt-catalog-has-grown.md), and what is left of [ready-before-a-moved-catalog-has-grown](../bugs/ready-before-a-moved-catalog-has-grown.md) and [ready-before-catalog-member](../bugs/ready-before-catalog-member.md). The third test checks only the metrics' names. |

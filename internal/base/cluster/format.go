@@ -10,29 +10,22 @@ const (
 	// OldestFormat is the first that this program reads.
 	OldestFormat Format = 2
 	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
-	BaseFormat Format = 5
+	BaseFormat Format = 6
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = BaseFormat
-	// draftFormat is the one that revisions are of. Format 5 is released, so name the next before you add one.
-	draftFormat = BaseFormat
 )
 
-// Revision tells apart the drafts of draftFormat, which don't read each other's data. Each change
-// of what is stored or sent adds a line to revisions. The release empties the list.
-const Revision = len(revisions)
-
-var revisions = [...]string{}
-
-// Draft returns what follows the format's number on disks, in backups and in handshakes. A released format has nothing there.
-func (f Format) Draft() string {
-	if f != draftFormat || Revision == 0 {
-		return ""
+// Suffix returns what follows the format's number on disks and in backups. Only format 5 has one:
+// the last of its drafts became the release, and the earlier ones, which had other suffixes, can't be read.
+func (f Format) Suffix() string {
+	if f == 5 {
+		return "-revision-36"
 	}
-	return fmt.Sprint("-revision-", Revision)
+	return ""
 }
 
-// Name returns the format's number and Draft.
-func (f Format) Name() string { return fmt.Sprint(int(f)) + f.Draft() }
+// Name returns the format's number and Suffix.
+func (f Format) Name() string { return fmt.Sprint(int(f)) + f.Suffix() }
 
 // Formats is where a cluster, or one node, stands in an upgrade.
 type Formats struct {

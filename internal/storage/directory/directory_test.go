@@ -65,7 +65,7 @@ func TestOthersFilesAreRefusedUntouched(t *testing.T) {
 		"a stranger's set-aside":        {map[string]string{"set-aside-1/x": "precious"}, ErrForeign},
 		"an earlier format":             {map[string]string{"data/identity": string(earlier)}, ErrFormat},
 		"data of it in a new directory": {map[string]string{formatName: "", "data/identity": string(earlier)}, ErrFormat},
-		"another revision":              {map[string]string{formatName: "", fmt.Sprint(formatPrefix, cluster.BaseFormat, "-revision-", cluster.Revision+1): ""}, ErrFormat},
+		"a draft of format 5":           {map[string]string{formatName: "", formatPrefix + "5-revision-35": ""}, ErrFormat},
 		"a later format, and damaged":   {map[string]string{fmt.Sprint(formatPrefix, cluster.NewestFormat+1): "", "data/identity": "?"}, ErrFormat},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 )
 
 // Protocol is what nodes speak on their peer ports. Programs that differ in it exchange nothing: no packet,
-// map or report. So a change of it stops the whole cluster, and a new format must not need one.
-var Protocol = "waybill-peer/2" + cluster.BaseFormat.Draft()
+// map or report. So it changes with the base format, whose upgrade stops the whole cluster, and with nothing else.
+var Protocol = "waybill-peer/" + cluster.BaseFormat.Name()
 
 // ProtocolHeader names the Protocol in every request and answer. A link's handshake has it in Upgrade.
 const ProtocolHeader = "Waybill-Protocol"

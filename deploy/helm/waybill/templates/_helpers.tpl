@@ -24,11 +24,13 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{ if .Values.insecure }}http{{ else }}https{{ end }}
 {{- end }}
 
-{{/* Versions up to 1.1.0 can't run beside this one, and their sets lack this annotation. */}}
+{{- define "waybill.peerProtocol" }}6{{ end }}
+
+{{/* A version with another protocol can't run beside this one. */}}
 {{- define "waybill.refuseToRoll" -}}
 {{- range .Values.zones }}
 {{- $set := lookup "apps/v1" "StatefulSet" $.Release.Namespace (printf "%s-%s" $.Release.Name .) }}
-{{- if and $set (not (dig "metadata" "annotations" "waybill/peer-protocol" "" $set)) (or (dig "spec" "replicas" 0 $set) (dig "status" "replicas" 0 $set)) }}
+{{- if and $set (ne (dig "metadata" "annotations" "waybill/peer-protocol" "" $set) (include "waybill.peerProtocol" $)) (or (dig "spec" "replicas" 0 $set) (dig "status" "replicas" 0 $set)) }}
 {{- fail (printf "this upgrade can't go pod by pod. Take a backup, keep the clients away, run `kubectl scale statefulset -n %s -l app.kubernetes.io/instance=%s --replicas 0`, and wait until all pods are gone: see docs/operators/upgrade.md" $.Release.Namespace $.Release.Name) }}
 {{- end }}
 {{- end }}

@@ -7,7 +7,8 @@ kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}-{{ $zone }}
   labels: {{- include "waybill.labels" . | nindent 4 }}
-  annotations: {waybill/peer-protocol: "2"}
+  annotations:
+    waybill/peer-protocol: {{ include "waybill.peerProtocol" $ | quote }}
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.nodesPerZone }}

@@ -53,8 +53,8 @@ type Manifest struct {
 
 	Version int            `json:"version"`
 	Format  cluster.Format `json:"format"`
-	// Draft is that of Format, in the program that wrote it.
-	Draft    string           `json:"draft,omitempty"`
+	// Suffix is that of Format, in the program that wrote it.
+	Suffix   string           `json:"draft,omitempty"`
 	Cluster  string           `json:"cluster"`
 	Settings cluster.Settings `json:"settings"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
@@ -158,9 +158,9 @@ func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 	if err := json.Unmarshal(data, &m); err != nil || m.Version < oldestVersion || m.Version > version {
 		return nil, errors.Join(fmt.Errorf("%v has a layout of version %d, and this program reads only %d to %d", s, m.Version, oldestVersion, version), err)
 	}
-	if m.Draft != m.Format.Draft() {
+	if m.Suffix != m.Format.Suffix() {
 		return nil, fmt.Errorf("%v has format %d%s, and this program reads only %d to %s. Nothing was changed: use the version that wrote it",
-			s, m.Format, m.Draft, cluster.OldestFormat, cluster.NewestFormat.Name())
+			s, m.Format, m.Suffix, cluster.OldestFormat, cluster.NewestFormat.Name())
 	}
 	outside := func(image *Image) bool { return image == nil || int(image.Shard) >= m.Settings.Shards }
 	if m.Cut != stampOf(name) || len(m.Cursors) != m.Settings.Shards || slices.ContainsFunc(m.Images, outside) {

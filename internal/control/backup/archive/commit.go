@@ -11,7 +11,7 @@ import (
 // Commit completes a cut, whose oldest image has the stamp needs. It fails with ErrBroken if
 // the destination no longer has the manifest's parent, or an object that the manifest adds.
 func (s Series) Commit(ctx context.Context, m Manifest, needs uint64) (Cut, error) {
-	m.Version, m.Draft = version, m.Format.Draft()
+	m.Version, m.Suffix = version, m.Format.Suffix()
 	data, err := json.Marshal(m)
 	if err != nil {
 		return Cut{}, err

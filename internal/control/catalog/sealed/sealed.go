@@ -14,9 +14,9 @@ import (
 	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
-// The versions are laid out alike. But 1.0.0 and 1.1.0 read only the first, so
-// they can't edit a map that a later program wrote, and drop what they don't know.
-const firstVersion, version = 1, 2
+// The versions are laid out alike. But programs of an older base format read only older versions,
+// so they can't edit a map that this one wrote, and drop what they don't know.
+const firstVersion, version = 1, 3
 
 // MaxSize bounds a value, before and after compression.
 const MaxSize = 64 << 20
@@ -33,7 +33,7 @@ func Encode(v any) []byte {
 
 // Decode checks data and unpacks it into v.
 func Decode(data []byte, v any) error {
-	if len(data) == 0 || data[0] != version && data[0] != firstVersion {
+	if len(data) == 0 || data[0] < firstVersion || data[0] > version {
 		return errors.New("unknown format")
 	}
 	zip, err := gzip.NewReader(bytes.NewReader(data[1:]))

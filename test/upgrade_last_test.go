@@ -1,0 +1,76 @@
+package test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// lastRelease has format 5.
+const lastRelease = "11942f21"
+
+func buildLastRelease(t *testing.T) string {
+	dir := t.TempDir()
+	build := exec.Command("bash", "-euo", "pipefail", "-c", `git -C .. archive "$1" | tar -x -C "$0"; CGO_ENABLED=0 go build -C "$0" -buildvcs=false ./cmd/waybill`, dir, lastRelease)
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(dir, "waybill")
+}
+
+// This follows docs/operators/upgrade.md with the real old program.
+func TestAClusterOfTheLastReleaseUpgrades(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, archive := buildLastRelease(t), t.TempDir()
+	c := startProgram(t, old, devcluster.Config{})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	runOld := func(args ...string) (string, error) {
+		output, err := exec.CommandContext(t.Context(), old, args...).CombinedOutput()
+		return string(output), err
+	}
+	w, original := c.collect(n1, parcel)
+	output, err := runOld("backup", "--to", archive, c.addr())
+	require.NoError(t, err, output)
+
+	// A node that is upgraded alone only waits, and can go back.
+	require.NoError(t, n1.Stop())
+	n1.Argv[0] = binary
+	require.NoError(t, n1.Restart())
+	c.awaitUnready(n1, "another version still runs on n2, n3")
+	c.collect(n2, parcel)
+	n1.Argv[0] = old
+	c.restart(n1)
+
+	require.NoError(t, c.stopAll())
+	oldArgv := slices.Clone(n3.Argv)
+	for _, n := range c.Nodes() {
+		n.Argv[0] = binary
+	}
+	c.restart(n1, n2, n3)
+	c.awaitFormat(basics.BaseFormat)
+	c.requireOriginal(n3, w, original)
+	c.collect(n3, parcel)
+	require.Equal(t, "12000", c.record(n2, parcel).Counters["cod_cents"])
+
+	// The backups go on at the same place, and only with the new program.
+	output, err = runOld("backup", "--to", archive, c.addr())
+	require.Error(t, err)
+	require.Contains(t, output, "runs another version")
+	begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
+	begin(t, nil, "backup", "verify", "--from", archive).succeeds()
+	require.Equal(t, c.export(), exportCut(t, "--from", archive).records)
+
+	require.NoError(t, n3.Stop())
+	before := contentOf(t, n3.Dir)
+	output, err = runOld(oldArgv[1:]...)
+	require.Error(t, err)
+	require.Contains(t, output, "Nothing was changed")
+	require.Equal(t, before, contentOf(t, n3.Dir))
+}
