@@ -80,18 +80,11 @@ type visit struct {
 }
 
 // lookAround is for when the client's connections have changed. After an outage, others' first handshakes go first.
-// But a client that has come up abroad does not wait for those, as its whole backlog would go the long way.
 func (s *Session) lookAround() {
-	h := &s.homing
-	if h.visit != nil || h.at <= s.now+firstVisit {
-		return
+	if h := &s.homing; h.visit == nil && h.at > s.now+firstVisit {
+		h.at = max(s.now, s.links.ownersAt) + s.spread(firstVisit/2)
+		s.wakeAt(h.at)
 	}
-	from := max(s.now, s.links.ownersAt)
-	if s.Connected() && !nearest(s.cluster.nodes, s.links.open[0].node) {
-		from = s.now
-	}
-	h.at = from + s.spread(firstVisit/2)
-	s.wakeAt(h.at)
 }
 
 func (s *Session) spread(wait time.Duration) time.Duration {
@@ -138,8 +131,7 @@ func (s *Session) beginVisit() {
 		}
 		due := max(n.place.visitAt, n.refusedTo)
 		// Clients that connect together would all look around together. That may be the very overload that a node tells of.
-		// But a home that its handshake showed to be near has never been measured either.
-		if !n.place.measured && !n.place.nearerThan(here) && (h.overloaded || here.far() < fairlyNear) {
+		if !n.place.measured && (h.overloaded || here.far() < fairlyNear) {
 			due = max(due, h.leisureAt)
 		}
 		if due > s.now {
@@ -255,7 +247,7 @@ func (s *Session) endVisit() {
 		p.visits = 0
 	}
 	wait := min(firstVisit<<p.visits, lastVisit)
-	if n.listed && !s.links.reachedListed && v.pongs == 0 {
+	if n.listed && !s.links.reachedListed {
 		wait = distancesLast // A gateway may be the only way in.
 	} else if p.visits == 0 && v.pongs > 0 {
 		wait = shortPause

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -89,44 +88,4 @@ func TestAMissingPongDoesNotKeepAScannerAbroad(t *testing.T) {
 		s.Tick(s.alarm)
 		require.Less(t, s.now, firstVisit)
 	}
-}
-
-// afterAnOutage returns how long a scanner of n1 leaves it to look around, once all its dials have failed for a while and then one to addr has not.
-func afterAnOutage(t *testing.T, addr string, roundTrip time.Duration) time.Duration {
-	s, host, home := scannerInTwoZones(t, time.Millisecond)
-	s.Tick(time.Minute)
-	w := new(Call)
-	w.Init(Write, "", 0, 0, "parcel", nil)
-	require.NoError(t, s.Submit(s.now, w))
-	s.Broke(s.now, home, io.EOF)
-	for len(s.links.pending) == 0 || s.now < 2*time.Minute || host.dial.Addr != addr {
-		require.Less(t, s.now, time.Hour)
-		if len(s.links.pending) > 0 {
-			s.DialFailed(s.now, host.dial, io.EOF)
-		} else {
-			s.Tick(s.alarm)
-		}
-	}
-	require.NotNil(t, s.Dialled(s.now, host.dial, host, roundTrip))
-	return s.homing.at - s.now
-}
-
-func TestAScannerThatComesUpAbroadSoonGoesHome(t *testing.T) {
-	require.Less(t, afterAnOutage(t, "n2", 12*time.Millisecond), firstVisit)
-	require.Greater(t, afterAnOutage(t, "n2", near), firstConnections/2, "with little to gain, others' first handshakes go first")
-}
-
-func TestAnOverloadAbroadDoesNotPutOffTheWayHome(t *testing.T) {
-	s, host, abroad := scannerSentAbroad(t, 0)
-	require.Less(t, nextDial(t, s, host, abroad, 12*time.Millisecond, 5e5), firstVisit)
-}
-
-func TestAHomeThatWasPingedMaySoonBeVisitedAgain(t *testing.T) {
-	s, _, home := scannerInTwoZones(t, 2*near)
-	for s.homing.visit == nil {
-		s.Tick(s.alarm)
-	}
-	s.Received(s.now+near/2, home, &api.Response{Tag: pingTag | uint64(s.now), Now: epoch, Response: &api.Response_Pong{Pong: &api.Pong{}}})
-	require.True(t, home.node.place.measured)
-	require.Less(t, home.node.place.visitAt, s.now+lastVisit)
 }

@@ -148,6 +148,7 @@ func (b *bench) run(ctx context.Context, config load.Config) (result *load.Resul
 			config.Disk = func() (usage.DiskSample, error) { return sampleDisk(cluster) }
 		}
 	}
+	config.AfterFill = cluster.WaitReady
 	for _, name := range b.sequels {
 		config.Sequels = append(config.Sequels, sequel(name, cluster))
 	}

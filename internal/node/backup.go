@@ -178,7 +178,7 @@ func (t *transfer) sendLog() error {
 		return err
 	}
 	out, layout, progress := t.stream(), n.catalog.Map(), make([]feed.Progress, len(cursors))
-	runs := make([]byte, 0, longlog.SizeOf(found)*9/8)
+	var runs []byte
 	for i, at := range cursors {
 		switch status := found[i].Status; {
 		case wentBack[at.Shard] || status == longlog.Gone || status == longlog.Rewound:

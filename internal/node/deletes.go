@@ -14,7 +14,7 @@ const (
 	deleteStep = 2 << 20
 	// The rest after each step is deleteRest, and shrinks to nothing as the space that waits grows to maxUnfreed.
 	deleteRest = 10 * time.Millisecond
-	maxUnfreed = 6 << 30
+	maxUnfreed = 2 << 30
 	// ampleSpace is well over the reserves of the store and the long log, so neither acts on space that is about to be freed.
 	ampleSpace = 8 << 30
 )

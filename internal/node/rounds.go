@@ -75,7 +75,6 @@ func (n *Node) runRounds() {
 		n.roundWall.Store(int64(in.Wall))
 		took = n.mono() - in.Mono
 		n.timings.rounds.Observe(took.Seconds())
-		n.pacer.CountRound()
 
 		if count == 1 {
 			// The packets and the sync would wait for the clients' replies, and for all further rounds that are overdue.

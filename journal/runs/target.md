@@ -40,7 +40,7 @@ In the last run, p99 before the faults was 61, 64 and 74 ms from the three regio
 
 ## How it was run
 
-[bench/target](../../bench/target/README.md) has the steps. These were the settings:
+[bench/target](speed-left-out.patch) has the steps. These were the settings:
 
     DURATION=420 JAVA_HUBS=8 MACHINE_MEMORY=1400M
     SERVE_FLAGS="--memory 1280MiB --window 60s --keep-outcomes 90s --retained-log 1GiB"

@@ -14,25 +14,12 @@ import (
 // copies of an id race, its primary key fails the second one's transaction.
 // Old parcels get no events, which would never be read.
 const postgresSchema = `
-%s
+CREATE TABLE records (key text, total bigint NOT NULL) WITH (fillfactor = 70);
 INSERT INTO records SELECT 'parcel/' || ((n * %d) & 4294967295), 0 FROM generate_series(%d::bigint, %d) n;
 ALTER TABLE records ADD PRIMARY KEY (key);
 VACUUM (FREEZE) records;
 CREATE TABLE writes (id bigint PRIMARY KEY, key text NOT NULL, total bigint NOT NULL, event bytea);
 `
-
-// postgresRecords spreads an old store over many files. Linux lets one process at a time write to each, and all others would wait for its disk.
-func postgresRecords(aged bool) string {
-	const table, slack, partitions = "CREATE TABLE records (key text, total bigint NOT NULL)", " WITH (fillfactor = 70);", 64
-	if !aged {
-		return table + slack
-	}
-	all := table + " PARTITION BY HASH (key);"
-	for i := range partitions {
-		all += fmt.Sprintf("\nCREATE TABLE records%d PARTITION OF records FOR VALUES WITH (MODULUS %d, REMAINDER %d)%s", i, partitions, i, slack)
-	}
-	return all
-}
 
 // postgresOne applies a write, or finds its original result.
 const postgresOne = `

@@ -137,7 +137,7 @@ func initPostgres(ctx context.Context, bin string, trial Trial, servers *host.Se
 		append([]string{"sh", "-c", `find "$@" -type f -size +1M -exec dd of={} oflag=nocache conv=notrunc,fdatasync count=0 \;`, "sh"}, dirs...),
 	} {
 		cmd := servers.Command(ctx, step[0], step[1:]...)
-		cmd.Stdin = strings.NewReader(fmt.Sprintf(postgresSchema, postgresRecords(trial.Aged > 0), load.Scatter, load.FirstParcel, int(load.FirstParcel)+trial.Aged-1))
+		cmd.Stdin = strings.NewReader(fmt.Sprintf(postgresSchema, load.Scatter, load.FirstParcel, int(load.FirstParcel)+trial.Aged-1))
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w: %s", strings.Join(step, " "), err, output)
 		}

@@ -49,8 +49,8 @@ func Aged() []*System {
 	return []*System{
 		{Name: "waybill", Rate: 150_000, Run: runWaybill, Settings: Settings{}},
 		// A connection waits for each read in turn, so it takes many.
-		{Name: "postgres", Rate: 10_000, Run: peer(startPostgres), Install: installPostgres,
-			Settings: Settings{"conns": "96", "batch": "500", "mode": "set", "--wal_compression": "lz4"}},
+		{Name: "postgres", Rate: 20_000, Run: peer(startPostgres), Install: installPostgres,
+			Settings: Settings{"conns": "96", "batch": "500", "mode": "set", "--wal_init_zero": "off", "--wal_compression": "lz4"}},
 	}
 }
 

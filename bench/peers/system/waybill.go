@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -52,19 +51,17 @@ func runWaybill(ctx context.Context, trial Trial) (Result, error) {
 		"--warmup", trial.Warmup.String(), "--duration", trial.Duration.String(), "--drain", "10s", "--check-time", "2s",
 		"--server-cpus", trial.ServerCPUs, "--load-cpus", trial.LoadCPUs,
 	}
-	var forServe []string
 	if trial.Aged > 0 {
-		// As in bench/aged, so that the store fits on the disk.
-		args, forServe = append(args, "--aged", strconv.Itoa(trial.Aged), "--window", "30s"), []string{"--", "--retained-log", "512MiB"}
+		args = append(args, "--aged", strconv.Itoa(trial.Aged))
 	}
 	if trial.Disks != nil {
 		args = append(args, "--node-dirs", strings.Join(trial.Disks, ","))
 	}
 	if trial.Memory > 0 {
-		args = append(args, "--machine-memory", fmt.Sprint(trial.Memory), "--memory", fmt.Sprint(trial.Memory))
+		args = append(args, "--machine-memory", fmt.Sprint(trial.Memory), "--memory", fmt.Sprint(trial.Memory/5*4))
 	}
 	bench := host.Servers{Dir: trial.Dir, CPUs: trial.LoadCPUs}
-	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), slices.Concat(args, trial.Settings.serverFlags(), forServe)...)
+	cmd := bench.Command(ctx, filepath.Join(trial.Bin, "waybill"), append(args, trial.Settings.serverFlags()...)...)
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	output, err := cmd.Output()

@@ -34,13 +34,3 @@ func Put(buf []byte) {
 		pools[n].Put(unsafe.SliceData(buf))
 	}
 }
-
-// Grow returns buf with room for so many bytes more. If that takes another buffer, it does a Put of the old one.
-func Grow(buf []byte, more int) []byte {
-	if cap(buf)-len(buf) >= more {
-		return buf
-	}
-	larger := append(Get(max(len(buf)+more, 2*cap(buf)))[:0], buf...)
-	Put(buf)
-	return larger
-}

@@ -20,19 +20,3 @@ func TestBuffersStayInsideTheMemoryThatWasGiven(t *testing.T) {
 		require.Zero(t, given[length])
 	}
 }
-
-func TestGrowKeepsTheBytesAndSeldomMoves(t *testing.T) {
-	var buf []byte
-	moves := 0
-	for n := range 4 << largest {
-		if grown := Grow(buf, 1); cap(grown) != cap(buf) {
-			buf, moves = grown, moves+1
-		}
-		buf = append(buf, byte(n))
-	}
-	for n, b := range buf {
-		if b != byte(n) || moves > largest+3 {
-			t.Fatalf("byte %d is %d after %d moves", n, b, moves)
-		}
-	}
-}

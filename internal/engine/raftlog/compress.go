@@ -7,7 +7,6 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
-	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // Writes repeat the names of keys, fields and clients, so compression spares the disk a third of the log.
@@ -32,7 +31,6 @@ func (b blocks) locate(p *place, record uint64) {
 type compressor struct {
 	stored, block []byte
 	blocks        blocks
-	review        recycle.Review
 }
 
 // compress returns the record as it is if that would gain little. Its results are good until the next call.
@@ -47,7 +45,7 @@ func (c *compressor) compress(record []byte) ([]byte, blocks) {
 		c.blocks = append(c.blocks, len(c.stored))
 	}
 	stored := c.stored
-	if cap(stored) > maxUnused || !c.review.Keeps(stored) {
+	if cap(stored) > maxUnused {
 		c.stored = nil
 	}
 	if len(stored) > len(record)-len(record)/8 {

@@ -40,8 +40,6 @@ const (
 	prefetchSize = 256
 	// headerRoom is enough for the format and a heartbeat.
 	headerRoom = 256
-	// raftRoom and entryRoom are enough for most messages, and for what goes with an entry.
-	raftRoom, entryRoom = 64, 8
 )
 
 // Outbox gathers one lane's messages during a round.
@@ -70,11 +68,7 @@ func (o *Outbox) Send(to cluster.NodeID, m *Message) {
 // SendRaft is Send for a message between replicas.
 func (o *Outbox) SendRaft(to cluster.NodeID, shard uint32, m *RaftMessage) {
 	if u, i := o.open(to, shard); u != nil {
-		size := raftRoom
-		for e := range m.Entries {
-			size += entryRoom + len(m.Entries[e].Data)
-		}
-		u.set(i, appendRaft(codec.AppendUint(append(recycle.Grow(u.sections[i], size), byte(Raft)), shard), m))
+		u.set(i, appendRaft(codec.AppendUint(append(u.sections[i], byte(Raft)), shard), m))
 	}
 }
 
@@ -157,7 +151,6 @@ func (u *unpacked) moveTo(packet []byte) []byte {
 		}
 		packet = codec.AppendBytes(append(packet, byte(i)), section)
 		if cap(section) > maxKeptSize {
-			recycle.Put(section)
 			section = nil
 		}
 		u.set(i, section[:0])

@@ -2,13 +2,12 @@ package longlog
 
 import (
 	"slices"
+	"sync"
 	"time"
-
-	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // spareSpaces are where a track's entries are grouped by shard.
-var spareSpaces = make(recycle.Few[[]byte], 1)
+var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
 
 // BeginCheckpoint marks the present end, while no Append runs. The returned
 // function makes the log durable up to there, and must end before the store's checkpoint does.
@@ -60,7 +59,7 @@ func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
 	if err != nil {
 		return err
 	}
-	space := spareSpaces.Get()
+	space := spareSpaces.Get().(*[]byte)
 	defer spareSpaces.Put(space)
 	done := 0
 	for i := range l.tracks {

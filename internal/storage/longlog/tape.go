@@ -90,14 +90,8 @@ func (t *tape) fill(b *block, c chain, from uint64, maxSize int) {
 		e, _ := t.entry(s, from-1)
 		b.before = e.mark()
 	}
-	size := 0
-	for ; b.count < uint64(len(spots)) && size < maxSize; b.count++ {
+	for ; b.count < uint64(len(spots)) && len(b.body) < maxSize; b.count++ {
 		_, encoded := t.entry(spots[b.count], 0)
-		size += len(encoded)
-	}
-	b.body = make([]byte, 0, size)
-	for _, s := range spots[:b.count] {
-		_, encoded := t.entry(s, 0)
 		b.body = append(b.body, encoded...)
 	}
 }

@@ -118,8 +118,7 @@ func (l *agedLoad) apply(parcel int, head []byte, events []entry.Event) {
 	}
 	began := cpuTime()
 	require.NoError(l.b, l.store.BeginCheckpoint(state.Checkpoint{})())
-	heaviest, _ := doAllChores(l.b, l.store)
-	l.unsaved, l.heaviest = 0, max(l.heaviest, heaviest)
+	l.unsaved, l.heaviest = 0, max(l.heaviest, doAllChores(l.b, l.store))
 	l.cpu += cpuTime() - began
 }
 

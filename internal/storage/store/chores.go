@@ -22,10 +22,9 @@ func (c *chore) inPlace() bool { return c.inputs[0].level == c.level }
 // A survey is the store as the tidier sees it at one moment, with the chores that are due, most pressing first.
 type survey struct {
 	*view
-	// top differs from sizes only on a very busy node: see inflow.go.
-	sizes, top *sizes
-	live       *liveSlots
-	chores     []*chore
+	sizes  *sizes
+	live   *liveSlots
+	chores []*chore
 	// landings are where chores that run, or wait to, will add to the bottom level.
 	landings []span
 	// urgency says how far the tidier is behind. The higher it is, the less it rests.
@@ -77,7 +76,7 @@ func (v *survey) due(c *cell) (newer []*segment, all bool) {
 			free = c.segments[i+1:]
 		}
 	}
-	newer = v.sizesOf(c).outgrown(free)
+	newer = v.outgrown(free)
 	large := totalWeight(newer) >= v.sizes.bottomSegment()
 	if len(free) < len(c.segments) {
 		if large {
@@ -86,17 +85,17 @@ func (v *survey) due(c *cell) (newer []*segment, all bool) {
 		return newer, false
 	}
 	// No record is split, so one with a huge history makes a huge segment. That is merged only when it would double.
-	full := (large || weight >= v.sizesOf(c).fullCell()) && weight >= 2*heaviest
+	full := (large || weight >= v.sizes.fullCell()) && weight >= 2*heaviest
 	return newer, full || c.segments[0].level == bottomLevel && v.overwritten(c)
 }
 
 // outgrown returns the oldest segment that the newer ones have outgrown, with all of those.
 // That keeps segments few whatever their sizes, and copies a byte only when its segment grows manyfold.
-func (s *sizes) outgrown(segments []*segment) (found []*segment) {
+func (v *survey) outgrown(segments []*segment) (found []*segment) {
 	total := 0
-	for i, in := range slices.Backward(segments) {
-		weight := max(in.weight(), s.minSegment)
-		if total += weight; total >= s.spread*weight {
+	for i, s := range slices.Backward(segments) {
+		weight := max(s.weight(), v.sizes.minSegment)
+		if total += weight; total >= v.sizes.spread*weight {
 			found = segments[i:]
 		}
 	}
@@ -114,7 +113,7 @@ func (v *survey) overwritten(c *cell) bool {
 
 // excess is 0 for a cell that has just filled, and overfull for one that must get no more.
 func (v *survey) excess(c *cell) int {
-	full, spread := v.sizesOf(c).fullCell(), v.sizesOf(c).spread
+	full, spread := v.sizes.fullCell(), v.sizes.spread
 	return max(2*overfull*(totalWeight(c.segments)-full)/full, overfull*(len(c.segments)-2*spread)/spread, 0)
 }
 
@@ -135,7 +134,7 @@ func (v *survey) addCell(c *cell) {
 		return
 	}
 	count, weight := 0, 0
-	for ; count < len(c.segments) && 2*weight < 3*v.sizesOf(c).fullCell(); count++ {
+	for ; count < len(c.segments) && 2*weight < 3*v.sizes.fullCell(); count++ {
 		weight += c.segments[count].weight()
 	}
 	inputs := c.segments[:count]
@@ -162,7 +161,7 @@ func (v *survey) mustSplit(c *cell) bool {
 func (v *survey) below(c *cell) (level int) {
 	under := len(v.levels[bottomLevel].within(c.span))
 	for level = c.segments[0].level + 1; level < bottomLevel; level++ {
-		if under > 2*v.sizesOf(c).spread*v.sizes.width(level+1) || len(v.levels[level].within(c.span)) > 0 {
+		if under > 2*v.sizes.spread*v.sizes.width(level+1) || len(v.levels[level].within(c.span)) > 0 {
 			break
 		}
 	}
@@ -200,7 +199,7 @@ func (v *survey) addJoin(cells level) {
 
 // planRecords merges runs of segments of completion records, which keeps Find short.
 func (v *survey) planRecords() {
-	fanIn, limit := v.top.fanIn, 4*v.sizes.fullCell()
+	fanIn, limit := v.sizes.fanIn, 4*v.sizes.fullCell()
 	for rest := v.records; len(rest) > 1; {
 		count, total, largest, capped := 0, 0, 0, false
 		for ; count < min(fanIn, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {

@@ -47,7 +47,6 @@
 // 12 checkpoints, however large the store and however many its shards. A byte is copied once for each level,
 // and there is one more level for each twelvefold growth. Only a record is never split, so one with a history
 // of many gigabytes makes merges of that size, each time that it has doubled.
-// On a very busy node the top cell, and a merge of completion records, hold up to four times as much (inflow.go).
 //
 // A read takes the tapes and its segments in one step, and goes from new to old (view.go):
 //

@@ -52,7 +52,7 @@ func (v *survey) planExpiredRecords() {
 func (v *survey) planErased() {
 	var upper, bottom erasures
 	// The oldest segment of a bottom cell has the records that were live when it was last merged.
-	live, liveWeight := v.sizes.minSegment/itemWeight, v.sizes.minSegment
+	live := v.sizes.minSegment / itemWeight
 	for level, cells := range v.levels {
 		for _, c := range cells {
 			count, weight := 0, 0
@@ -64,12 +64,10 @@ func (v *survey) planErased() {
 				continue
 			}
 			bottom.add(c, count, float64(count)/float64(weight+v.sizes.segment))
-			live, liveWeight = live+c.segments[0].items, liveWeight+c.segments[0].weight()
+			live += c.segments[0].items
 		}
 	}
-	// Erased records may also take as much room as the top level was widened by. Else a small store would merge no less.
-	excused := int(float64(live) / float64(liveWeight) * float64(v.top.fullCell()-v.sizes.fullCell()))
-	if excess := livePerErased*(upper.count+bottom.count-excused) - live; excess > 0 {
+	if excess := livePerErased*(upper.count+bottom.count) - live; excess > 0 {
 		v.urgency = max(v.urgency, min(maxUrgency*excess/(live+v.sizes.fullCell()/itemWeight), maxUrgency-1))
 		// Usually the upper cells fill soon enough by themselves.
 		if upper.count > bottom.count {

@@ -26,8 +26,8 @@ type carrier struct {
 	// lengths has each parcel's events. Those below oldest are erased.
 	lengths []uint64
 	oldest  int
-	// heaviest is the weight of the largest chore, and copied that of all.
-	heaviest, copied int
+	// heaviest is the weight of the largest chore.
+	heaviest int
 }
 
 func newCarrier(t *testing.T, shards int, scattered bool) *carrier {
@@ -81,18 +81,17 @@ func (c *carrier) deadline(parcel int) uint64 { return uint64(parcel/2) + 100*c.
 
 func (c *carrier) save() {
 	require.NoError(c.t, c.BeginCheckpoint(state.Checkpoint{})())
-	heaviest, sum := doAllChores(c.t, c.Store)
-	c.heaviest, c.copied = max(c.heaviest, heaviest), c.copied+sum
+	c.heaviest = max(c.heaviest, doAllChores(c.t, c.Store))
 }
 
-// doAllChores returns the weight of the largest, and of all.
-func doAllChores(t testing.TB, s *Store) (heaviest, sum int) {
+// doAllChores returns the weight of the largest.
+func doAllChores(t testing.TB, s *Store) (heaviest int) {
 	for {
 		chore, err := s.takeChore()
 		if require.NoError(t, err); chore == nil {
-			return heaviest, sum
+			return heaviest
 		}
-		heaviest, sum = max(heaviest, totalWeight(chore.inputs)), sum+totalWeight(chore.inputs)
+		heaviest = max(heaviest, totalWeight(chore.inputs))
 		require.NoError(t, s.do(t.Context(), chore))
 	}
 }

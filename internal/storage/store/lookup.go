@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	fields "github.com/parcelwise/waybill/internal/model/record"
@@ -16,16 +15,12 @@ func (s *Store) readRecord(shard uint32, key string) (reading, error) {
 
 // Head implements state.Reader.
 func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
-	h := headSearches.Get().(*headSearch)
-	defer h.end()
-	r, err := s.readInto(reading{backlogs: h.backlogs[:0]}, shard, func(v *view, slot slot) []*segment {
-		h.point = point{slot, codec.View(key)}
-		return v.mayHave(h.point, h.segments[:0]...)
-	})
+	r, err := s.readRecord(shard, key)
 	if err != nil {
 		return nil, err
 	}
 	defer r.finish(&err)
+	h := &headSearch{point: point{r.slot, codec.View(key)}}
 	for i := 0; !h.whole && i < len(r.backlogs); i++ {
 		if older := r.backlogs[i].head(key); older != nil {
 			h.add(older)
@@ -47,23 +42,7 @@ type headSearch struct {
 	point
 	value []byte
 	whole bool
-
-	// The rest spares the collector.
-	place    [1]table.Place
-	backlogs [2]backlog
-	segments [4]*segment
-	visit    func(int, []byte, []byte) error
-}
-
-var headSearches = sync.Pool{New: func() any {
-	h := new(headSearch)
-	h.visit = h.lookInPack
-	return h
-}}
-
-func (h *headSearch) end() {
-	*h = headSearch{visit: h.visit}
-	headSearches.Put(h)
+	place [1]table.Place
 }
 
 func (h *headSearch) add(older []byte) {
@@ -89,7 +68,7 @@ func (h *headSearch) lookIn(in *segment, packs table.Reader) error {
 		return err
 	}
 	h.place[0] = place
-	return packs.Read(h.place[:], h.visit)
+	return packs.Read(h.place[:], h.lookInPack)
 }
 
 func (h *headSearch) lookInPack(_ int, last, pack []byte) error {

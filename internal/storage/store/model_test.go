@@ -152,7 +152,6 @@ func (m *machine) read(t *rapid.T) {
 }
 
 func (m *machine) tidy(t *rapid.T) {
-	m.store.widening.Store(rapid.SampledFrom([]int32{0, 0, 100, 300}).Draw(t, "widening"))
 	for range rapid.IntRange(1, 12).Draw(t, "chores") {
 		_, err := m.store.Tidy()
 		require.NoError(t, err)

@@ -87,8 +87,6 @@ type Store struct {
 	purgeLate               atomic.Uint64
 	// tight is set while the disk is filling.
 	tight atomic.Bool
-	// widening is in percent: see inflow.go.
-	widening atomic.Int32
 	// taped is the size of all the tapes that were ever frozen.
 	taped atomic.Int64
 	// urgency is that of the last survey, and debt the weight of its chores.
@@ -148,7 +146,7 @@ func newStore(config Config) *Store {
 	s.active.Store(newTape())
 	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), stageMemory
 	// A deadline takes about 100 bytes, and a node owns a third of its shards.
-	s.agendas.pool, s.agendas.byShard = int(stageMemory/128), map[uint32]*agenda{}
+	s.agendas.pool, s.agendas.byShard = int(stageMemory/64), map[uint32]*agenda{}
 	s.slots.staged = map[slot]bool{}
 	s.old.cacheSize = config.CacheSize
 	s.wakeTidier()

@@ -23,7 +23,6 @@ func (s *Store) wakeTidier() {
 func (s *Store) keepTidy(ctx context.Context) {
 	ticker := time.NewTicker(surveyPeriod)
 	defer ticker.Stop()
-	var lately inflow
 	for {
 		select {
 		case <-ctx.Done():
@@ -31,9 +30,6 @@ func (s *Store) keepTidy(ctx context.Context) {
 		case <-s.wake:
 		case <-ticker.C:
 			s.tight.Store(s.isFilling())
-			free, _ := s.space()
-			lately.note(time.Now(), s.applied())
-			s.widening.Store(int32(lately.widening(float64(free) / float64(s.sizes.fullCell()))))
 		}
 		c, err := s.takeChore()
 		if err != nil {
@@ -99,7 +95,7 @@ func (s *Store) survey() (*survey, error) {
 	if err := s.taint(all, vacated, live); err != nil {
 		return nil, err
 	}
-	v := &survey{view: s.view, sizes: s.sizes, top: s.sizes.widened(int(s.widening.Load())), live: live}
+	v := &survey{view: s.view, sizes: s.sizes, live: live}
 	for _, c := range s.running {
 		if c.inputs[0].level < bottomLevel && c.level == bottomLevel {
 			v.landings = append(v.landings, c.span)

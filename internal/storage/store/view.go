@@ -89,8 +89,8 @@ func (v *view) all() []*segment {
 	return append(v.within(span{end: point{slot: noSlot}}), v.records...)
 }
 
-// mayHave appends the segments whose filters admit a record, newest first.
-func (v *view) mayHave(p point, segments ...*segment) []*segment {
+// mayHave returns the segments whose filters admit a record, newest first.
+func (v *view) mayHave(p point) (segments []*segment) {
 	hash := p.hash()
 	for s := range v.over(p) {
 		if s.mayHave(p, hash) {
@@ -154,12 +154,7 @@ type reading struct {
 }
 
 // read holds the segments that choose picks, until the reading is finished.
-func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (reading, error) {
-	return s.readInto(reading{}, shard, choose)
-}
-
-// readInto is read, with the room that r has for backlogs.
-func (s *Store) readInto(r reading, shard uint32, choose func(*view, slot) []*segment) (reading, error) {
+func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
 	r.store = s
 	if err := s.failure.check(); err != nil {
 		return r, err

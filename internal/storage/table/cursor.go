@@ -176,7 +176,6 @@ func (t *Table) Check(offset int64, size int) (next int64, err error) {
 	c.walk, c.limit = c.walk.index.walkFrom(offset), offset+min(int64(size), t.indexAt-offset)
 	// After a reboot, this is what brings a store that fits back into the kernel's cache.
 	c.throughCache = true
-	t.announce(offset, 2*size) // So the next call finds its bytes there, and this one waits once.
 	for c.Next() || c.err != nil {
 		if next = c.walk.offset + int64(c.walk.size); next >= c.limit || c.err != nil {
 			return next, c.err

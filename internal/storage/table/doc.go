@@ -28,7 +28,7 @@
 // A thread that waits for one read costs more than the read. So look-ups are written plainly, and
 // Together runs many as coroutines: once each wants packs, all those go to the disk at once (read.go).
 // On Linux, a pack that the kernel has not cached is read past its cache, which halves the cost.
-// One that is asked for a third time soon is read through the cache, and so stays there (fetch.go).
+// One that is asked for again soon is read through the cache, and so stays there (fetch.go).
 //
 // # Damage
 //

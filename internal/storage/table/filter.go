@@ -2,12 +2,12 @@ package table
 
 import (
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"github.com/FastFilter/xorfilter"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
-	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // A filter is a binary fuse filter with fingerprints of one byte or two. It takes an eighth more than
@@ -32,10 +32,10 @@ func (f *filter) admits(hash uint64) (ok bool) {
 	return ok
 }
 
-var filterBuilders = make(recycle.Few[xorfilter.BinaryFuseBuilder], 1)
+var filterBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}
 
 func appendFilter[T uint8 | uint16](buf []byte, hashes []uint64) ([]byte, error) {
-	builder := filterBuilders.Get()
+	builder := filterBuilders.Get().(*xorfilter.BinaryFuseBuilder)
 	defer filterBuilders.Put(builder)
 	f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
 	width := int(unsafe.Sizeof(T(0)))

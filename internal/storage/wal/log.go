@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 const (
@@ -51,8 +49,7 @@ type Log struct {
 		sync.Mutex
 		writer writer
 		idle   []byte // the buffer that Append gets next
-		review recycle.Review
-		err    error // once set, the state of the disk is unknown
+		err    error  // once set, the state of the disk is unknown
 	}
 
 	// dropping is held throughout DropBefore.
@@ -109,7 +106,7 @@ func (l *Log) Sync() (synced uint64, err error) {
 	batch, start, end := l.mu.batch, l.mu.synced, l.mu.end
 	l.mu.batch, s.idle = s.idle[:0], nil
 	l.mu.Unlock()
-	if cap(batch) <= maxKeptBuffer && s.review.Keeps(batch) {
+	if cap(batch) <= maxKeptBuffer {
 		s.idle = batch
 	}
 	if len(batch) == 0 {

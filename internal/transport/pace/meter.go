@@ -13,13 +13,6 @@ type use struct {
 	cores float64
 	// share is how much of what it could have had was taken, by it or by others that do not give way.
 	share float64
-	// brisk means that work finds a processor at once, however much of them is taken.
-	brisk bool
-}
-
-// isBrisk judges that by the rounds of one period, which grow as soon as work queues. On two cores it queues behind any other.
-func isBrisk(cores int, rounds int64) bool {
-	return cores > 2 && rounds >= int64(3*period/MinRound)
 }
 
 type meter struct {

@@ -41,7 +41,6 @@ type Pacing struct {
 // Pacer follows the use of the processors. The zero Pacer does not wait until Run says so.
 type Pacer struct {
 	pacing atomic.Pointer[Pacing]
-	rounds atomic.Int64
 	// pressure goes from 0 to 1.
 	pressure float64
 	thrift   thrift
@@ -55,9 +54,6 @@ func (p *Pacer) Pacing() Pacing {
 	return Pacing{}
 }
 
-// CountRound notes that the node has run one.
-func (p *Pacer) CountRound() { p.rounds.Add(1) }
-
 // Run keeps the pacing up to date until ctx ends.
 func (p *Pacer) Run(ctx context.Context) {
 	meter := newMeter()
@@ -66,9 +62,7 @@ func (p *Pacer) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			use := meter.read()
-			use.brisk = isBrisk(cores.Count(), p.rounds.Swap(0))
-			p.observe(use)
+			p.observe(meter.read())
 		case <-ctx.Done():
 			return
 		}
@@ -77,27 +71,27 @@ func (p *Pacer) Run(ctx context.Context) {
 
 func (p *Pacer) observe(use use) {
 	target := min(max((use.share-easy)/(tight-easy), 0), 1)
-	if p.thrift.trying() || use.brisk {
-		target = 0 // Any shortage may be haste's own doing, and ends it.
+	if p.thrift.trying() {
+		target = 0 // Any shortage may be the try's own doing, and ends it.
 	}
 	if target > p.pressure {
 		p.pressure += rise * (target - p.pressure)
 	} else {
 		p.pressure += fall * (target - p.pressure)
 	}
-	p.thrift.observe(use)
+	p.thrift.observe(use.share)
 	var pacing Pacing
 	if p.thrift.on && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
-		pacing = pacingFor(cores.Count(), use.cores, p.pressure)
+		pacing = pacingFor(cores.Count(), p.pressure)
 	}
 	p.pacing.Store(&pacing)
 }
 
-func pacingFor(cores int, used, pressure float64) Pacing {
+func pacingFor(cores int, pressure float64) Pacing {
 	// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
 	shortest := shortestRound(cores)
 	most := Pacing{Delay: maxDelay, Round: shortest * 3 / 2}
-	if cores == 1 || cores == 2 && used < 1 {
+	if cores == 1 {
 		most = mostOnOneCore
 	}
 	return Pacing{
@@ -107,7 +101,7 @@ func pacingFor(cores int, used, pressure float64) Pacing {
 }
 
 // One core gets too few requests from any client, or for any shard, for the delay to find them company.
-// So it spends most of that time on fewer rounds instead. So does a node of two that uses less than one itself: journal/many-nodes.md.
+// So it spends most of that time on fewer rounds instead: journal/many-nodes.md.
 var mostOnOneCore = Pacing{Delay: 6 * time.Millisecond, Round: 4500 * time.Microsecond}
 
 // shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every

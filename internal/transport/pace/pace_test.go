@@ -28,18 +28,14 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	require.Zero(t, settle(use{cores: 1, share: 0.2}))
 	require.Zero(t, settle(use{cores: 2, share: 0.5}), "that is what it costs not to wait")
 	require.Zero(t, settle(use{cores: 0.1, share: 0.95}), "waiting saves nothing on a node that is nearly idle")
-	if runtime.GOMAXPROCS(0) == 2 {
-		pressed = mostOnOneCore
-	}
 	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1}), "a node that is starved is not idle")
 	require.Equal(t, pressed, settle(use{cores: 0.1, share: 1}), "nor is one whose waits have made it cheap")
 	require.Zero(t, settle(use{cores: 0.05, share: 1}))
 }
 
 func TestOneCoreWaitsForRoundsRatherThanForClients(t *testing.T) {
-	require.Equal(t, pacingFor(2, 2, 0), pacingFor(1, 1, 0))
-	one, two := pacingFor(1, 1, 1), pacingFor(2, 2, 1)
-	require.Equal(t, one, pacingFor(2, 0.4, 1), "so does a node that gets little of its two")
+	require.Equal(t, pacingFor(2, 0), pacingFor(1, 0))
+	one, two := pacingFor(1, 1), pacingFor(2, 1)
 	require.Greater(t, one.Round, two.Round)
 	require.Less(t, one.Delay+3*one.Round, two.Delay+3*two.Round)
 }
@@ -72,22 +68,4 @@ func TestHasteThatHasNoRoomIsSeldomTried(t *testing.T) {
 	require.Less(t, delayed, 6*time.Second, "only the burst has raised the delay")
 	waiting, _ = afterABurst(0.95, 0.5)
 	require.Equal(t, 10*time.Minute, waiting)
-}
-
-func TestHasteGoesOnWhileRoundsAreBrisk(t *testing.T) {
-	waits := func(cores int, rounds int64, shares ...float64) bool {
-		var p Pacer
-		for i := range 100 {
-			share := shares[i%len(shares)]
-			if p.observe(use{cores: float64(cores) * share, share: share, brisk: isBrisk(cores, rounds)}); p.Pacing().Round > 0 {
-				return true
-			}
-		}
-		return false
-	}
-	require.False(t, waits(4, 800, 0.7))
-	require.False(t, waits(4, 800, 0.6, 0.6, 0.6, 0.6, 1), "a collection takes all that is idle")
-	require.True(t, waits(4, 800, 0.85))
-	require.True(t, waits(4, 150, 0.7), "work queues")
-	require.True(t, waits(2, 800, 0.7))
 }

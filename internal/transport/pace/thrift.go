@@ -5,8 +5,6 @@ import "time"
 const (
 	// A node waits for nothing until the use of its processors passes hasty, and again below calm. Not waiting may double or treble the use.
 	calm, hasty = 0.22, 0.62
-	// While it is brisk, haste may go on up to lavish. It then takes only what would lie idle, and saves a write about 4 ms.
-	lavish = 0.8
 	// Between calm and hopeful only a try can show whether there is room for haste. Without tries, one burst would keep the node waiting for good.
 	hopeful = 0.4
 	// Haste has failed if it ends within tryTime. Each failure makes the wait for the next try four times as long.
@@ -27,13 +25,10 @@ type thrift struct {
 
 func (t *thrift) trying() bool { return t.tried && t.lasted < tryTime }
 
-func (t *thrift) observe(use use) {
-	t.share += smoothing * (use.share - t.share)
+func (t *thrift) observe(share float64) {
+	t.share += smoothing * (share - t.share)
 	t.lasted += period
-	short := t.share > hasty || use.share > tight
-	if use.brisk {
-		short = t.share > lavish
-	}
+	short := t.share > hasty || share > tight
 	switch wait := max(t.putOff, firstTry); {
 	case short && t.trying():
 		*t = thrift{on: true, share: t.share, putOff: min(4*wait, lastTry)}

@@ -5,24 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/verify/load/ledger"
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
 	"github.com/parcelwise/waybill/internal/verify/load/usage"
-	"github.com/parcelwise/waybill/internal/verify/trace"
 )
 
 const (
-	// The fill runs on allFillers hub servers, or leastFillers in each part, with callsPerFiller writes open on each.
-	allFillers     = 8
-	leastFillers   = 2
+	// The fill runs on fillers hub servers, with callsPerFiller writes open on each.
+	fillers        = 8
 	callsPerFiller = 1024
 	// fillPatience bounds the fill's wait for its next answer.
 	fillPatience = 2 * time.Minute
@@ -62,21 +58,21 @@ type DiskCost struct {
 	HeldAtEnd   int64 `json:"held_at_end_bytes"`
 }
 
-// arrivals returns one part's new parcels a second.
+// arrivals returns the new parcels a second.
 func (s Shape) arrivals() float64 {
-	return s.Rate * s.Mix.Scans / s.Mix.sum() / float64(ledger.ScansPerParcel*s.Parts)
+	return s.Rate * s.Mix.Scans / s.Mix.sum() / float64(ledger.ScansPerParcel)
 }
 
-// stock is one part's. Parcels leave for somewhat longer than the run, as they begin to while their deadlines are being set.
+// stock has parcels leave for somewhat longer than the run, as they begin to while their deadlines are being set.
 func (s Shape) stock() ledger.Stock {
 	if s.Aged.Parcels == 0 {
 		return ledger.Stock{}
 	}
-	return ledger.Stock{Parcels: s.Aged.Parcels / s.Parts, Bare: s.Aged.Bare, Leaving: int(s.arrivals() * (1.25*(s.Warmup+s.Duration).Seconds() + 5))}
+	return ledger.Stock{Parcels: s.Aged.Parcels, Bare: s.Aged.Bare, Leaving: int(s.arrivals() * (1.25*(s.Warmup+s.Duration).Seconds() + 5))}
 }
 
 func (c Config) checkAged() error {
-	switch least := c.Parts * max(1, 2*c.stock().Leaving); {
+	switch least := max(1, 2*c.stock().Leaving); {
 	case c.Aged == Aged{}:
 		return nil
 	case c.Aged.Parcels < least || c.Aged.Parcels > maxStock:
@@ -85,45 +81,25 @@ func (c Config) checkAged() error {
 		return fmt.Errorf("a fill takes from 1 to %d passes", ledger.ScansPerParcel)
 	case c.EventSize > maxAgedEvent:
 		return fmt.Errorf("an event of an aged run can have at most %d bytes", maxAgedEvent)
+	case c.Parts > 1 || c.TraceDir != "":
+		return errors.New("an aged run has one part, and no trace")
 	}
 	return nil
 }
 
 // fill writes the stock as any client would, so it knows nothing of how a node stores it.
 func (r *run) fill(ctx context.Context) error {
-	if r.Aged.Parcels == 0 {
-		return nil
-	}
 	began := time.Now()
 	for pass := range r.Aged.Passes {
 		what := fmt.Sprintf("filling, pass %d of %d", pass+1, r.Aged.Passes)
-		err := r.fillWith(ctx, what, r.stock().Parcels, func(n int) (ledger.Fill, bool) { return r.ledger.Fill(n, pass, r.Aged.Passes) })
+		err := r.fillWith(ctx, what, r.Aged.Parcels, func(n int) (ledger.Fill, bool) { return r.ledger.Fill(n, pass, r.Aged.Passes) })
 		if err != nil {
 			return err
 		}
 	}
-	if err := r.cluster.meet(ctx, "filled", time.Since(began)+connectTimeout); err != nil {
-		return err
-	}
 	r.filledIn = time.Since(began)
-	return r.awaitNodes(ctx)
-}
-
-// awaitNodes waits for any node that the fill has left behind, though not for one that is down.
-func (r *run) awaitNodes(ctx context.Context) error {
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: r.TLS}, Timeout: callTimeout}
-	defer web.CloseIdleConnections()
-	for _, node := range r.cluster.nodes {
-		for {
-			response, err := web.Get(r.urlOf(node) + "/readyz")
-			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusServiceUnavailable {
-				break
-			}
-			r.say("waiting until %s is ready", node.Name)
-			if err := sleep.For(ctx, time.Second); err != nil {
-				return err
-			}
-		}
+	if r.AfterFill != nil {
+		return r.AfterFill(ctx)
 	}
 	return nil
 }
@@ -139,7 +115,6 @@ func (r *run) startExpiry(ctx context.Context) error {
 // fillWith sends the writes for parcels 0 to count-1, as fast as they are answered.
 func (r *run) fillWith(ctx context.Context, what string, count int, write func(n int) (ledger.Fill, bool)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	fillers := max(leastFillers, allFillers/r.Parts)
 	for first := range min(fillers, count) {
 		group.Go(func() error {
 			f, err := r.newFiller(ctx)
@@ -168,7 +143,7 @@ func (r *run) fillWith(ctx context.Context, what string, count int, write func(n
 
 // filler is a hub server that keeps a fixed number of writes open. Its context ends at the first failure.
 type filler struct {
-	*run
+	ledger *ledger.Ledger
 	client *client.Client
 	ctx    context.Context
 	fail   context.CancelCauseFunc
@@ -181,7 +156,7 @@ func (r *run) newFiller(ctx context.Context) (*filler, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &filler{run: r, client: conn, open: make(chan struct{}, callsPerFiller)}
+	f := &filler{ledger: r.ledger, client: conn, open: make(chan struct{}, callsPerFiller)}
 	f.ctx, f.fail = context.WithCancelCause(ctx)
 	f.stall = time.AfterFunc(fillPatience, func() { f.fail(fmt.Errorf("no answer for %v", fillPatience)) })
 	return f, nil
@@ -215,10 +190,6 @@ func (f *filler) issue(w ledger.Fill) {
 	began := time.Now()
 	done := func(receipt client.Receipt, err error) {
 		f.ledger.Took(w.Target, time.Since(began))
-		if f.trace != nil && receipt.ID.Seq != 0 {
-			// As a probe it counts towards no wait.
-			f.note(trace.Probe, began, writeRequest(receipt.ID, w.Ops, nil), answerResponse(receipt, err))
-		}
 		if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Cause == api.Cause_NEVER_ARRIVED {
 			f.issue(w)
 			return
@@ -247,16 +218,11 @@ func (f *filler) wait() error {
 func (s *seat) readHistory(m *member, a arrival, target ledger.Target) {
 	r := s.run
 	read := r.beginRead(target)
-	key, group, began := r.ledger.Key(read.Target()), meter.Histories, r.now()
+	key, group := r.ledger.Key(read.Target()), meter.Histories
 	if s.bad {
 		group = meter.BadReads
 	}
 	done := func(page *api.HistoryPage, err error) {
-		if r.trace != nil {
-			request := historyRequest(key, ledger.FieldHistory, 1)
-			request.GetHistory().MaxStaleMillis = api.StaleMillis(r.MaxStale)
-			s.record(a, span{began, r.now()}, 0, request, historyResponse(page, err))
-		}
 		wait := meter.Never
 		if err == nil || errors.Is(err, client.ErrNotFound) {
 			r.ledger.EndHistory(read, page.GetEvents())

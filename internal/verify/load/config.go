@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type Config struct {
 	Disk func() (usage.DiskSample, error)
 	// Sequels are timed after the final check of an aged run.
 	Sequels []Sequel
+	// AfterFill, if set, waits for any node that the fill has left behind.
+	AfterFill func(context.Context) error
 	// Progress, if set, gets a line every second.
 	Progress io.Writer
 	// OnStart, if set, is told when second 0 will be, as the warm-up begins. It must not block.

@@ -20,7 +20,7 @@ import (
 const (
 	// The final check runs on readers hub servers, with callsPerReader calls open on each.
 	readers        = 4
-	callsPerReader = 256
+	callsPerReader = 128
 
 	// maxDoubts bounds the writes that are settled in the end. The checks allow
 	// for any others having applied or not.

@@ -89,11 +89,6 @@ func (r *Result) add(part *Result) {
 	r.Final.AllParcels += part.Final.AllParcels
 	r.Final.Failure = cmp.Or(r.Final.Failure, part.Final.Failure)
 	r.Generators = append(r.Generators, part.Generators...)
-	if part.Aging != nil {
-		r.Aging = cmp.Or(r.Aging, &Aging{FillSeconds: part.Aging.FillSeconds})
-		r.Aging.Arrived += part.Aging.Arrived
-		r.Aging.Expired += part.Aging.Expired
-	}
 }
 
 func cores(processes []usage.Report) (sum float64) {

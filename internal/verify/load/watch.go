@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
 	"github.com/parcelwise/waybill/internal/verify/load/usage"
 )
@@ -110,16 +109,13 @@ func (r *run) sampleUsage(ctx, measuring context.Context) (generator, nodes []us
 	return self.Reports(), cluster.Reports()
 }
 
-func (r *run) urlOf(node *api.NodeAddress) string {
-	if r.TLS != nil {
-		return "https://" + node.Address
-	}
-	return "http://" + node.Address
-}
-
 func (r *run) metricsSources(web *http.Client) (sources []usage.Source) {
+	scheme := "http://"
+	if r.TLS != nil {
+		scheme = "https://"
+	}
 	for _, node := range r.cluster.nodes {
-		sources = append(sources, usage.Metrics(node.Name, web, r.urlOf(node)+"/metrics", r.Token))
+		sources = append(sources, usage.Metrics(node.Name, web, scheme+node.Address+"/metrics", r.Token))
 	}
 	return sources
 }

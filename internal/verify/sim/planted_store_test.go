@@ -50,7 +50,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-keeps-an-old-deadline", breaks: TrueStore,
 		file: "storage/store/agenda.go",
-		old:  "delete(a.present, hashBytes(key))", new: "",
+		old:  "delete(a.deadlines, codec.ViewString(key))", new: "",
 	},
 	{
 		name: "store-cuts-a-later-history", breaks: TrueStore,
