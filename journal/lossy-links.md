@@ -39,6 +39,7 @@ One order for the whole link means that each loss holds all up for about a round
 - **A data centre pays nothing.** The watchdog asks the kernel about each link ten times a second anyway. Only if it sees a least round trip of 2 ms and a repeat does the link change its framing.
 - **First fit.** TCP widens only a window that was full. Spread evenly, all windows would only ever shrink.
 - **An empty chunk follows a connection's last.** TCP learns of a loss from what arrives after it, and the last connection in use is often silent. At 0.1% this gained nothing that we could see (111 ms against 112). At 1% it took the p99 from 138 to 108.
+- **A silent connection is relieved.** [Another repeats its chunks](bugs/one-strand-ends-a-link.md), and the link ends only if all are silent.
 - **When no connection is added.** None is if the receiver is full, if nothing was lost for 10 s, or if [one segment in 6 is](bugs/heavy-loss-is-not-braided.md). There are 32 at most. Beside other traffic they take as many shares as they are.
 - **A queue holds that off for only a second.** At first none was added while all showed a queue in their round trips. But [a route that has grown looks the same](bugs/grown-route-is-not-braided.md).
   Nor did that keep connections off a full route, as a new one takes the queue for its distance. So a link that is short of bandwidth takes many, and [carries less for it](bugs/thin-route-is-braided.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/recycle"
@@ -48,8 +49,10 @@ var (
 
 // braid is the sending end of a link. It belongs to the goroutine that sends.
 type braid struct {
-	links   *Links
-	link    *link
+	links *Links
+	link  *link
+	// mu lets the watchdogs read strands, and take what each has kept.
+	mu      sync.Mutex
 	strands []*strand
 	// braided is set once the receiver has been told to expect chunks, and next is the number of the next.
 	braided bool
@@ -70,6 +73,7 @@ type strand struct {
 	// state is as of the last look.
 	state  tcpState
 	usedAt time.Time
+	kept   unconfirmed
 	// trailed is set if an empty chunk has followed the last.
 	trailed bool
 	// forget undoes the closing of the connection at the link's end.
@@ -77,7 +81,22 @@ type strand struct {
 }
 
 func (l *Links) newBraid(k *link, silent func(error)) *braid {
-	return &braid{links: l, link: k, strands: []*strand{{watchdog: watch(k.conn, silent)}}}
+	b := &braid{links: l, link: k}
+	b.add(k.conn, silent)
+	return b
+}
+
+func (b *braid) add(conn *idleConn, silent func(error)) *strand {
+	s := &strand{usedAt: time.Now(), trailed: true}
+	s.watchdog = watch(conn, b.links.muteFor, watchers{
+		giveUp:  silent,
+		relieve: func() { b.relieve(s) },
+		vouches: func(limit time.Duration) bool { return b.vouches(s, limit) },
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.strands = append(b.strands, s)
+	return s
 }
 
 func (b *braid) stop() {
@@ -136,6 +155,7 @@ func (b *braid) room(s *strand) int {
 		b.lostAt = time.Now()
 	}
 	s.state = state
+	b.confirm(s)
 	// TLS adds up to a part in 50. The last segment must still be used, as TCP widens only a window that was full.
 	return min(state.room-state.room/50-frameHeaderSize-tlsRecordOverhead, maxChunk)
 }
@@ -143,9 +163,9 @@ func (b *braid) room(s *strand) int {
 const tlsRecordOverhead = 22
 
 func (b *braid) send(s *strand, data []byte) error {
-	chunk := recycle.Get(frameHeaderSize + len(data))
-	defer recycle.Put(chunk)
-	_, err := s.Write(append(appendFrameHeader(chunk[:0], uint32(len(data)), b.next), data...))
+	chunk := append(appendFrameHeader(recycle.Get(frameHeaderSize + len(data))[:0], uint32(len(data)), b.next), data...)
+	b.keep(s, chunk)
+	_, err := s.Write(chunk)
 	b.next++
 	s.usedAt, s.trailed = time.Now(), false
 	return err
@@ -164,7 +184,9 @@ func (b *braid) tidy() error {
 	}
 	if last := b.strands[len(b.strands)-1]; len(b.strands) > 1 && time.Since(last.usedAt) > b.links.spareFor {
 		if state, _ := readTCPState(last.socket); !state.pending {
+			b.mu.Lock()
 			b.strands = slices.Delete(b.strands, len(b.strands)-1, len(b.strands))
+			b.mu.Unlock()
 			_, err := last.Write(appendFrameHeader(nil, goodbye, 0))
 			last.stop()
 			last.forget()
@@ -230,10 +252,7 @@ func (b *braid) takeDialed() {
 				continue
 			}
 			b.links.counters.strands.Add(1)
-			b.strands = append(b.strands, &strand{
-				watchdog: watch(conn, b.link.end), usedAt: time.Now(), trailed: true,
-				forget: context.AfterFunc(b.link.ctx, func() { abort(conn.Conn) }),
-			})
+			b.add(conn, b.link.end).forget = context.AfterFunc(b.link.ctx, func() { abort(conn.Conn) })
 		default:
 			return
 		}

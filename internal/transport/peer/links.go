@@ -79,6 +79,7 @@ type Links struct {
 	unusedAfter time.Duration
 	streamIdle  time.Duration
 	spareFor    time.Duration
+	muteFor     time.Duration
 
 	ctx       context.Context // ends at Close
 	cancel    context.CancelFunc
@@ -111,6 +112,7 @@ func New(config Config) *Links {
 		unusedAfter: time.Minute,
 		streamIdle:  timeout.Stuck,
 		spareFor:    spareFor,
+		muteFor:     timeout.Dial,
 		streams:     make(chan struct{}, maxStreams),
 		slowDials:   make(chan struct{}, maxSlowDials),
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),

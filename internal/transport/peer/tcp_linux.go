@@ -33,7 +33,8 @@ func readTCPState(conn net.Conn) (state tcpState, known bool) {
 	segment := int(info.Snd_mss)
 	byRoute := (int(info.Snd_cwnd) - int(info.Unacked+info.Retrans) + int(info.Sacked+info.Lost)) * segment
 	// Many segments are short, so they are no measure of the bytes that the receiver has yet to acknowledge.
-	byReceiver := int(info.Snd_wnd) - int(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0))
+	onTheWay := int(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0))
+	byReceiver := int(info.Snd_wnd) - onTheWay
 	return tcpState{
 		pending:   info.Unacked > 0 || info.Notsent_bytes > 0,
 		owed:      inFlight || stuck || unanswered,
@@ -43,8 +44,9 @@ func readTCPState(conn net.Conn) (state tcpState, known bool) {
 		sent:      uint64(info.Data_segs_out),
 		resent:    uint64(info.Total_retrans),
 
-		room:         min(byRoute, byReceiver) - int(info.Notsent_bytes),
-		receiverFull: byReceiver < segment,
+		unacknowledged: onTheWay + int(info.Notsent_bytes),
+		room:           min(byRoute, byReceiver) - int(info.Notsent_bytes),
+		receiverFull:   byReceiver < segment,
 	}, true
 }
 

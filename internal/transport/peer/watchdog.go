@@ -23,9 +23,20 @@ type tcpState struct {
 	roundTrip, distance time.Duration
 	// sent counts segments, and resent those of them that were repeats.
 	sent, resent uint64
+	// unacknowledged counts bytes, sent or not.
+	unacknowledged int
 	// room is how many more bytes would leave at once, which may be less than none. receiverFull says who is to blame for that.
 	room         int
 	receiverFull bool
+}
+
+// watchers are whom a watchdog tells and asks.
+type watchers struct {
+	giveUp func(error)
+	// relieve is called at each look, from half way to silence on. It may take long.
+	relieve func()
+	// vouches reports whether other connections show that the machine has not been silent for so long.
+	vouches func(time.Duration) bool
 }
 
 // watchdog gives up a connection whose other machine has fallen silent. Left
@@ -35,7 +46,11 @@ type tcpState struct {
 type watchdog struct {
 	conn   *idleConn
 	socket net.Conn
-	giveUp func(error)
+	watchers
+	// muteFor is how long the connection may go unanswered, whatever the reason.
+	muteFor time.Duration
+	// turn keeps each write whole.
+	turn sync.Mutex
 	// distantAndLossy is noted here, as the watchdog asks the kernel anyway.
 	distantAndLossy atomic.Bool
 
@@ -47,8 +62,8 @@ type watchdog struct {
 	owedSince time.Time // zero if no answer is owed
 }
 
-func watch(conn *idleConn, giveUp func(error)) *watchdog {
-	w := &watchdog{conn: conn, socket: socket(conn.Conn), giveUp: giveUp, armed: true, armedAt: time.Now()}
+func watch(conn *idleConn, muteFor time.Duration, to watchers) *watchdog {
+	w := &watchdog{conn: conn, socket: socket(conn.Conn), watchers: to, muteFor: muteFor, armed: true, armedAt: time.Now()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.timer = time.AfterFunc(timeout.Heartbeat, w.check)
@@ -56,6 +71,8 @@ func watch(conn *idleConn, giveUp func(error)) *watchdog {
 }
 
 func (w *watchdog) Write(p []byte) (int, error) {
+	w.turn.Lock()
+	defer w.turn.Unlock()
 	w.setWriting(true)
 	defer w.setWriting(false)
 	return w.conn.Write(p)
@@ -72,27 +89,36 @@ func (w *watchdog) setWriting(writing bool) {
 }
 
 func (w *watchdog) check() {
+	if w.look() {
+		w.relieve()
+	}
+}
+
+// look reports whether the connection is kept although its answer is overdue.
+func (w *watchdog) look() (overdue bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	state, known := readTCPState(w.socket)
 	w.distantAndLossy.Store(state.distance >= distant && state.resent > 0)
 	if !w.armed || !known || !state.pending && !w.writing {
 		w.armed = false
-		return
+		return false
 	}
+	limit, owedFor := timeout.Silence+4*state.roundTrip, time.Duration(0)
 	switch {
-	case min(time.Since(w.armedAt), state.sinceAck) >= timeout.Dial+4*state.roundTrip:
-		w.giveUp(silence{state.roundTrip})
-		return
 	case !state.owed:
 		w.owedSince = time.Time{}
 	case w.owedSince.IsZero():
 		w.owedSince = time.Now()
-	case min(time.Since(w.owedSince), state.sinceAck) >= timeout.Silence+4*state.roundTrip:
+	default:
+		owedFor = min(time.Since(w.owedSince), state.sinceAck)
+	}
+	if min(time.Since(w.armedAt), state.sinceAck) >= w.muteFor+4*state.roundTrip || owedFor >= limit && !w.vouches(limit) {
 		w.giveUp(silence{state.roundTrip})
-		return
+		return false
 	}
 	w.timer.Reset(timeout.Heartbeat)
+	return owedFor >= limit/2
 }
 
 func (w *watchdog) stop() {

@@ -71,12 +71,16 @@ func (w *weave) gather(strand io.Reader) {
 	}
 }
 
-// add waits for room, but never with the next chunk. Each strand's numbers rise, so that is never behind one that waits.
+// add waits for room, but never with the next chunk. No chunk is first sent behind one with a higher number, so that is never behind one that waits.
 func (w *weave) add(number uint32, chunk []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for w.size >= w.maxEarly && number != w.next && w.err == nil {
+	for w.size >= w.maxEarly && number != w.next && !w.has(number) && w.err == nil {
 		w.changed.Wait()
+	}
+	if w.has(number) {
+		recycle.Put(chunk)
+		return w.err
 	}
 	w.early[number] = chunk
 	w.size += cap(chunk) + packetOverhead
@@ -85,6 +89,9 @@ func (w *weave) add(number uint32, chunk []byte) error {
 	}
 	return w.err
 }
+
+// has reports whether a chunk has come before, as those of a relieved strand do. The numbers wrap around.
+func (w *weave) has(number uint32) bool { return int32(number-w.next) < 0 || w.early[number] != nil }
 
 // take waits for the next chunk.
 func (w *weave) take() ([]byte, error) {
