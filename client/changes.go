@@ -35,6 +35,8 @@ type ChangeOptions struct {
 	// AcceptLoss goes on from a cursor that has got ErrLostPlace. From says where, in the shards that a page then lists as Lost.
 	// It holds only until the consumer has first caught up.
 	AcceptLoss bool
+	// PageSize, if set, says on another goroutine about how many bytes the next page may have. It is for a consumer that can't commit the largest.
+	PageSize func() int
 	// OnTrouble, if set, is told on another goroutine why a request is being made again.
 	OnTrouble func(error)
 }
@@ -56,6 +58,7 @@ func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*
 		// One page is fetched, and one decoded, while the caller deals with a third.
 		pages := make(chan func() (*api.ChangePage, error), 1)
 		var failure error
+		work.Go(func() { c.watchNodes(ctx) })
 		work.Go(func() {
 			defer close(pages)
 			failure = c.fetchChanges(ctx, &options, func(body []byte) {
@@ -86,22 +89,40 @@ func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*
 	}
 }
 
+// watchNodes keeps the client's list of nodes fresh. Pages tell of no others, so a consumer would be stranded if all that it knows were replaced.
+func (c *Client) watchNodes(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(changesWait):
+			_ = c.Connect(ctx) // The requests for pages show any trouble.
+		}
+	}
+}
+
 // fetchChanges gives take each page, encoded.
 func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func([]byte)) error {
 	source := newPageSource(c, options.OnTrouble)
 	defer source.http.CloseIdleConnections()
 	request := &api.ChangesRequest{
 		Cursor: options.Cursor, From: options.From, Prefix: options.Prefix, Part: options.Part, Parts: options.Parts,
-		Name: options.Name, AcceptLoss: options.AcceptLoss, MaxBytes: api.MaxChangesSize,
+		Name: options.Name, AcceptLoss: options.AcceptLoss,
 	}
 	if refusal := request.Check(); refusal != nil {
 		return refused(refusal)
 	}
-	for {
+	// carried is the size that the link allows.
+	for carried := api.MaxChangesSize; ; {
 		var page *api.ChangePage
 		var body []byte
 		err := source.retry(ctx, func(token string) (err error) {
-			page, body, err = source.askForChanges(ctx, request, token)
+			size := carried
+			if options.PageSize != nil {
+				size = min(size, max(options.PageSize(), 1))
+			}
+			request.MaxBytes = uint32(size)
+			page, body, err = source.askForChanges(ctx, request, token, &carried)
 			return err
 		})
 		if err != nil {

@@ -20,8 +20,8 @@ const (
 	maxPageSize = 2 * api.MaxChangesSize
 )
 
-// askForChanges returns the page without its changes, and all of it encoded.
-func (s *pageSource) askForChanges(ctx context.Context, request *api.ChangesRequest, token string) (*api.ChangePage, []byte, error) {
+// askForChanges returns the page without its changes, and all of it encoded. It fits carried to how quickly that came.
+func (s *pageSource) askForChanges(ctx context.Context, request *api.ChangesRequest, token string, carried *int) (*api.ChangePage, []byte, error) {
 	sent := api.AppendMessage(nil, request)
 	response, done, err := s.send(ctx, http.MethodPost, api.ChangesPath, sent, token, request.Wait())
 	if err != nil {
@@ -32,9 +32,9 @@ func (s *pageSource) askForChanges(ctx context.Context, request *api.ChangesRequ
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPageSize)+bytes.MinRead))
 	_, err = body.ReadFrom(io.LimitReader(response.Body, maxPageSize))
 	if took := time.Since(began); took > pageTime/3 {
-		request.MaxBytes = max(request.MaxBytes/4, leastPageSize)
-	} else if took < quickPage && body.Len() > request.Size()/2 {
-		request.MaxBytes = min(2*request.MaxBytes, api.MaxChangesSize)
+		*carried = max(request.Size()/4, leastPageSize)
+	} else if took < quickPage && body.Len() > *carried/2 {
+		*carried = min(*carried*2, api.MaxChangesSize)
 	}
 	if err != nil {
 		return nil, nil, err

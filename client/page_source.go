@@ -66,6 +66,7 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 				continue
 			}
 		}
+		renewed = false // An outage may outlast the new token too.
 		if s.turn.CompareAndSwap(turn, turn+1); s.onTrouble != nil && ctx.Err() == nil {
 			s.onTrouble(err)
 		}

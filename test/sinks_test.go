@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +26,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/control/sink"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -39,6 +42,29 @@ type destination struct {
 	lines func() string
 	// crash makes its present transactions fail.
 	crash func()
+	// sql runs statements, if it is PostgreSQL.
+	sql func(string)
+}
+
+// open is for a share, and closes it when the test ends.
+func (d destination) open(t *testing.T, prefix string, part, parts uint32) (sink.Sink, error) {
+	out, err := sink.Open(t.Context(), d.url, sink.NewShare(prefix, part, parts), time.Minute)
+	if err == nil {
+		t.Cleanup(out.Close)
+	}
+	return out, err
+}
+
+func (d destination) mustOpen(t *testing.T, prefix string, part, parts uint32) sink.Sink {
+	t.Helper()
+	out, err := d.open(t, prefix, part, parts)
+	require.NoError(t, err)
+	return out
+}
+
+// pageOf has one change.
+func pageOf(key, cursor string) *api.ChangePage {
+	return &api.ChangePage{Cursor: cursor, Changes: []*api.Change{{Key: key, Kind: api.Change_EXPIRY}}}
 }
 
 var destinations = map[string]func(*testing.T) destination{"PostgreSQL": startPostgres, "Kafka": startFakeKafka}
@@ -86,7 +112,11 @@ func startPostgres(t *testing.T) destination {
 	}
 	run()
 	t.Cleanup(stop)
-	return destination{url: address + "&table=public.Parcel%20changes", crash: func() { stop(); run() }, lines: func() (lines string) {
+	sql := func(statements string) {
+		_, err := conn.Exec(t.Context(), statements)
+		require.NoError(t, err)
+	}
+	return destination{url: address + "&table=public.Parcel%20changes", sql: sql, crash: func() { stop(); run() }, lines: func() (lines string) {
 		require.NoError(t, conn.QueryRow(t.Context(), `SELECT coalesce(string_agg(coalesce(original, json_build_object(
 			'shard', shard, 'position', position, 'time', (extract(epoch FROM time) * 1e6)::bigint, 'key', key, 'kind', kind, 'client', client,
 			'seq', seq, 'ops', ops, 'results', results, 'record', record)::text), E'\n' ORDER BY position), '') FROM "Parcel changes"`).Scan(&lines))
@@ -210,19 +240,104 @@ func TestADestinationHasEachChangeOnceThroughCrashes(t *testing.T) {
 
 func TestATableThatHasLostItsCursorIsRefused(t *testing.T) {
 	t.Parallel()
-	d, all := startPostgres(t), sink.NewShare("", 1, 1)
-	out, err := sink.Open(t.Context(), d.url, all)
-	require.NoError(t, err)
-	defer out.Close()
-	require.NoError(t, out.Put(t.Context(), &api.ChangePage{Cursor: "next", Changes: []*api.Change{{Key: "k", Kind: api.Change_EXPIRY}}}))
-	address, _, _ := strings.Cut(d.url, "&table")
-	conn, err := pgx.Connect(t.Context(), address)
-	require.NoError(t, err)
-	defer conn.Close(t.Context())
-	_, err = conn.Exec(t.Context(), `DROP TABLE "Parcel changes_cursors"`)
-	require.NoError(t, err)
-	_, err = sink.Open(t.Context(), d.url, all)
+	d := startPostgres(t)
+	require.NoError(t, d.mustOpen(t, "", 1, 1).Put(t.Context(), pageOf("k", "next")))
+	d.sql(`DROP TABLE "Parcel changes_cursors"`)
+	_, err := d.open(t, "", 1, 1)
 	require.ErrorContains(t, err, "could come twice")
+}
+
+func TestPostgreSQLGetsTextAsItIsWhateverItsSessionsExpect(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	d.sql(`ALTER DATABASE postgres SET client_encoding = 'LATIN1'`)
+	page := pageOf("Zürich/📦", "next")
+	require.NoError(t, d.mustOpen(t, "Zürich/", 1, 1).Put(t.Context(), page))
+	d.requireChanges(t, page.Changes)
+	require.Equal(t, "next", d.mustOpen(t, "Zürich/", 1, 1).Cursor())
+
+	d.sql(`UPDATE "Parcel changes_cursors" SET prefix = 'ZÃ¼rich/'`) // As release 1.2.0 stored it.
+	out := d.mustOpen(t, "Zürich/", 1, 1)
+	require.Equal(t, "next", out.Cursor())
+	require.NoError(t, out.Put(t.Context(), page))
+
+	d.url = strings.Replace(d.url, "Parcel%20changes", strings.Repeat("x", 63), 1)
+	_, err := d.open(t, "", 1, 1)
+	require.ErrorIs(t, err, sink.ErrUnfit)
+}
+
+func TestATableThatTakesOnlySmallPagesGetsEveryChange(t *testing.T) {
+	c, d := start(t, devcluster.Config{Nodes: 1, Shards: 1}), startPostgres(t)
+	d.mustOpen(t, "", 1, 1)
+	d.sql(`CREATE FUNCTION tire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT (SELECT count(*) FROM page) < 10; RETURN NULL; END $$;
+		CREATE TRIGGER tire AFTER INSERT ON "Parcel changes" REFERENCING NEW TABLE AS page EXECUTE FUNCTION tire()`)
+	library := c.consumer()
+	for range 30 {
+		_, err := library.Write(t.Context(), parcel, client.Append("history", strings.Repeat("x", 5000)))
+		require.NoError(t, err)
+	}
+	begin(t, nil, "changes", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
+	all, _ := drain(t, library, client.ChangeOptions{})
+	d.requireChanges(t, all)
+}
+
+func TestKafkaGivesAPageAsLongAsTheVerbDoes(t *testing.T) {
+	t.Parallel()
+	brokers, err := kfake.NewCluster()
+	require.NoError(t, err)
+	defer brokers.Close()
+	var allowed atomic.Int32
+	brokers.ControlKey(int16(kmsg.InitProducerID), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		allowed.Store(request.(*kmsg.InitProducerIDRequest).TransactionTimeoutMillis)
+		return nil, nil, false
+	})
+	destination{url: "kafka://" + brokers.ListenAddrs()[0]}.mustOpen(t, "", 1, 1)
+	require.EqualValues(t, time.Minute.Milliseconds(), allowed.Load())
+}
+
+// The cluster judges a consumer's request only after the destination has been opened.
+func TestAShareThatBringsNoPageBarsNoOther(t *testing.T) {
+	t.Parallel()
+	for name, startDestination := range destinations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startDestination(t)
+			mistaken := d.mustOpen(t, "", 1, 22)
+			if d.sql != nil {
+				d.sql(`INSERT INTO "Parcel changes_cursors" VALUES ('', 1, 1, '')`) // Release 1.2.0 left such rows.
+			}
+			right, first, second := d.mustOpen(t, "a/", 1, 2), pageOf("a/1", "first"), pageOf("a/2", "second")
+			require.NoError(t, right.Put(t.Context(), first))
+			require.Error(t, mistaken.Put(t.Context(), first))
+			_, _ = d.open(t, "a/", 1, 22) // Only Kafka refuses it.
+			require.NoError(t, right.Put(t.Context(), second))
+			require.Equal(t, "second", d.mustOpen(t, "a/", 1, 2).Cursor())
+			d.requireChanges(t, slices.Concat(first.Changes, second.Changes))
+		})
+	}
+}
+
+func TestANarrowTokenFollowsToADestinationAndIsRenewed(t *testing.T) {
+	c, d, file := startSecured(t), startFakeKafka(t), filepath.Join(t.TempDir(), "token")
+	issue := func(ago time.Duration) {
+		claims := issued("depot", token.Read, ago)
+		claims.Prefixes = []string{"parcel/"}
+		require.NoError(t, durable.WriteFile(file, []byte(c.sign(c.KeysDir(), claims)), 0o600))
+	}
+	library := c.dial(client.Config{Name: "scanner", Token: c.issue("scanner", token.Write)})
+	copies := func(key string) {
+		_, err := library.Write(t.Context(), key, client.Add("cents", 1))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return strings.Contains(d.lines(), key) }, patience, 100*time.Millisecond)
+	}
+	issue(time.Hour)
+	d.mustOpen(t, "parcel/", 1, 1)
+	follower := begin(t, nil, "changes", "--follow", "--prefix", "parcel/", "--to", d.url, c.addr(), "--token-file", file, "--ca", filepath.Join(c.KeysDir(), "ca.pem"))
+	copies("parcel/1")
+	c.revoke(c.Node("n1"), "depot")
+	follower.says("waits for a new one")
+	issue(0)
+	copies("parcel/2")
 }
 
 func TestADestinationTakesOneConsumerForEachChange(t *testing.T) {
@@ -231,41 +346,37 @@ func TestADestinationTakesOneConsumerForEachChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := startDestination(t)
-			open := func(prefix string, part, parts uint32) (sink.Sink, error) {
-				out, err := sink.Open(t.Context(), d.url, sink.NewShare(prefix, part, parts))
-				if err == nil {
-					t.Cleanup(out.Close)
-				}
-				return out, err
-			}
 			page := &api.ChangePage{Cursor: "next", Changes: []*api.Change{
 				{Key: "a/1", Position: 1, Time: 1, Kind: api.Change_RECORD, Record: &api.Record{States: map[string]string{"state": "\x00"}, ExpiresAt: 2}},
 				{Key: "a/1", Position: 2, Time: 2, Kind: api.Change_EXPIRY},
 			}}
-			slow, err := open("a/", 1, 2)
+			slow, err := d.open(t, "a/", 1, 2)
 			require.NoError(t, err)
-			quick, err := open("a/", 1, 2)
+			quick, err := d.open(t, "a/", 1, 2)
 			require.NoError(t, err)
 			require.NoError(t, quick.Put(t.Context(), page))
 			require.Error(t, slow.Put(t.Context(), page))
-			again, err := open("a/", 1, 2)
+			again, err := d.open(t, "a/", 1, 2)
 			require.NoError(t, err)
 			require.Equal(t, "next", again.Cursor())
 
 			for _, overlaps := range []sink.Share{{Prefix: "a/", Part: 1, Parts: 1}, {Prefix: "", Part: 1, Parts: 2}, {Prefix: "a/1", Part: 2, Parts: 3}} {
-				_, err = open(overlaps.Prefix, overlaps.Part, overlaps.Parts)
+				_, err = d.open(t, overlaps.Prefix, overlaps.Part, overlaps.Parts)
 				require.ErrorContains(t, err, "would bring changes twice")
 			}
 			for _, apart := range []sink.Share{{Prefix: "a/", Part: 0, Parts: 2}, {Prefix: "b/", Part: 1, Parts: 1}} {
-				_, err = open(apart.Prefix, apart.Part, apart.Parts)
+				_, err = d.open(t, apart.Prefix, apart.Part, apart.Parts)
 				require.NoError(t, err)
 			}
-			if quarter, err := open("a/", 3, 4); name == "Kafka" {
+			if quarter, err := d.open(t, "a/", 3, 4); name == "Kafka" {
 				require.ErrorIs(t, err, sink.ErrUnfit)
 			} else {
 				require.NoError(t, err)
 				require.Equal(t, "next", quarter.Cursor())
+				require.NoError(t, again.Put(t.Context(), &api.ChangePage{Cursor: "later"}))
+				require.ErrorIs(t, quarter.Put(t.Context(), page), sink.ErrOvertaken)
 				require.Error(t, again.Put(t.Context(), page), "its share has been split")
+				require.Equal(t, "later", d.mustOpen(t, "a/", 3, 4).Cursor())
 			}
 			d.requireChanges(t, page.Changes)
 		})

@@ -24,6 +24,7 @@ type access struct {
 	// These are set by load, and stay empty for a cluster without TLS.
 	tls         *tls.Config
 	token, name string
+	narrow      bool
 }
 
 func (a *access) register(flags *pflag.FlagSet) {
@@ -35,11 +36,9 @@ func (a *access) register(flags *pflag.FlagSet) {
 func (a *access) load(addrs string) (err error) {
 	a.token = os.Getenv("WAYBILL_TOKEN")
 	if a.tokenFile != "" {
-		text, err := os.ReadFile(a.tokenFile)
-		if err != nil {
-			return fmt.Errorf("--token-file: %w", err)
+		if a.token, err = a.readToken(); err != nil {
+			return err
 		}
-		a.token = string(text)
 	}
 	if a.caFile != "" {
 		if a.tls, err = pki.Trusting(a.caFile); err != nil {
@@ -57,6 +56,14 @@ func (a *access) load(addrs string) (err error) {
 	if err != nil {
 		return fmt.Errorf("the token is not one from `waybill token issue`: %w", err)
 	}
-	a.tls, a.name = cmp.Or(a.tls, &tls.Config{}), claims.Name
+	a.tls, a.name, a.narrow = cmp.Or(a.tls, &tls.Config{}), claims.Name, claims.IsNarrow()
 	return nil
+}
+
+func (a *access) readToken() (string, error) {
+	text, err := os.ReadFile(a.tokenFile)
+	if err != nil {
+		return "", fmt.Errorf("--token-file: %w", err)
+	}
+	return strings.TrimSpace(string(text)), nil
 }

@@ -18,19 +18,18 @@ import (
 	"github.com/parcelwise/waybill/internal/control/sink"
 )
 
-// sinkTime bounds each step with a destination. It outlasts the transaction of a consumer that hangs.
-const sinkTime = time.Minute
-
 type changesCommand struct {
 	clientFlags
 	options                    client.ChangeOptions
 	cursorFile, to, from, part string
 
-	open func(context.Context) (sink.Sink, error)
-	say  func(string)
+	share sink.Share
+	open  func(context.Context) (sink.Sink, error)
+	say   func(string)
+	pace  sink.Pace
 	// warnings keeps a lasting trouble from filling the log.
 	warnings rate.Sometimes
-	// lastPut is when the destination last worked, if it ever has.
+	// lastPut is when the destination last worked, if it ever has, or was given more time.
 	lastPut time.Time
 }
 
@@ -80,14 +79,12 @@ func (c *changesCommand) prepare(cmd *cobra.Command) error {
 	if fmt.Sprintf("%d/%d", o.Part, o.Parts) != c.part || o.Parts == 0 || o.Part > o.Parts {
 		return errors.New("--part must be such as 1/4, for the first of four")
 	}
-	share := sink.NewShare(o.Prefix, o.Part, o.Parts)
+	c.share = sink.NewShare(o.Prefix, o.Part, o.Parts)
 	o.From, c.say = api.ChangesRequest_From(from), sayTo(cmd)
 	c.open = func(context.Context) (sink.Sink, error) { return sink.OpenLines(cmd.OutOrStdout(), c.cursorFile) }
 	if c.to != "" {
-		c.open = func(ctx context.Context) (sink.Sink, error) { return sink.Open(ctx, c.to, share) }
-		if o.Follow {
-			o.Name = cmp.Or(o.Name, sink.Name(c.to, share))
-		}
+		c.open = func(ctx context.Context) (sink.Sink, error) { return sink.Open(ctx, c.to, c.share, c.pace.Time()) }
+		o.PageSize = c.pace.Size
 	}
 	return nil
 }
@@ -102,6 +99,10 @@ func (c *changesCommand) run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	c.awaitsToken.Store(c.options.Follow)
+	if c.to != "" && c.options.Follow {
+		c.options.Name = cmp.Or(c.options.Name, c.madeUpName())
+	}
 	c.options.OnTrouble = func(err error) { c.warn("asking another node: %s", plain(err)) }
 	for {
 		err := c.copy(ctx, cluster)
@@ -121,6 +122,19 @@ func (c *changesCommand) run(ctx context.Context) error {
 	}
 }
 
+// madeUpName is one that the token may give its consumer.
+func (c *changesCommand) madeUpName() string {
+	name := sink.Name(c.to, c.share)
+	if !c.access.narrow {
+		return name
+	}
+	name = c.access.name + "/" + name
+	if len(name) > api.MaxClientSize {
+		return c.access.name
+	}
+	return name
+}
+
 func lostPlace(err error) string {
 	refusal, _ := errors.AsType[*client.RefusedError](err)
 	return fmt.Sprintf("%v: %s", refusal.Cause, refusal.Reason)
@@ -133,7 +147,7 @@ func (e sinkError) Unwrap() error { return e.error }
 
 // copy opens the destination, and goes on from its cursor until anything fails.
 func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error {
-	opening, cancel := context.WithTimeout(ctx, sinkTime)
+	opening, cancel := context.WithTimeout(ctx, c.pace.Time())
 	out, err := c.open(opening)
 	if cancel(); err != nil {
 		return sinkError{err}
@@ -170,16 +184,22 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 }
 
 func (c *changesCommand) put(ctx context.Context, out sink.Sink, page *api.ChangePage) error {
-	ctx, cancel := context.WithTimeout(ctx, sinkTime)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, c.pace.Time())
 	defer cancel()
-	if err := out.Put(ctx, page); err != nil {
+	err := out.Put(ctx, page)
+	if c.pace.Note(page, time.Since(began), err) {
+		c.lastPut = time.Now()
+	}
+	if err != nil {
 		return err
 	}
 	c.lastPut, c.options.AcceptLoss = time.Now(), c.options.AcceptLoss && page.More
 	if len(page.Lost) > 0 {
 		c.say(fmt.Sprintf("accepted a loss in these shards: %v", page.Lost))
 	}
-	if len(page.Stuck) > 0 && page.Through+uint64(timeout.Ownerless.Microseconds()) < page.Now {
+	const idleLag = 5 * timeout.Tick
+	if len(page.Stuck) > 0 && page.Through+uint64((idleLag+timeout.Ownerless).Microseconds()) < page.Now {
 		c.warn("the owners of these shards, and perhaps of others, are away or lack their next changes: %v", page.Stuck)
 	}
 	return nil

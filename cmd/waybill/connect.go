@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,8 @@ type clientFlags struct {
 	timeout time.Duration
 	// patient is for a request about a write that was sent. Its address has worked, so a node is given the whole timeout.
 	patient bool
+	// awaitsToken is for a verb that runs for good. Once its token is refused, it waits for another in the file.
+	awaitsToken atomic.Bool
 }
 
 func (f *clientFlags) register(cmd *cobra.Command) {
@@ -50,8 +53,8 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	dialling, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	c, err := client.Dial(dialling, client.Config{
-		ReportExpired: true,
-		Name:          cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
+		ReportExpired: true, RenewToken: f.tokenRenewal(),
+		Name: cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
 	})
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
 		return nil, fmt.Errorf("%s\nGive a token with --token-file, from `waybill token issue`", refusal.Reason)
@@ -63,6 +66,22 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 		return nil, fmt.Errorf("no node answers at %s: %s\n%s", f.addr, plain(err), cmp.Or(adviceOn(err), noNodeAdvice))
 	}
 	return c, nil
+}
+
+// tokenRenewal returns a client.Config.RenewToken that reads the token's file again, if there is one.
+func (f *clientFlags) tokenRenewal() func(context.Context) (string, error) {
+	if f.access.tokenFile == "" {
+		return nil
+	}
+	var refused atomic.Value
+	refused.Store(f.access.token)
+	return func(context.Context) (string, error) {
+		token, err := f.access.readToken()
+		if err == nil && refused.Swap(token) == token && f.awaitsToken.Load() {
+			err = fmt.Errorf("the nodes refuse the token, so it waits for a new one in %s", f.access.tokenFile)
+		}
+		return token, err
+	}
 }
 
 // isRetired only improves a message, and so waits little.

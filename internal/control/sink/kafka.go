@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -27,34 +28,42 @@ const maxMessageSize = 2 << 20
 // A share has one transactional id, so a consumer that starts fences off any other, and only then reads the cursor.
 type kafka struct {
 	client         *kgo.Client
+	options        []kgo.Opt
+	pageTime       time.Duration
 	topic, cursors string
 	share          Share
 	cursor         string
 }
 
 // A cursorKey is that of a message in the topic of cursors. A consumer claims its share there at each start.
+// A claim only tells later ones whom to fence off. It takes a cursor to keep them out.
 type cursorKey struct {
 	Share
 	Claim bool `json:"claim,omitempty"`
 }
 
-func (k *kafka) note(claim bool, value []byte) *kgo.Record {
-	key, _ := json.Marshal(cursorKey{k.share, claim}) // It is a plain struct.
+func (k *kafka) note(of cursorKey, value []byte) *kgo.Record {
+	key, _ := json.Marshal(of) // It is a plain struct.
 	return &kgo.Record{Topic: k.cursors, Key: key, Value: value}
 }
 
-func openKafka(ctx context.Context, address string, share Share) (_ Sink, err error) {
+// producer returns a client whose first transaction fences off the share's consumer.
+func (k *kafka) producer(share Share) (*kgo.Client, error) {
+	id := fmt.Sprintf("waybill/%s/%d/%d/%s", k.topic, share.Part, share.Parts, share.Prefix)
+	return kgo.NewClient(append(k.options, kgo.TransactionalID(id), kgo.TransactionTimeout(k.pageTime), kgo.ProducerBatchMaxBytes(maxMessageSize))...)
+}
+
+func openKafka(ctx context.Context, address string, share Share, pageTime time.Duration) (_ Sink, err error) {
 	topic, options, err := parseKafka(address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
-	k := &kafka{topic: topic, cursors: topic + "-cursors", share: share}
-	id := fmt.Sprintf("waybill/%s/%d/%d/%s", topic, share.Part, share.Parts, share.Prefix)
-	if k.client, err = kgo.NewClient(append(options, kgo.TransactionalID(id), kgo.ProducerBatchMaxBytes(maxMessageSize))...); err != nil {
+	k := &kafka{options: options, pageTime: pageTime, topic: topic, cursors: topic + "-cursors", share: share}
+	if k.client, err = k.producer(share); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
 	if err = errors.Join(k.prepareTopic(ctx, k.topic), k.prepareTopic(ctx, k.cursors)); err == nil {
-		err = k.readCursor(ctx, options)
+		err = k.findCursor(ctx)
 	}
 	if err != nil {
 		k.Close()
@@ -139,50 +148,86 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 	return nil
 }
 
-// readCursor commits a claim, and reads all that was committed before that.
-func (k *kafka) readCursor(ctx context.Context, options []kgo.Opt) error {
-	claim := k.note(true, []byte("claimed"))
-	if err := k.transact(ctx, claim); err != nil {
-		return err
+// findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one.
+func (k *kafka) findCursor(ctx context.Context) error {
+	for {
+		values, err := k.claim(ctx)
+		if k.cursor = values[cursorKey{Share: k.share}]; err != nil || k.cursor != "" {
+			return err
+		}
+		var rivals []Share
+		for key, value := range values {
+			switch {
+			case value == "" || key.Share == k.share || !key.overlaps(k.share):
+			case key.Claim:
+				rivals = append(rivals, key.Share)
+			default:
+				return errors.Join(k.share.refuse(key.Share), transact(ctx, k.client, nil, k.note(cursorKey{k.share, true}, nil)))
+			}
+		}
+		if len(rivals) == 0 {
+			return nil
+		}
+		for _, rival := range rivals {
+			if err := k.evict(ctx, rival); err != nil {
+				return err
+			}
+		}
 	}
-	reader, err := kgo.NewClient(append(options, kgo.ConsumeTopics(k.cursors), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
+}
+
+// evict withdraws another share's claim, under that share's id.
+func (k *kafka) evict(ctx context.Context, rival Share) error {
+	client, err := k.producer(rival)
 	if err != nil {
 		return err
+	}
+	defer client.Close()
+	return transact(ctx, client, nil, k.note(cursorKey{rival, true}, nil))
+}
+
+// claim commits one, and reads all that was committed before that.
+func (k *kafka) claim(ctx context.Context) (map[cursorKey]string, error) {
+	claim := k.note(cursorKey{k.share, true}, []byte("claimed"))
+	if err := transact(ctx, k.client, nil, claim); err != nil {
+		return nil, err
+	}
+	reader, err := kgo.NewClient(append(k.options, kgo.ConsumeTopics(k.cursors), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
+	if err != nil {
+		return nil, err
 	}
 	defer reader.Close()
 	values := map[cursorKey]string{}
 	for offset := int64(-1); offset < claim.Offset; {
 		fetches := reader.PollFetches(ctx)
 		if err := fetches.Err(); err != nil {
-			return err
+			return nil, err
 		}
 		for record := range fetches.RecordsAll() {
 			var key cursorKey
 			if json.Unmarshal(record.Key, &key) != nil || key.Parts == 0 {
-				return fmt.Errorf("%w: %s has a message that is no cursor", ErrUnfit, k.cursors)
+				return nil, fmt.Errorf("%w: %s has a message that is no cursor", ErrUnfit, k.cursors)
 			}
 			values[key], offset = string(record.Value), record.Offset
 		}
 	}
-	k.cursor = values[cursorKey{Share: k.share}]
-	for key, value := range values {
-		if k.cursor == "" && value != "" && key.Share != k.share && key.overlaps(k.share) {
-			return errors.Join(k.share.refuse(key.Share), k.transact(ctx, k.note(true, nil)))
-		}
-	}
-	return nil
+	return values, nil
 }
 
 // transact leaves a transaction that fails to the next start, which aborts it.
-func (k *kafka) transact(ctx context.Context, records ...*kgo.Record) error {
+// The note goes last, as no other share's consumer can read past it, and so start, while it is undecided.
+func transact(ctx context.Context, client *kgo.Client, changes []*kgo.Record, note *kgo.Record) error {
 	// A message that may have arrived is otherwise sent again for ever.
-	defer context.AfterFunc(ctx, k.client.Close)()
-	err := k.client.BeginTransaction()
+	defer context.AfterFunc(ctx, client.Close)()
+	err := client.BeginTransaction()
 	if err == nil {
-		err = k.client.ProduceSync(ctx, records...).FirstErr()
+		err = client.ProduceSync(ctx, changes...).FirstErr()
 	}
 	if err == nil {
-		err = k.client.EndTransaction(ctx, kgo.TryCommit)
+		err = client.ProduceSync(ctx, note).FirstErr()
+	}
+	if err == nil {
+		err = client.EndTransaction(ctx, kgo.TryCommit)
 	}
 	if errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.InvalidProducerEpoch) {
 		return fmt.Errorf("%w, or a transaction took too long: %w", ErrOvertaken, err)
@@ -193,13 +238,13 @@ func (k *kafka) transact(ctx context.Context, records ...*kgo.Record) error {
 func (k *kafka) Cursor() string { return k.cursor }
 
 func (k *kafka) Put(ctx context.Context, page *api.ChangePage) error {
-	records := make([]*kgo.Record, 0, len(page.Changes)+1)
+	records := make([]*kgo.Record, 0, len(page.Changes))
 	headers := []kgo.RecordHeader{{Key: "lineage", Value: []byte(page.Lineage)}}
 	for _, change := range page.Changes {
 		records = append(records, &kgo.Record{Topic: k.topic, Key: []byte(change.Key), Value: change.AppendJSON(make([]byte, 0, 512)), Headers: headers})
 	}
 	k.cursor = page.Cursor
-	return k.transact(ctx, append(records, k.note(false, []byte(page.Cursor)))...)
+	return transact(ctx, k.client, records, k.note(cursorKey{Share: k.share}, []byte(page.Cursor)))
 }
 
 func (k *kafka) Close() { k.client.Close() }

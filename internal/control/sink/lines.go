@@ -7,15 +7,19 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/escape"
 )
 
-// lines prints changes, and then saves their cursor. No transaction spans the two, so a crash between them prints one page again.
+// lines prints changes, and keeps their cursor in a file. No transaction spans the two, so a crash may print one page again.
+// That must be the very same page, and to ask again gives another: records are read anew, and one that was printed may have gone without a change.
+// So the file has the page's lines, after its cursor, until they have been printed.
 type lines struct {
 	out          io.Writer
 	file, cursor string
@@ -24,6 +28,7 @@ type lines struct {
 }
 
 // OpenLines returns a sink that writes a line of JSON for each change. It keeps the cursor in a file, unless that is "".
+// It first prints what a crash has left there.
 func OpenLines(out io.Writer, file string) (Sink, error) {
 	l := &lines{out: out, file: file, lock: flock.New(file + ".lock")}
 	if file == "" {
@@ -35,24 +40,30 @@ func OpenLines(out io.Writer, file string) (Sink, error) {
 		return nil, fmt.Errorf("another process is using %s", file)
 	}
 	text, err := os.ReadFile(file)
+	cursor, unprinted, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
+	if l.cursor = cursor; unprinted != "" {
+		err = l.print([]byte(unprinted + "\n"))
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.Close()
 		return nil, err
 	}
-	l.cursor = strings.TrimSpace(string(text))
 	return l, nil
 }
 
 func (l *lines) Cursor() string { return l.cursor }
 
-func (l *lines) Put(_ context.Context, page *api.ChangePage) error {
-	l.buf = l.buf[:0]
+func (l *lines) Put(_ context.Context, page *api.ChangePage) (err error) {
+	l.buf, l.cursor = l.buf[:0], page.Cursor
 	for _, change := range page.Changes {
 		l.buf = append(change.AppendJSON(l.buf), '\n')
 	}
-	_, err := l.out.Write(l.buf)
-	if err == nil && l.file != "" {
-		err = l.save(page.Cursor)
+	text := escape.JSON(l.buf)
+	if l.file != "" && len(text) > 0 {
+		err = durable.WriteFile(l.file, slices.Concat([]byte(l.cursor+"\n"), text), 0o600)
+	}
+	if err == nil {
+		err = l.print(text)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnfit, err)
@@ -60,7 +71,11 @@ func (l *lines) Put(_ context.Context, page *api.ChangePage) error {
 	return nil
 }
 
-func (l *lines) save(cursor string) error {
+// print then leaves only the cursor in the file.
+func (l *lines) print(text []byte) error {
+	if _, err := l.out.Write(text); err != nil || l.file == "" {
+		return err
+	}
 	// Otherwise a loss of power could keep the cursor, and lose the lines.
 	if file, ok := l.out.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
@@ -69,8 +84,7 @@ func (l *lines) save(cursor string) error {
 			}
 		}
 	}
-	l.cursor = cursor
-	return durable.WriteFile(l.file, []byte(cursor+"\n"), 0o644)
+	return durable.WriteFile(l.file, []byte(l.cursor+"\n"), 0o644)
 }
 
 func (l *lines) Close() { _ = l.lock.Close() }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/parcelwise/waybill/api"
 )
@@ -23,31 +23,40 @@ const (
 		prefix text, part bigint, parts bigint, cursor text NOT NULL, through timestamptz, PRIMARY KEY (prefix, part, parts))`
 )
 
+// maxNameSize is where PostgreSQL cuts a name short.
+const maxNameSize = 63
+
 // postgres copies a page and moves its cursor in one transaction, which fails unless the cursor is still the one that the page follows.
 type postgres struct {
-	conn *pgx.Conn
+	conn     *pgx.Conn
+	pageTime time.Duration
 	// These tables' names are quoted.
 	changes, cursors string
 	share            Share
 	cursor           string
+	// hasRow is set once the share has its own among the cursors.
+	hasRow bool
 }
 
-func openPostgres(ctx context.Context, address string, share Share) (Sink, error) {
+func openPostgres(ctx context.Context, address string, share Share, pageTime time.Duration) (Sink, error) {
 	config, err := pgx.ParseConfig(address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
 	table := cmp.Or(config.RuntimeParams["table"], "waybill_changes")
 	delete(config.RuntimeParams, "table")
+	if len(table[strings.LastIndex(table, ".")+1:]) >= maxNameSize {
+		return nil, fmt.Errorf("%w: the table's name must be under %d bytes, or that of its cursors would be cut to the same", ErrUnfit, maxNameSize)
+	}
 	quote := func(name string) string { return pgx.Identifier(strings.Split(name, ".")).Sanitize() }
-	p := &postgres{changes: quote(table), cursors: quote(table + "_cursors"), share: share}
+	p := &postgres{pageTime: pageTime, changes: quote(table), cursors: quote(table + "_cursors"), share: share}
 	if p.conn, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
 	}
 	if encoding := p.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		err = fmt.Errorf("%w: the database's encoding is %s, which lacks some characters of UTF8", ErrUnfit, encoding)
 	} else {
-		err = p.transact(ctx, func(tx pgx.Tx) error { return p.prepare(ctx, tx) })
+		err = p.prepare(ctx)
 	}
 	if err != nil {
 		p.Close()
@@ -57,14 +66,37 @@ func openPostgres(ctx context.Context, address string, share Share) (Sink, error
 }
 
 func (p *postgres) transact(ctx context.Context, work func(pgx.Tx) error) error {
-	// A consumer that hangs must not keep its successor out for good.
-	const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '30s'; SET LOCAL statement_timeout = '60s'`
-	return pgx.BeginTxFunc(ctx, p.conn, pgx.TxOptions{BeginQuery: begin}, work)
+	// A consumer that hangs must not keep its successor out for good. A database or a role may give its sessions any encoding.
+	const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL client_encoding = 'UTF8';
+		SET LOCAL idle_in_transaction_session_timeout = '30s'; SET LOCAL statement_timeout = %d`
+	return pgx.BeginTxFunc(ctx, p.conn, pgx.TxOptions{BeginQuery: fmt.Sprintf(begin, p.pageTime.Milliseconds())}, work)
 }
 
-// prepare makes the tables and the share's cursor, while no other consumer does.
-func (p *postgres) prepare(ctx context.Context, tx pgx.Tx) error {
-	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('waybill changes'))`); err != nil {
+// lockShares keeps other consumers from making tables and adding cursors, until the transaction ends.
+const lockShares = `SELECT pg_advisory_xact_lock(hashtext('waybill changes'))`
+
+// prepare makes the tables, and finds the share's cursor.
+func (p *postgres) prepare(ctx context.Context) error {
+	// Release 1.2.0 sent its prefix in the session's encoding. If that fails here, it failed then, and nothing was stored.
+	garbled := []byte(p.share.Prefix)
+	_ = p.conn.QueryRow(ctx, `SELECT convert_to($1, 'UTF8')`, p.share.Prefix).Scan(&garbled)
+	return p.transact(ctx, func(tx pgx.Tx) error {
+		if err := p.makeTables(ctx, tx); err != nil {
+			return err
+		}
+		if string(garbled) != p.share.Prefix {
+			if _, err := tx.Exec(ctx, `UPDATE `+p.cursors+` SET prefix = $1 WHERE prefix = $2`, p.share.Prefix, string(garbled)); err != nil {
+				return err
+			}
+		}
+		found, _, err := p.findCursor(ctx, tx)
+		p.cursor, p.hasRow = found.Cursor, found.Share == p.share
+		return err
+	})
+}
+
+func (p *postgres) makeTables(ctx context.Context, tx pgx.Tx) error {
+	if _, err := tx.Exec(ctx, lockShares); err != nil {
 		return err
 	}
 	// IF NOT EXISTS would need the right to create tables even where they exist.
@@ -78,53 +110,95 @@ func (p *postgres) prepare(ctx context.Context, tx pgx.Tx) error {
 			return err
 		}
 	}
-	rows, _ := tx.Query(ctx, `SELECT prefix, part, parts FROM `+p.cursors) // The rows have the error.
-	shares, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Share])
-	if err != nil {
+	var orphaned bool
+	if err := tx.QueryRow(ctx, `SELECT NOT EXISTS (TABLE `+p.cursors+`) AND EXISTS (TABLE `+p.changes+`)`).Scan(&orphaned); err != nil || !orphaned {
 		return err
 	}
-	var filled bool
-	if err := tx.QueryRow(ctx, `SELECT $1 AND EXISTS (TABLE `+p.changes+`)`, len(shares) == 0).Scan(&filled); err != nil || filled {
-		return cmp.Or(err, fmt.Errorf("%w: %s has rows and %s has no cursor, so changes could come twice", ErrUnfit, p.changes, p.cursors))
+	return fmt.Errorf("%w: %s has rows and %s has no cursor, so changes could come twice", ErrUnfit, p.changes, p.cursors)
+}
+
+type cursorRow struct {
+	Share
+	Cursor string
+}
+
+// findCursor returns the row that the share goes on from: its own, that of a share which it is a part of, or none.
+// Rows with an empty cursor have brought no change, and so bar nobody.
+func (p *postgres) findCursor(ctx context.Context, tx pgx.Tx) (found cursorRow, empty []Share, _ error) {
+	rows, _ := tx.Query(ctx, `SELECT prefix, part, parts, cursor FROM `+p.cursors) // The rows have the error.
+	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[cursorRow])
+	for _, row := range all {
+		switch s := p.share; {
+		case !s.overlaps(row.Share):
+		case row.Cursor == "":
+			empty = append(empty, row.Share)
+		case row.Prefix == s.Prefix && s.Parts%row.Parts == 0:
+			found = row
+		default:
+			return found, nil, s.refuse(row.Share)
+		}
 	}
-	s, at := p.share, slices.IndexFunc(shares, p.share.overlaps)
-	switch {
-	case at < 0:
-		_, err = tx.Exec(ctx, `INSERT INTO `+p.cursors+` VALUES ($1, $2, $3, '')`, s.Prefix, s.Part, s.Parts)
-	case shares[at] == s:
-	case shares[at].Prefix == s.Prefix && s.Parts%shares[at].Parts == 0:
+	return found, empty, err
+}
+
+// addRow gives the share a cursor of its own, if it has none.
+func (p *postgres) addRow(ctx context.Context, tx pgx.Tx) error {
+	if _, err := tx.Exec(ctx, lockShares); err != nil {
+		return err
+	}
+	found, empty, err := p.findCursor(ctx, tx)
+	if err != nil || found.Share == p.share {
+		return err
+	}
+	var edits pgx.Batch
+	remove := `DELETE FROM ` + p.cursors + ` WHERE (prefix, part, parts) = ($1, $2, $3)`
+	for _, s := range empty {
+		edits.Queue(remove+` AND cursor = ''`, s.Prefix, s.Part, s.Parts).Exec(changedOne)
+	}
+	if s := p.share; found.Cursor == "" {
+		edits.Queue(`INSERT INTO `+p.cursors+` VALUES ($1, $2, $3, '')`, s.Prefix, s.Part, s.Parts)
+	} else {
 		// A cursor is good for any part of its share. Its old consumer finds its row gone.
-		_, err = tx.Exec(ctx, fmt.Sprintf(`WITH old AS (DELETE FROM %[1]s WHERE (prefix, part, parts) = ($1, $2, $3) RETURNING *)
-			INSERT INTO %[1]s SELECT prefix, generate_series(part, $4::bigint, parts), $4, cursor, through FROM old`, p.cursors),
-			s.Prefix, shares[at].Part, shares[at].Parts, s.Parts)
-	default:
-		err = s.refuse(shares[at])
+		edits.Queue(`WITH old AS (`+remove+` RETURNING *) INSERT INTO `+p.cursors+`
+			SELECT prefix, generate_series(part, $4::bigint, parts), $4, cursor, through FROM old`, s.Prefix, found.Part, found.Parts, s.Parts)
 	}
-	if err != nil {
-		return err
-	}
-	return tx.QueryRow(ctx, `SELECT cursor FROM `+p.cursors+` WHERE (prefix, part, parts) = ($1, $2, $3)`, s.Prefix, s.Part, s.Parts).Scan(&p.cursor)
+	return tx.SendBatch(ctx, &edits).Close()
 }
 
 func (p *postgres) Cursor() string { return p.cursor }
 
 func (p *postgres) Put(ctx context.Context, page *api.ChangePage) error {
-	follows := p.cursor
-	p.cursor = page.Cursor
+	follows, hasRow := p.cursor, p.hasRow
+	p.cursor, p.hasRow = page.Cursor, true
+	if !hasRow && follows != "" {
+		// A split commits by itself. While the old consumer runs, its cursor may never be the one that this page follows.
+		if err := p.transact(ctx, func(tx pgx.Tx) error { return p.addRow(ctx, tx) }); err != nil {
+			return err
+		}
+	}
 	return p.transact(ctx, func(tx pgx.Tx) error {
 		if len(page.Changes) > 0 {
 			if _, err := p.conn.PgConn().CopyFrom(ctx, newRows(page), fmt.Sprintf(copyChanges, p.changes)); err != nil {
 				return err
 			}
 		}
-		// This comes last, so that the row is locked only for a moment.
+		// These come last, so that their locks are held only for a moment.
+		if !hasRow && follows == "" {
+			if err := p.addRow(ctx, tx); err != nil {
+				return err
+			}
+		}
 		moved, err := tx.Exec(ctx, `UPDATE `+p.cursors+` SET cursor = $5, through = nullif($6, timestamptz 'epoch') WHERE (prefix, part, parts, cursor) = ($1, $2, $3, $4)`,
 			p.share.Prefix, p.share.Part, p.share.Parts, follows, page.Cursor, time.UnixMicro(int64(page.Through)))
-		if err == nil && moved.RowsAffected() != 1 {
-			return ErrOvertaken
-		}
-		return err
+		return cmp.Or(err, changedOne(moved))
 	})
+}
+
+func changedOne(done pgconn.CommandTag) error {
+	if done.RowsAffected() != 1 {
+		return ErrOvertaken
+	}
+	return nil
 }
 
 func (p *postgres) Close() {

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 )
@@ -28,13 +29,15 @@ var ErrUnfit = errors.New("the destination can't be used")
 // ErrOvertaken is wrapped by the errors that show a second consumer of the same share.
 var ErrOvertaken = errors.New("another consumer has taken over")
 
-// Open connects to the destination at a URL, and makes the tables or topics that it lacks.
-func Open(ctx context.Context, address string, share Share) (Sink, error) {
+// Open connects to the destination at a URL, and makes the tables or topics that it lacks. The destination gives up a page that takes longer than pageTime.
+//
+// The cluster may yet refuse the share. So until its first page has committed, it bars no other, and changes no cursor.
+func Open(ctx context.Context, address string, share Share, pageTime time.Duration) (Sink, error) {
 	switch scheme, _, _ := strings.Cut(address, "://"); scheme {
 	case "postgres", "postgresql":
-		return openPostgres(ctx, address, share)
+		return openPostgres(ctx, address, share, pageTime)
 	case "kafka":
-		return openKafka(ctx, address, share)
+		return openKafka(ctx, address, share, pageTime)
 	}
 	return nil, fmt.Errorf("%w: its URL must start with postgres:// or kafka://", ErrUnfit)
 }
