@@ -159,6 +159,8 @@ func TestEveryKindOfChangeComesOnceByEveryWay(t *testing.T) {
 	ofParcels, _ := drain(t, library, client.ChangeOptions{Prefix: "parcel/"})
 	requireSameChanges(t, slices.DeleteFunc(slices.Clone(all), func(c *api.Change) bool { return c.Key != parcel }), ofParcels)
 
+	fresh, _ := drain(t, library, client.ChangeOptions{From: client.FromNow})
+	require.Empty(t, fresh)
 	records, _ := drain(t, library, client.ChangeOptions{From: client.FromRecords})
 	require.Len(t, records, 4)
 	for _, change := range records {
@@ -175,6 +177,8 @@ func TestEveryKindOfChangeComesOnceByEveryWay(t *testing.T) {
 	} {
 		c.requireRefused(http.StatusBadRequest, reason, c.ask(c.Node("n1"), reader, api.ChangesPath, request))
 	}
+	c.requireRefused(http.StatusBadRequest, "prefix belongs in the body", c.ask(c.Node("n1"), reader, api.ChangesPath+"?prefix=a", struct{}{}))
+	c.requireRefused(http.StatusBadRequest, "last belongs in the body", c.ask(c.Node("n1"), reader, api.RecordsPath+"?last=1", map[string]any{"keys": []string{parcel}}))
 	require.Equal(t, http.StatusUnauthorized, c.ask(c.Node("n1"), "", api.ChangesPath, struct{}{}).Status)
 }
 

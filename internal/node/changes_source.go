@@ -72,9 +72,15 @@ type changeSource struct {
 
 func (s *changeSource) waitedSince(began time.Time) { s.waited += time.Since(began) }
 
-func (s *changeSource) Tips(shards []uint32, until uint64) ([]changes.Tip, error) {
+func (s *changeSource) Tips(shards, starts []uint32, until uint64) ([]changes.Tip, error) {
 	defer s.waitedSince(time.Now())
-	return ask(s.ctx, s.node, func(c *core.Core) []changes.Tip { return c.Tips(shards, until) })
+	prover := &listSource{ctx: s.ctx, node: s.node}
+	if len(starts) > 0 {
+		if _, _, err := prover.Prove(starts); err != nil {
+			return nil, err
+		}
+	}
+	return ask(s.ctx, s.node, func(c *core.Core) []changes.Tip { return c.Tips(shards, until, &prover.proving) })
 }
 
 func (s *changeSource) Read(cursors []longlog.Cursor, maxSize int) []longlog.Run {

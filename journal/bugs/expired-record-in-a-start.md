@@ -1,14 +1,16 @@
 # expired-record-in-a-start
 
-**State.** Open. No read is concerned.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/promises-1.2.0.md), on real nodes under faults.
 
-**How it shows.** A consumer of changes that starts from the records gets those that have expired and are not erased yet, though reads find none.
-Their `EXPIRY` follows when they are erased. After an outage such a record shows a later deadline than it ever had: by 1.3 s in that run.
+**How it showed.** A consumer of changes that started from the records got those that had expired and were not erased yet, though reads found none.
+After an outage such a record showed a later deadline than it ever had: by 1.3 s in that run.
 
-**Cause.** `copyPiece` copies what the store holds at one index, so that each change is in its record or follows it. A deadline is shown with all the time that the shard has skipped, also after it had passed.
+**Cause.** `copyPiece` copied all that the store held at one index. A deadline is shown with all the time that the shard has skipped, also after it had passed.
 
-**Options.** None was tried. To leave such records out would give the consumer an `EXPIRY` of a key that it never had.
+**Fix.** A record that has expired by the snapshot's odometer is left out, as from a list. Its next change can only be its erasure. The true deadline can't be shown: the log does not keep when each skip happened.
 
-**Test.** `test/known/expired-record-in-a-start`.
+**Cost.** The consumer may get the `EXPIRY` of a key that it never had, as one that starts from `NOW` does. To hold that back would take an odometer for each shard in the cursor.
+
+**Test.** `TestAStartFromTheRecordsLeavesOutThoseThatHaveExpired`. The simulator's consumers now refuse an expired record, and excuse only such a one. The planted bug `record-with-a-deadline-is-not-copied` checks the latter.

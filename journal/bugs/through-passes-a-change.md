@@ -1,16 +1,19 @@
 # through-passes-a-change
 
-**State.** Open. No change is lost or doubled, and a consumer that sends `until` is not concerned.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/promises-1.2.0.md), on real nodes under faults.
 
-**How it shows.** The schema says that a consumer has every change that was acknowledged before a page's `through`.
-An owner woke from a pause of 1.4 s, and a page's `through` passed 36 writes of its successor, by about 0.3 s. They came in later pages. A run with only cuts and stalled disks showed it too.
+**How it showed.** The schema says that a consumer has every change that was acknowledged before a page's `through`.
+An owner woke from a pause of 1.4 s, and a page's `through` passed 36 writes of its successor, by about 0.3 s. They came in later pages. So did 5 to 30 after 11 of 20 silent cuts.
 
-**Cause.** Without `until`, a pass takes an owner's word that its log is whole (`pass.take`). One that was replaced may not know yet.
-With `until` it must commit an entry, so the verb and the libraries end where they should. The simulator checks `through` only for such requests.
+**Cause.** Without `until`, a pass took an owner's word that its log was whole. One that was replaced may not know yet.
+A start from `NOW` took the end of such a log too, or of a follower's, and so could give changes from before it.
 
-**Options.** None was tried. The lease is no proof, as a pause counts against no peer. An entry for each page would keep idle shards writing.
-The proofs of stale reads would be exact, but are up to 4.5 s old, which the lag's metric would then show.
+**Fix.** A shard counts as read up to its last entry, or up to its replica's latest proof, which it keeps for stale reads anyway. A start from `NOW` waits for new proofs, as a list does.
+A proof has a moment of the node's own clock. To take its age from the cluster's time would be wrong after a jump, so the node remembers both readings for 8 s (`stale.Dates`).
+We did not try an entry or a proof for each page: either would keep thousands of idle shards busy, ten times a second.
 
-**Test.** `test/known/through-passes-a-change`.
+**Cost.** While a shard is idle, `through` and the lag's metric trail by up to 5 s. Changes come no later, and `until` is as quick as it was. A start from `NOW` takes a round trip to a majority. A reply between nodes has one more number for each shard.
+
+**Test.** `TestAReplacedOwnerTakesThroughPastNoChange`, `TestThroughFollowsTheTimeInAnIdleShard` and `TestOnlyANewProofMakesATipCurrent` in the simulator; `TestAStartAtThePresentTakesNoOwnersWord`.

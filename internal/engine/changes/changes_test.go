@@ -27,8 +27,8 @@ func (log expiries) entry(index uint64) longlog.Entry {
 
 func (log expiries) last() uint64 { return uint64(len(log) + 1) }
 
-func (log expiries) Tips([]uint32, uint64) ([]Tip, error) {
-	return []Tip{{Index: log.last(), Time: log[len(log)-1], Owned: true, Leader: 1}}, nil
+func (log expiries) Tips(_, _ []uint32, _ uint64) ([]Tip, error) {
+	return []Tip{{Index: log.last(), Time: log[len(log)-1], Owned: true, Leader: 1, Current: true}}, nil
 }
 
 func (log expiries) Read(cursors []longlog.Cursor, _ int) (runs []longlog.Run) {
@@ -63,7 +63,7 @@ func (log expiries) ask(t *testing.T, layout *cluster.Map, now uint64, request *
 func askAmong(t *testing.T, nodes []Source, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
 	reader, refusal := Open(request, layout, now)
 	for passes := 0; refusal == nil && passes < 3; passes++ {
-		refusal = reader.Pass(layout, make(Owners, 1), now, 1<<20, func(exchanges []*Exchange) {
+		refusal = reader.Pass(layout, make(Owners, layout.Shards), now, 1<<20, func(exchanges []*Exchange) {
 			for _, e := range exchanges {
 				var err error
 				e.Reply, err = Serve(e.Query, layout, nodes[e.Node-1])
@@ -102,8 +102,8 @@ type replica struct {
 	owned bool
 }
 
-func (r replica) Tips(shards []uint32, until uint64) ([]Tip, error) {
-	tips, err := r.expiries.Tips(shards, until)
+func (r replica) Tips(shards, starts []uint32, until uint64) ([]Tip, error) {
+	tips, err := r.expiries.Tips(shards, starts, until)
 	tips[0].Owned = r.owned
 	return tips, err
 }
@@ -132,6 +132,79 @@ func TestTheOldestChangesAreThoseOfAnyReplica(t *testing.T) {
 			times = append(times, change.Time)
 		}
 		require.Equal(t, log, times, name)
+	}
+}
+
+// replaced takes itself for the owner, and gets no proof.
+type replaced struct{ expiries }
+
+func (r replaced) Tips(shards, starts []uint32, until uint64) ([]Tip, error) {
+	tips, err := r.expiries.Tips(shards, starts, until)
+	tips[0].Current = false
+	return tips, err
+}
+
+func TestAStartAtThePresentTakesNoOwnersWord(t *testing.T) {
+	log, layout, fromNow := expiries{10, 20, 30}, oneShard(), &api.ChangesRequest{From: api.ChangesRequest_NOW}
+	_, cause := askAmong(t, []Source{replaced{log[:1]}}, layout, 50, fromNow)
+	require.Equal(t, api.Cause_NO_OWNER, cause)
+
+	layout.Nodes, layout.Placements[0].Nodes = []cluster.Node{{ID: 1}, {ID: 2}}, []cluster.NodeID{1, 2}
+	page, _ := askAmong(t, []Source{replaced{log[:1]}, log}, layout, 50, fromNow)
+	page, _ = askAmong(t, []Source{log, log}, layout, 60, &api.ChangesRequest{Cursor: page.Cursor})
+	require.Empty(t, page.Changes)
+}
+
+// halfDead has two records in each shard, and serves none of the shards below this number.
+type halfDead uint32
+
+func (dead halfDead) Tips(shards, _ []uint32, _ uint64) ([]Tip, error) {
+	tips := make([]Tip, len(shards))
+	for i, shard := range shards {
+		if shard >= uint32(dead) {
+			tips[i] = Tip{Index: 2, Time: 10, Owned: true, Leader: 1}
+		}
+	}
+	return tips, nil
+}
+
+func (halfDead) Read(cursors []longlog.Cursor, _ int) []longlog.Run {
+	return make([]longlog.Run, len(cursors))
+}
+
+func (halfDead) Pin(_ uint32, use func(Records) error) error {
+	return use(Records{Index: 2, Scan: func(after string, visit func(key, head []byte) error) (err error) {
+		for _, key := range []string{"a", "b"} {
+			if key > after && err == nil {
+				err = visit([]byte(key), nil)
+			}
+		}
+		return err
+	}})
+}
+
+func TestShardsWithoutAnOwnerHoldUpNoCopy(t *testing.T) {
+	const shards, dead = 200, 3 * copiedAtOnce
+	layout := oneShard()
+	layout.Shards, layout.Placements = shards, slices.Repeat(layout.Placements, shards)
+	for _, begun := range []int{0, copiedAtOnce} {
+		reader, _ := Open(&api.ChangesRequest{From: api.ChangesRequest_RECORDS}, layout, 20)
+		for i := range begun {
+			reader.cursor.places[i] = place{next: 3, after: "a", mode: copying}
+		}
+		page := &api.ChangePage{Cursor: reader.cursor.text()}
+		copied := func(node halfDead) (count int) {
+			for range 5 {
+				page, _ = askAmong(t, []Source{node}, layout, 20, &api.ChangesRequest{Cursor: page.Cursor})
+				count += len(page.Changes)
+			}
+			require.False(t, page.More)
+			return count
+		}
+		require.Equal(t, 2*(shards-dead), copied(dead))
+		require.Len(t, page.Stuck, listedStuck)
+		require.Zero(t, page.Through)
+		require.Equal(t, 2*dead-begun, copied(0))
 	}
 }
 

@@ -18,7 +18,9 @@
 //     Those that are about to be deleted are left out, or a consumer would lose its place as soon as it had one.
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
-//     So each change is in its key's record or follows it, and never both.
+//     So each change is in its key's record or follows it, and never both. Shards that nobody serves leave their turns to others (copies.go).
 //   - Shards take turns: a pass starts with the first that the last one had no room for. Once the turn has
 //     gone round, the earliest time that any was read to becomes the page's `through`.
+//   - Nothing rests on a lease. A shard is read up to the time of its last entry, or of its replica's latest proof (see package stale).
+//     A start at the present waits for a new proof.
 package changes

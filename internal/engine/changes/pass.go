@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// copiedAtOnce bounds the shards whose records are being copied, since each puts a key into the cursor.
-	copiedAtOnce = 32
 	// overshoot is by how much a page may pass its size. Each node's reply may pass its share by one entry.
 	overshoot = 256 << 10
 	// A pass asks for so many times the places that the last one had room for.
@@ -40,6 +38,8 @@ type search struct {
 	silent bool
 	// copies gives the shard its next piece of records, and skipped leaves it out of the pass.
 	copies, skipped bool
+	// probed is set if it awaits its copy, and was asked only to see whether anybody serves it.
+	probed bool
 }
 
 type pass struct {
@@ -47,6 +47,9 @@ type pass struct {
 	layout   *cluster.Map
 	owners   Owners
 	searches []search
+	// room is for the changes of one round of exchanges, which send makes.
+	room int
+	send func([]*Exchange)
 }
 
 // Pass asks for each shard's next changes once, until the page has about size bytes. It returns the refusal, if any.
@@ -56,12 +59,8 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 	if layout.LineageName() != c.lineage || layout.Restoring() {
 		return api.Refusal(api.Cause_RESTORING, "the cluster is being restored or recovered")
 	}
-	p := &pass{Reader: r, layout: layout, owners: owners, searches: make([]search, len(c.places))}
-	for i, copies := 0, 0; i < len(c.places) && copies < copiedAtOnce; i++ {
-		if c.places[i].mode == copying {
-			p.searches[i].copies, copies = true, copies+1
-		}
-	}
+	p := &pass{Reader: r, layout: layout, owners: owners, searches: make([]search, len(c.places)), room: size - r.size, send: send}
+	keys := p.chooseCopies()
 	open := make([]int, 0, len(c.places))
 	for n := range c.places {
 		if i := (c.turn + n) % len(c.places); c.span != 0 && n >= c.span && c.places[i].follows == 0 {
@@ -70,9 +69,18 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 			open = append(open, i)
 		}
 	}
+	if !p.search(open) || !p.replaceCopies(mostKeys-keys) {
+		return r.putBack()
+	}
+	return p.merge(now, size)
+}
+
+// search asks one node after another for some places. It returns false if a log contradicts the cursor.
+func (p *pass) search(open []int) bool {
+	c := &p.cursor
 	for len(open) > 0 {
-		exchanges := p.plan(open, size-r.size)
-		send(exchanges)
+		exchanges := p.plan(open, p.room)
+		p.send(exchanges)
 		open = open[:0]
 		for _, e := range exchanges {
 			if e.Reply != nil {
@@ -80,7 +88,7 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 			}
 			for n, i := range e.places {
 				if e.Reply != nil && e.Reply.runs[n].status == rewound {
-					return r.putBack()
+					return false
 				} else if !p.hear(i, e, n) {
 					open = append(open, i)
 				}
@@ -90,12 +98,7 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 			return (a-c.turn+len(c.places))%len(c.places) - (b-c.turn+len(c.places))%len(c.places)
 		})
 	}
-	return p.merge(now, size)
-}
-
-// awaitsCopy reports whether a shard has nothing to give until others have been copied.
-func (p *pass) awaitsCopy(i int) bool {
-	return p.cursor.places[i].uncopied() && !p.searches[i].copies
+	return true
 }
 
 // plan leaves out the places that have no node left to ask.
@@ -177,7 +180,7 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 		switch {
 		case p.searches[i].skipped:
 			c.atEnd, inTurn = false, false
-		case p.awaitsCopy(i):
+		case p.awaitsCopy(i) && (found != nil || !p.searches[i].probed):
 			c.atEnd = false
 		case found == nil:
 			if refusal := p.miss(i); refusal != nil {
@@ -218,10 +221,10 @@ func (p *pass) take(i int, now uint64) (through uint64) {
 	switch {
 	case found.mode != exact:
 		return 0
-	case found.status == whole && found.owned && p.request.Until == 0:
-		return now // That is only the owner's word. With until, it has to commit an entry.
+	case p.request.Until != 0:
+		return min(found.time, now) // It also wants the changes that were decided by then, and acknowledged later.
 	}
-	return min(found.time, now)
+	return min(max(found.time, found.through), now)
 }
 
 // miss is for a shard that no node has served.

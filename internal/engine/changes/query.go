@@ -57,6 +57,8 @@ type run struct {
 	cutShort bool
 	// time is that of the last entry before the place, or 0 if it is not known.
 	time uint64
+	// through is the tip's, if the run is whole.
+	through uint64
 	// changes are encoded as the fields of an api.ChangePage.
 	changes []byte
 	count   int
@@ -95,7 +97,7 @@ func (reply *Reply) Encode() []byte {
 	buf := codec.AppendUint(make([]byte, 0, size+1024), reply.latest)
 	for i := range reply.runs {
 		r := &reply.runs[i]
-		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, uint64(r.count))
+		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, r.through, uint64(r.count))
 		buf = codec.AppendBytes(codec.AppendBool(codec.AppendUint(buf, r.first), r.cutShort), r.changes)
 	}
 	return buf
@@ -108,7 +110,7 @@ func (q *Query) DecodeReply(data []byte) (*Reply, error) {
 	for i := range runs {
 		runs[i] = run{
 			place: readPlace(&r, 0), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
-			time: r.Uint(), count: int(r.Uint()), first: r.Uint(), cutShort: r.Bool(), changes: r.Bytes(),
+			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), cutShort: r.Bool(), changes: r.Bytes(),
 		}
 	}
 	if r.Err() != nil || r.More() {

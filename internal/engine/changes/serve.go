@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -15,8 +16,13 @@ import (
 // A Tip is the end of a replica's applied log. Its Index is 0 if the node has no replica that may be read.
 type Tip struct {
 	Generation, Index, Time uint64
-	Owned                   bool
-	Leader                  cluster.NodeID
+	// Owned is only the replica's belief, which says whom to ask. No promise rests on it.
+	Owned  bool
+	Leader cluster.NodeID
+	// The replica has a proof (see package stale) that it has every change that was acknowledged before the cluster time Through.
+	// Current is set if it has one for a moment after the query came.
+	Through uint64
+	Current bool
 }
 
 // Records are a shard's, as they were after one entry.
@@ -29,8 +35,8 @@ type Records struct {
 
 // A Source is one node's replicas.
 type Source interface {
-	// Tips also has the owners among them log the time, if their logs end before until.
-	Tips(shards []uint32, until uint64) ([]Tip, error)
+	// Tips first waits a little for those in starts to be Current. It also has owners log the time, if their logs end before until.
+	Tips(shards, starts []uint32, until uint64) ([]Tip, error)
 	// Read is that of the long log.
 	Read(cursors []longlog.Cursor, maxSize int) []longlog.Run
 	// Pin holds a shard's records for as long as use runs. If it can't just now, it does nothing.
@@ -56,12 +62,16 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	}
 	s := &serving{Query: q, layout: layout, source: source, runs: make([]run, len(q.asks)), out: encoder{prefix: []byte(q.prefix)}}
 	shards := make([]uint32, len(q.asks))
+	var starts []uint32
 	for i := range q.asks {
 		if shards[i] = q.asks[i].shard; int(shards[i]) >= layout.Shards {
 			return nil, fmt.Errorf("there is no shard %d", shards[i])
 		}
+		if q.asks[i].mode == newest {
+			starts = append(starts, shards[i])
+		}
 	}
-	if s.tips, err = source.Tips(shards, q.until); err != nil {
+	if s.tips, err = source.Tips(shards, starts, q.until); err != nil {
 		return nil, err
 	}
 	if err := s.readLogs(s.judgeTips()); err != nil {
@@ -76,7 +86,7 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 			}
 		}
 		if r.status >= crowdedOut && r.next > tip.Index && (r.mode == exact || r.mode == copying && !q.asks[i].copies) {
-			r.status, r.time = whole, max(r.time, tip.Time)
+			r.status, r.time, r.through = whole, max(r.time, tip.Time), tip.Through
 		}
 		if r.next != q.asks[i].next {
 			reply.latest = max(reply.latest, r.time, tip.Time)
@@ -99,7 +109,7 @@ func (s *serving) judgeTips() (toRead []int) {
 			r.status = elsewhere
 		case short && tip.Time > s.latest:
 			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
-		case short && r.mode != oldest:
+		case short && r.mode != oldest, r.mode == newest && !tip.Current:
 			r.status = elsewhere
 		case r.uncopied():
 		case r.mode == newest:
@@ -249,7 +259,8 @@ func (s *serving) copyPiece(i int, records *Records) error {
 		case !s.hasRoom():
 			return errFull
 		}
-		if s.out.wants(key) {
+		// One that has expired reads as gone, and its deadline can't be told any more. Its erasure is its next change.
+		if s.out.wants(key) && !record.Expired(head, records.Times.Odometer()) {
 			s.out.addRecord(shard, records.Index, &records.Times, key, head)
 			r.count++
 		}

@@ -9,8 +9,8 @@ import (
 // OutOfContact reports whether a node is known to be silent.
 func (c *Core) OutOfContact(node cluster.NodeID) bool { return c.peers.OutOfContact(node) }
 
-// Tips is changes.Source.Tips, between two rounds.
-func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {
+// Tips is changes.Source.Tips, between two rounds. Proving is for the shards at which a consumer starts.
+func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.Tip {
 	tips := make([]changes.Tip, len(shards))
 	for i, id := range shards {
 		replica := c.Source(id)
@@ -25,6 +25,8 @@ func (c *Core) Tips(shards []uint32, until uint64) []changes.Tip {
 		tip, summary := &tips[i], replica.Summary()
 		tip.Index, tip.Time, tip.Owned = summary.Applied.Index, summary.Times.Time, replica.Owns()
 		tip.Generation, tip.Leader = summary.Replica.Generation(), leader
+		proven := replica.ProvenAt()
+		tip.Through, tip.Current = c.proofClock.Before(proven), proving.since != 0 && proven >= proving.since
 		// However often consumers ask, they get a shard to log the time only so often.
 		rested := tip.Time+uint64(timeout.Tick.Microseconds()) < c.now.Cluster
 		if tip.Time < until && until <= c.now.Cluster && rested && len(replica.Log().Unapplied()) == 0 {

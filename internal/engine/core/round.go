@@ -91,6 +91,9 @@ func (c *Core) Round(in *Input) error {
 		c.peers.Silent(node, in.Mono)
 	}
 	c.updateStanding(in, late)
+	if c.now.Sure() {
+		c.proofClock.Note(c.proofClock.Now, c.now.Cluster)
+	}
 	c.admit(in)
 	for calls := range slices.Chunk(in.Calls, prefetchBatch) {
 		prefetchKeys(calls)

@@ -8,6 +8,7 @@ import "time"
 type Clock struct {
 	// Now is above 0 from the first Tick on.
 	Now time.Duration
+	Dates
 
 	mono, boot, wall time.Duration
 }
@@ -25,7 +26,7 @@ func (c *Clock) Tick(mono, boot time.Duration, wallMicros uint64) {
 	if other := max(mono-c.mono, wall-c.wall); c.Now != 0 && other > step+jitter {
 		step = other
 	}
-	*c = Clock{Now: c.Now + step, mono: mono, boot: boot, wall: wall}
+	c.Now, c.mono, c.boot, c.wall = c.Now+step, mono, boot, wall
 }
 
 // usable returns how old a proof may seem for a max_stale. A time daemon may slow all clocks by a tenth.

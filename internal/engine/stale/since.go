@@ -10,6 +10,12 @@ func (p *Proofs) Since(moment time.Duration, applied uint64) bool {
 	return p.provenAt >= moment
 }
 
+// At returns the moment of the latest proof, or 0.
+func (p *Proofs) At(applied uint64) time.Duration {
+	p.apply(applied)
+	return p.provenAt
+}
+
 // AskSince reports whether to ask urgently for such a proof. A question may be lost, so it is repeated.
 func (p *Proofs) AskSince(moment, now time.Duration) bool {
 	if p.urgedAt >= moment && now-p.urgedAt < 2*leastGap {

@@ -71,7 +71,7 @@ func (s *Server) serveChanges(w http.ResponseWriter, r *http.Request) {
 	if v != nil {
 		body, refusal = v.changePage(func(data []byte, into *api.ChangesRequest) error {
 			_ = control.SetReadDeadline(time.Time{}) // It would end the request's context in a long wait.
-			return decode(data, into)
+			return cmp.Or(misplaced(r.URL.Query(), into), decode(data, into))
 		}, render)
 	}
 	if refusal != nil {

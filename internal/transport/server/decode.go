@@ -136,6 +136,18 @@ func decodeRecords(query url.Values, body []byte, into *api.RecordsRequest) erro
 		}
 		into.MaxStale = maxStale
 	}
+	query.Del("max_stale")
+	return misplaced(query, into)
+}
+
+// misplaced refuses a query that names a field of a POST's body, as to drop it would answer another question. Other names may be a gateway's.
+func misplaced(query url.Values, body proto.Message) error {
+	fields := body.ProtoReflect().Descriptor().Fields()
+	for name := range query {
+		if fields.ByJSONName(name) != nil || fields.ByTextName(name) != nil {
+			return fmt.Errorf("%s belongs in the body of a POST, not in its query", name)
+		}
+	}
 	return nil
 }
 

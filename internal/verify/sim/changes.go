@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/changes"
+	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -135,11 +136,16 @@ type changeSource struct {
 	dice dice
 }
 
-func (s changeSource) Tips(shards []uint32, until uint64) ([]changes.Tip, error) {
+// Tips can't wait for proofs. So it takes a replica to get one just if that would be true.
+func (s changeSource) Tips(shards, _ []uint32, until uint64) ([]changes.Tip, error) {
 	if until != 0 {
-		s.between(func() { s.core.Tips(shards, until) })
+		s.between(func() { s.core.Tips(shards, until, new(core.Proving)) })
 	}
-	return s.core.Tips(shards, 0), nil
+	tips := s.core.Tips(shards, 0, new(core.Proving))
+	for i, shard := range shards {
+		tips[i].Current = tips[i].Index >= s.world.ledgers[shard].last.index
+	}
+	return tips, nil
 }
 
 // Read leaves out some last entries, as if they had been applied only afterwards.

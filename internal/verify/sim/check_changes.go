@@ -72,6 +72,31 @@ func recordAfter(happened []happening) *api.Record {
 	return r
 }
 
+// expiredAt reports whether the record that a key's first changes leave has expired by an entry.
+func expiredAt(happened []happening, e *loggedEntry) bool {
+	var due uint64
+	for i, h := range happened {
+		for _, op := range h.change.Ops {
+			if expire := op.GetExpire(); expire != nil {
+				d, _ := setDeadline(expire, new(write), h.entry)
+				due = d.due
+			}
+		}
+		if due != 0 && recordAfter(happened[:i+1]) == nil {
+			due = 0
+		}
+	}
+	return e != nil && due != 0 && due <= e.times.Odometer()
+}
+
+// hasLapsed reports whether such a record had expired before the entry with its next change, so that a copy could find it so.
+func (l *ledger) hasLapsed(happened []happening, count int) bool {
+	if count < len(happened) {
+		return expiredAt(happened[:count], l.entries[happened[count].entry.index-1])
+	}
+	return expiredAt(happened, l.last)
+}
+
 // A share is what a subscriber has had of one shard, in one generation.
 type share struct {
 	ledger *ledger
@@ -170,6 +195,9 @@ func (w *world) takeChange(s *subscriber, change *api.Change) {
 		if want := recordAfter(happened[:count]); sh.known[key] || s.request.From != api.ChangesRequest_RECORDS || !want.EqualVT(change.Record) {
 			w.violate(ChangesOnce, "a consumer gets %v. It should be %v, and the first of its key", change, want)
 		}
+		if expiredAt(happened[:count], sh.ledger.entries[index]) {
+			w.violate(ChangesOnce, "a consumer gets %v, which has expired", change)
+		}
 		if w.reach(RecordGiven); sh.changed {
 			w.reach(GivenAmidCopy)
 		}
@@ -199,7 +227,7 @@ func (w *world) checkHad(s *subscriber, sh *share, key string, count int) {
 	case sh.known[key]:
 	case s.request.From != api.ChangesRequest_RECORDS:
 		had = countUpTo(happened, sh.start)
-	case recordAfter(happened[:count]) == nil:
+	case recordAfter(happened[:count]) == nil, sh.ledger.hasLapsed(happened, count):
 		return
 	default:
 		w.violate(ChangesOnce, "a consumer has not had the record %s", key)

@@ -34,6 +34,11 @@ var plantedChangeBugs = []plantedBug{
 		old:  "r.next != records.Index+1 ||", new: "r.next > records.Index+1 ||",
 	},
 	{
+		name: "record-with-a-deadline-is-not-copied", breaks: ChangesOnce, seeds: ChangeSeeds,
+		file: "engine/changes/serve.go",
+		old:  "record.Expired(head, records.Times.Odometer())", new: "record.Expired(head, 1<<63)",
+	},
+	{
 		name: "oldest-ages-past-the-start", breaks: ChangesOnce, seeds: ChangeSeeds,
 		file: "engine/changes/serve.go",
 		old:  "min(found[0].First, cursors[n].Next)", new: "found[0].First",

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/changes"
+	"github.com/parcelwise/waybill/internal/engine/core"
+)
+
+// pageAt also asks nodes that are paused: a real one may answer a query before it reads its peers' news.
+func (s script) pageAt(m *machine, request *api.ChangesRequest) *api.ChangePage {
+	layout, now := m.process.core.Map(), m.process.clusterTime()
+	reader, _ := changes.Open(request, layout, now)
+	for range 10 { // The simulated log gives short runs.
+		s.Nil(reader.Pass(layout, make(changes.Owners, layout.Shards), now, 1<<20, func(exchanges []*changes.Exchange) {
+			for _, e := range exchanges {
+				e.Reply, _ = changes.Serve(e.Query, layout, changeSource{s.machine(e.Node).process, s.dice})
+			}
+		}))
+	}
+	page, runs := reader.Page(now)
+	s.NoError(page.UnmarshalVT(slices.Concat(runs...)))
+	return page
+}
+
+func TestAReplacedOwnerTakesThroughPastNoChange(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, asked, _ := s.cast()
+		s.apply(owner)
+		owner.process.pause(4 * time.Second)
+		missed := s.apply(asked).request
+		acknowledged := asked.process.clusterTime()
+		s.runFor(owner.process.pausedUntil - s.now - time.Microsecond)
+		page := s.pageAt(asked, &api.ChangesRequest{})
+		given := slices.ContainsFunc(page.Changes, func(c *api.Change) bool { return c.Client == missed.Client })
+		s.True(given || page.Through <= acknowledged, "through is past a write that is yet to come, by %d µs", page.Through-acknowledged)
+	})
+}
+
+func TestThroughFollowsTheTimeInAnIdleShard(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, asked, _ := s.cast()
+		s.apply(owner)
+		s.runFor(10 * time.Second)
+		for range 10 {
+			s.runFor(700 * time.Millisecond)
+			page := s.pageAt(asked, &api.ChangesRequest{})
+			s.Less(micros(page.Now-page.Through), 5*time.Second)
+		}
+	})
+}
+
+func TestOnlyANewProofMakesATipCurrent(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, other, _ := s.cast()
+		s.apply(owner)
+		tip := func(p *core.Proving) changes.Tip { return owner.process.core.Tips([]uint32{s.listedShard()}, 0, p)[0] }
+		p, _ := s.proveForList(owner)
+		s.True(tip(p).Current)
+		s.False(tip(new(core.Proving)).Current)
+
+		s.runFor(10 * time.Millisecond)
+		p = &core.Proving{Waiting: []uint32{s.listedShard()}, Times: p.Times}
+		owner.process.between(func() { owner.process.core.Prove(p) })
+		owner.process.pause(4 * time.Second)
+		s.apply(other)
+		s.True(tip(p).Owned)
+		s.False(tip(p).Current)
+	})
+}
+
+func TestAStartFromTheRecordsLeavesOutThoseThatHaveExpired(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		s.applyFor(owner, time.Second)
+		s.runFor(3 * time.Second)
+		s.probe(s.keys[1]) // The log's time is now past the deadline.
+		s.cutPower()
+		s.runFor(3 * time.Second)
+		s.startAll()
+		s.rest()
+		s.probe(s.keys[1])
+		var keys []string
+		for _, change := range s.pageAt(owner, &api.ChangesRequest{From: api.ChangesRequest_RECORDS}).Changes {
+			keys = append(keys, change.Key)
+		}
+		s.Equal([]string{s.keys[1]}, keys)
+	})
+}
