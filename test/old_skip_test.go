@@ -1,7 +1,9 @@
 package test
 
 import (
+	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,7 +15,7 @@ import (
 )
 
 // The sample's clocks were all right, so the skip is put into its manifest.
-func TestARestoreKeepsWhatAClusterOfFormat4HadPutOff(t *testing.T) {
+func TestARestoreAndAnExportKeepWhatAClusterOfFormat4HadPutOff(t *testing.T) {
 	const putOff = 100 * time.Hour
 	dir, _ := unpackSample(t, 4, backedUp)
 	dir = filepath.Join(dir, "backup")
@@ -32,6 +34,12 @@ func TestARestoreKeepsWhatAClusterOfFormat4HadPutOff(t *testing.T) {
 	m.Lag.Skip.Length = putOff.Microseconds()
 	_, err = series.Commit(t.Context(), *m, cuts[0].Needs)
 	require.NoError(t, err)
+
+	line, err := exec.Command(binary, "export", "--from", dir, "--prefix", sampleKept).Output()
+	require.NoError(t, err)
+	var exported reply
+	require.NoError(t, json.Unmarshal(line, &exported))
+	require.InDelta(t, keptFor+putOff, time.Duration(exported.ExpiresAt-m.Cut)*time.Microsecond, float64(10*time.Minute))
 
 	c := start(t, sampleShape)
 	begin(t, nil, "restore", "--from", dir, c.addr()).succeeds()

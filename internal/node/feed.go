@@ -62,7 +62,7 @@ func (t *transfer) run(serve func(*transfer) error) error {
 	}
 	defer n.transfers.RUnlock()
 	if id, want := n.catalog.Map().ID, t.query("cluster"); id != want {
-		return &admin.Error{Status: http.StatusConflict, Message: fmt.Sprintf("this node is in cluster %s, and not in %s", id, want)}
+		return &admin.Error{Status: http.StatusServiceUnavailable, Message: fmt.Sprintf("this node is in cluster %s, and not in %s", id, want)}
 	}
 	// The core takes such a node for a retired one, which may be copied. But its data may lack acknowledged writes.
 	if err := n.catalog.Disputed(); err != nil {

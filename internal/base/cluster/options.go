@@ -58,6 +58,14 @@ var Options = []Option{
 	},
 }
 
+// Chosen reports whether an operator has set the option. One that is at its default counts as unset, but for erase-within, whose default moves.
+func (o Option) Chosen(s *Settings) bool {
+	if o.Name == "erase-within" {
+		return s.ChosenErasure != 0
+	}
+	return o.Get(s) != o.Get(new(DefaultSettings()))
+}
+
 // OptionNamed returns the option with a name.
 func OptionNamed(name string) (Option, error) {
 	var names []string

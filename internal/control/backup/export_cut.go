@@ -152,12 +152,16 @@ func (e *cutExporter) exportShard(ctx context.Context, data *store.Store, image 
 	if err != nil {
 		return err
 	}
+	times := summary.Times
+	if times.Unmetered { // Its deadlines were put off by the cluster, and a restore would owe them that too.
+		times.Skipped += min(e.shards.plan.Manifest.Lag.Skip.Most(), times.Odometer())
+	}
 	snapshot, prefix, private := data.Export(image.Shard), []byte(e.prefix), newPrivateRecords()
 	err = data.Scan(snapshot, "", func(key, head []byte) error {
 		if entry.IsPrivate(key) {
 			return private.add(key, head)
 		}
-		line, err := feed.RecordLine(key, head, prefix, summary.Times)
+		line, err := feed.RecordLine(key, head, prefix, times)
 		if line != nil {
 			err = e.write(line)
 		}

@@ -59,8 +59,8 @@ func (t *taker) readOffers(ctx context.Context) error {
 			image, err := t.series.Offered(ctx, name)
 			if err == nil && int(image.Shard) < len(t.shards) {
 				found[i] = offer{name: name, image: image, inherited: t.seenOffers == nil}
-			} else if errors.Is(err, archive.ErrBroken) {
-				return nil
+			} else if errors.Is(err, archive.ErrBroken) || errors.Is(err, archive.ErrKey) {
+				return nil // No cut rests on it. Today's workers have the leader's key.
 			}
 			return err
 		})

@@ -9,16 +9,11 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
-// A cut is saved if all that it needs is there at its full size, and no reading has found any of it damaged.
-// The destination keeps how far a reading has got and what it has found, so a restart changes neither.
+// A cut is saved if all that it needs is there at its full size, and was written or read back whole by this run.
+// The destination keeps how far a reading has got and what it has found, so no restart keeps damage from being found.
 
-const (
-	// firstLook is how long a start reads back, unless it ends sooner, before it calls cuts
-	// saved. To wait for terabytes would take a day, with an alarm that the backup has stopped.
-	firstLook = time.Minute
-	// bookmarkEvery is how much reading a restart can cost. It is well within firstLook, so a run that calls cuts saved has got further.
-	bookmarkEvery = 10 * time.Second
-)
+// bookmarkEvery is how much reading a restart can cost.
+const bookmarkEvery = 10 * time.Second
 
 // readBack ends the reading that was interrupted, if any, and then reads a plan. With an error, it returns what the plan at fault needs.
 func (t *taker) readBack(ctx context.Context, latest *archive.Plan) (needs uint64, err error) {
@@ -33,8 +28,7 @@ func (t *taker) readBack(ctx context.Context, latest *archive.Plan) (needs uint6
 		plans = []*archive.Plan{interrupted, latest}
 	}
 
-	began := time.Now()
-	kept, keptAt := *bookmark, began
+	kept, keptAt := *bookmark, time.Now()
 	keep := func() {
 		// A destination that is full must still be read.
 		if err := t.series.PutBookmark(ctx, bookmark); err != nil {
@@ -46,9 +40,6 @@ func (t *taker) readBack(ctx context.Context, latest *archive.Plan) (needs uint6
 		if time.Since(keptAt) >= bookmarkEvery || !slices.Equal(bookmark.Damaged, kept.Damaged) {
 			keep()
 		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.unchecked = t.unchecked && (!t.listed || time.Since(began) < firstLook)
 	}
 	for _, plan := range plans {
 		if needs, err = plan.Needs(), plan.ReadBack(ctx, bookmark, moved, t.noteDamaged); err != nil {

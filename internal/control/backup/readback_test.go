@@ -104,7 +104,7 @@ func TestRestartsNeitherHideDamageNorForgetIt(t *testing.T) {
 			names = s.log
 		}
 		s.flipBit("data/" + names[len(names)-1])
-		for runs := 1; s.runFor(firstLook+time.Second) != knowsOfDamage; runs++ {
+		for runs := 1; s.runFor(time.Minute+time.Second) != knowsOfDamage; runs++ {
 			require.Less(t, runs, 6, "the reading never gets there")
 		}
 		for range 2 {
@@ -113,12 +113,17 @@ func TestRestartsNeitherHideDamageNorForgetIt(t *testing.T) {
 	}
 }
 
-func TestALongReadingRaisesNoFalseAlarm(t *testing.T) {
+func TestNoCutIsCalledSavedBeforeAllIsReadBack(t *testing.T) {
 	s := newLongSeries(t)
-	require.Equal(t, waits, s.runFor(firstLook/2))
-	for range 8 {
-		require.Equal(t, saves, s.runFor(2*firstLook+time.Second))
-	}
+	s.flipBit("data/" + s.parts[len(s.parts)-1])
+	require.Equal(t, waits, s.runFor(2*time.Minute))
+	require.Equal(t, knowsOfDamage, s.runFor(time.Hour))
+}
+
+func TestASoundSeriesIsCalledSavedOnceItIsReadBack(t *testing.T) {
+	s := newLongSeries(t)
+	require.Equal(t, waits, s.runFor(3*time.Minute))
+	require.Equal(t, saves, s.runFor(6*time.Minute), "the rest of that reading, and a whole one")
 	s.flipBit("bookmark")
 	require.Equal(t, saves, s.runFor(time.Hour))
 }
@@ -127,7 +132,7 @@ func TestAReadingThatGetsNowhereVouchesForNothing(t *testing.T) {
 	s := newLongSeries(t)
 	s.flipBit("data/" + s.log[0])
 	s.slow.each = time.Hour
-	worker := &taker{series: s.Series, last: s.cut, unchecked: true, listed: true}
+	worker := &taker{series: s.Series, last: s.cut, unchecked: true}
 	synctest.Test(t, func(t *testing.T) { require.NoError(t, worker.check(t.Context(), reading.reads)) })
 	require.True(t, worker.unchecked)
 	require.ErrorIs(t, worker.spoilt, archive.ErrBroken)

@@ -12,7 +12,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -196,10 +195,10 @@ type final struct{ error }
 
 func (f final) Unwrap() error { return f.error }
 
+// isFinal goes by what the cluster has said. A wrong certificate, or a gateway's 502, is only the word of one address, which a stale name may have led to.
 func isFinal(err error) bool {
 	refusal, refused := errors.AsType[*admin.Error](err)
-	return refused && refusal.Status != http.StatusServiceUnavailable ||
-		errors.As(err, new(final)) || errors.Is(err, archive.ErrKey) || errors.As(err, new(*tls.CertificateVerificationError))
+	return refused && refusal.Status < http.StatusInternalServerError || errors.As(err, new(final)) || errors.Is(err, archive.ErrKey)
 }
 
 // retryPause is about the time between two tries of the cluster.

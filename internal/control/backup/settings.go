@@ -16,6 +16,9 @@ func (c *RestoreConfig) checkSettings(old, now cluster.Settings) error {
 	if now.KeepOutcomes == cluster.DefaultSettings().KeepOutcomes {
 		now.KeepOutcomes = old.KeepOutcomes
 	}
+	if err := now.Check(); err != nil && !c.ForgetOutcomes {
+		return fmt.Errorf("this cluster could not keep outcomes for as long as the backup's did: %w. Raise that, or give --forget-outcomes", err)
+	}
 	if !c.ForgetOutcomes && (now.Window < old.Window || max(now.KeepOutcomes, now.Window) < old.KeepOutcomes) {
 		return fmt.Errorf("the backup's cluster had --window %v and --keep-outcomes %v, and this one would have %v and %v, so it would forget outcomes that clients may yet ask for. "+
 			"Found one with no less, or give --forget-outcomes", old.Window, old.KeepOutcomes, now.Window, now.KeepOutcomes)
@@ -36,14 +39,14 @@ func (r *restorer) restoreOtherSettings(ctx context.Context) error {
 }
 
 func (r *restorer) restoreSettings(ctx context.Context, picks func(name string) bool) error {
-	defaults, now := cluster.DefaultSettings(), r.cluster.view().Settings
+	now := r.cluster.view().Settings
 	for _, option := range cluster.Options {
 		was, is := option.Get(&r.origin.Settings), option.Get(&now)
-		if was == is || !picks(option.Name) {
+		if was == is || !picks(option.Name) || !option.Chosen(&r.origin.Settings) && !option.Chosen(&now) {
 			continue
 		}
 		stays := fmt.Sprintf("%s was %s at the cut, and stays %s", option.Name, was, is)
-		if is != option.Get(&defaults) {
+		if option.Chosen(&now) {
 			r.Say(stays + ", as this cluster was given that")
 			continue
 		}

@@ -96,8 +96,7 @@ type taker struct {
 	proven, refused bool
 
 	// unchecked is set while a start looks over what earlier runs saved (readback.go). Cuts rest on it, but none is called saved.
-	// listed is set once all that has been found to be there.
-	unchecked, listed bool
+	unchecked bool
 	// saved is the last cut that was.
 	saved uint64
 	// spoilt is why no more cuts may rest on the series, and starts counts the times that it has started again.

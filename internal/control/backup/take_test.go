@@ -76,9 +76,7 @@ func TestCutsAfterARestartAreKeptAtOnceAndCalledSavedLater(t *testing.T) {
 		return taker.saved == taker.last.Time
 	}
 	taker.unchecked = true
-	require.False(t, isSaved(), "nothing has been looked for")
-	taker.listed = true
-	require.False(t, isSaved(), "the reading has not begun")
+	require.False(t, isSaved(), "nothing has been read back")
 	taker.unchecked = false
 	require.True(t, isSaved())
 	taker.shards[0].current = false

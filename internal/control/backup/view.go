@@ -29,13 +29,10 @@ func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
 	if r.lookedAt.After(wanted) {
 		return nil
 	}
-	began, seen := time.Now(), new(admin.Whereabouts)
-	asked, err := r.callAny(ctx, "GET", "whereabouts", timeout.Extract, nil, seen)
+	began := time.Now()
+	asked, seen, err := r.askOwn(ctx)
 	if err != nil {
 		return err
-	}
-	if before := r.view(); before != nil && before.Cluster != seen.Cluster {
-		return final{fmt.Errorf("the nodes' addresses now lead to cluster %s, and no longer to %s", seen.Cluster, before.Cluster)}
 	}
 	r.learn(nodeAddrs(seen))
 	if isPartial(seen) {
@@ -45,6 +42,25 @@ func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
 	defer r.mu.Unlock()
 	r.seen, r.lookedAt = seen, began
 	return nil
+}
+
+// askOwn passes over addresses that lead to another cluster, unless all do.
+func (r *remote) askOwn(ctx context.Context) (asked string, seen *admin.Whereabouts, err error) {
+	for strangers := map[string]bool{}; ; strangers[asked] = true {
+		seen = new(admin.Whereabouts)
+		asked, err = r.callAny(ctx, "GET", "whereabouts", timeout.Extract, nil, seen)
+		before := r.view()
+		if err != nil || before == nil || before.Cluster == seen.Cluster {
+			return asked, seen, err
+		}
+		if r.avoid(asked); strangers[asked] {
+			err = fmt.Errorf("%s now leads to cluster %s, and no node of %s answers", asked, seen.Cluster, before.Cluster)
+			if len(strangers) == len(r.addresses()) {
+				err = final{err}
+			}
+			return "", nil, err
+		}
+	}
 }
 
 func (r *remote) learn(addrs []string) {

@@ -63,7 +63,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	switch {
 	case t.starts != starts:
 	case err == nil:
-		t.unchecked, t.listed = t.unchecked && !reads, true
+		t.unchecked = t.unchecked && !reads
 	case t.dropping > needs:
 		return errors.New("the cut was dropped while it was read")
 	case errors.Is(err, archive.ErrBroken):

@@ -44,7 +44,7 @@ func (s Series) PutBookmark(ctx context.Context, b *Bookmark) error {
 	return s.Bucket.Put(ctx, s.path("", bookmarkName), append(stored, sum(stored)...))
 }
 
-// Bookmark returns the series' bookmark, which is empty if it is missing or damaged.
+// Bookmark returns the series' bookmark, which is empty if it is missing, damaged, or of a key that has been given up.
 func (s Series) Bookmark(ctx context.Context) (*Bookmark, error) {
 	stored, err := s.Bucket.Get(ctx, s.path("", bookmarkName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.BadSector(err) {
@@ -55,7 +55,9 @@ func (s Series) Bookmark(ctx context.Context) (*Bookmark, error) {
 		return b, nil
 	}
 	data, err := s.unpack(nil, stored[:end])
-	if err != nil {
+	if errors.Is(err, ErrKey) {
+		return b, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return b, json.Unmarshal(data, b)
