@@ -1,6 +1,6 @@
 # saved-before-it-is-read-back
 
-**State.** Open in part, by choice. Restarts no longer hide damage, but cuts are called saved while the reading has yet to reach it. 1.1.0 waited for the whole reading.
+**State.** Fixed.
 
 **Found by** [an independent test of backups](../runs/backups.md).
 
@@ -9,16 +9,16 @@ Each restart began the reading anew, so frequent ones kept it from ever getting 
 
 **Cause.** How far the reading had got, and what it had found, was kept only in memory. And the wait was ended by the clock alone.
 
-**Fix.** A cut is saved if all that it needs is there at its full size, and no reading has found any of it damaged. A restart changes nothing in that.
+**First fix.** A cut is saved if all that it needs is there at its full size, and no reading has found any of it damaged. A restart changes nothing in that.
 
 - The series has a bookmark (`archive/readback.go`): the cut that is being read, the objects that are done, where each shard's log has got to, and the damaged parts. It is stored every 10 s of reading, and at a fault.
 - A start reads first what was found damaged, then ends the interrupted reading, and then reads the latest cut.
 - Its wait of a minute ends only at a step of the reading. So every run that calls a cut saved has moved the bookmark.
 
-**What can't be had.** Take two backups of 48 TB, alike but for a bit in the last object to be read. For half a day every answer from the destination is the same.
-So either the sound one raises the alarm for half a day, as in 1.1.0, or the damaged one has cuts called saved. A run that is not restarted has always done the second.
-We tried the first again: `TestALongReadingRaisesNoFalseAlarm` fails, and a bit that flips just after it was read still passes. No fix is left, as only a reading shows one.
+**Second fix.** That still called cuts saved after a minute, while the reading had yet to reach a flipped bit. Two backups of 48 TB that differ only in the last object give the same answers for half a day.
+So either the sound one raises the alarm for that long, or the damaged one has cuts called saved. We had chosen the second. But a fault may cost time and never an answer, so a start now calls no cut saved until it has read all back, as in 1.1.0.
 
-**Cost.** A restart during a reading adds the rest of that reading. If the destination refuses the bookmark, the tool says so and reads on.
+**Cost.** After each start, `waybill_backup_age_seconds` grows for as long as the reading takes, and for the rest of an interrupted one. Cuts are made meanwhile, and can be restored.
+A bit that flips after it was read is still found only by the next reading.
 
-**Test.** `readback_test.go` in `internal/control/backup`. `test/known/saved-before-it-is-read-back` shows what is left, and is expected to fail.
+**Test.** `readback_test.go` in `internal/control/backup`. `TestALongReadingRaisesNoFalseAlarm` demanded the old choice, and two tests that demand the new one replace it.

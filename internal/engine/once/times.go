@@ -62,33 +62,10 @@ func (p Policy) Advance(t *entry.Times, s *Step) {
 	t.Time, t.Skipped, t.Excess = t.Time+step, t.Skipped+skip+owed, uint32(excess-skip)
 
 	t.Horizon = trail(t.Horizon, &t.HorizonGap, t.Time, minus(step, s.Jumped), window)
-	gap, counted := t.KeptGap, minus(step, skip+owed)
-	moved := holdBack(t, step, counted, kept)
-	t.KeptFrom = min(trail(t.KeptFrom, &t.KeptGap, t.Time, moved, kept), t.Horizon)
-	if t.LaterGaps += step - counted; gap.To == 0 || t.KeptGap != gap {
-		t.LaterGaps = 0 // A new gap takes in all that has not counted.
-	}
+	keep(t, step, minus(step, skip+owed), kept)
 	if t.Fence <= t.KeptFrom {
 		t.Fence, t.Lost = 0, 0
 	}
-}
-
-// keptFor returns the time that has counted since KeptFrom.
-func keptFor(t *entry.Times) uint64 {
-	return minus(t.Time, t.KeptFrom+t.KeptGap.To-t.KeptGap.From+t.LaterGaps)
-}
-
-// holdBack returns how much of a step's counted time moves KeptFrom. Once outcomes are to be kept for longer, it stands still until
-// the difference has counted. To wait for the time alone would let a wrong clock end the wait. Meanwhile all gaps join the latest.
-func holdBack(t *entry.Times, step, counted, span uint64) uint64 {
-	age := minus(keptFor(t), step)
-	if age >= span || t.KeptFrom == 0 {
-		return counted
-	}
-	if counted < step {
-		t.KeptGap = entry.Gap{From: t.KeptFrom + age + counted, To: t.Time}
-	}
-	return minus(counted, span-age)
 }
 
 // trail moves an edge on by the time that has counted. If that leaves it more than its span behind, the difference is a gap,

@@ -28,6 +28,8 @@ type Times struct {
 	HorizonGap, KeptGap Gap
 	// LaterGaps is all the time after KeptGap that has not counted either. It is 0 without one.
 	LaterGaps uint64
+	// Keeping is zero, unless the time for which outcomes are kept is changing.
+	Keeping Keeping
 	// Excess may not have passed either, but is too little to skip.
 	Excess uint32
 	// Unmetered is set on times from below format 5, which had no odometer.
@@ -36,6 +38,14 @@ type Times struct {
 
 // A Gap is a stretch of a shard's time, or zero.
 type Gap struct{ From, To uint64 }
+
+// Keeping has the spans by which KeptFrom is to trail the time.
+type Keeping struct {
+	// Longer is one that KeptFrom has yet to fall back to.
+	Longer uint64
+	// Shorter is one that was first logged at the time Since. It takes effect when the odometer reads Due.
+	Shorter, Since, Due uint64
+}
 
 // Odometer runs only with time that surely passed. Records' deadlines are readings of it.
 func (t *Times) Odometer() uint64 { return t.Time - t.Skipped }
@@ -47,6 +57,7 @@ const (
 	metered
 	gapped
 	gappedAgain
+	changing
 )
 
 // AppendTimes starts an entry.
@@ -64,6 +75,9 @@ func AppendTimes(buf []byte, t Times) []byte {
 	if t.LaterGaps != 0 {
 		parts |= gappedAgain
 	}
+	if t.Keeping != (Keeping{}) {
+		parts |= changing
+	}
 	if buf = append(buf, parts); t.Fence != 0 {
 		buf = codec.AppendUint(codec.AppendFixed(buf, t.Fence), t.Lost)
 	}
@@ -78,6 +92,9 @@ func AppendTimes(buf []byte, t Times) []byte {
 	}
 	if parts&gappedAgain != 0 {
 		buf = codec.AppendUint(buf, t.LaterGaps)
+	}
+	if k := &t.Keeping; parts&changing != 0 {
+		buf = codec.AppendUints(buf, k.Longer, k.Shorter, k.Since, k.Due)
 	}
 	return buf
 }
@@ -99,7 +116,7 @@ func (g *Gap) read(r *codec.Reader, time uint64) {
 // Read fills zero times with what AppendTimes wrote.
 func (t *Times) Read(r *codec.Reader) {
 	parts := r.Uint()
-	switch parts &^ (metered | gapped | gappedAgain) {
+	switch parts &^ (metered | gapped | gappedAgain | changing) {
 	case plain:
 	case fenced:
 		t.Fence, t.Lost = r.Fixed(), r.Uint()
@@ -120,5 +137,9 @@ func (t *Times) Read(r *codec.Reader) {
 	}
 	if parts&gappedAgain != 0 {
 		t.LaterGaps = r.Uint()
+	}
+	if parts&changing != 0 {
+		r.Uints(n[:])
+		t.Keeping = Keeping{n[0], n[1], n[2], n[3]}
 	}
 }

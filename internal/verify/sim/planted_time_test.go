@@ -153,7 +153,7 @@ var plantedTimeBugs = []plantedBug{
 	},
 	{
 		name: "keeping-more-goes-by-cluster-time", breaks: FullWindow, seeds: SettingSeeds,
-		file: "engine/once/times.go",
+		file: "engine/once/kept.go",
 		old:  "age >= span || t.KeptFrom == 0", new: "true",
 	},
 	{
