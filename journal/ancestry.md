@@ -38,7 +38,7 @@ Three more rules are for third parties, who have no mark against either side:
 - A word counts only once its node has weighed the marks of the other voters, in the runs that the asker knows. So a replica that lags behind both histories does not choose between them.
 - After any start, a replica is silent until its node has agreed with a majority of its own voters' disks, or with all that are left. So a copy does not follow a member that is newer than the copy.
   Nor is a replica deleted, or replaced by another, while one of its voters runs and is not agreed with.
-- A member that a replica's log does not list is heard only once a listed one has told of a move. So [one that joined in a copy](bugs/member-of-a-copy-wins-a-real-vote.md) gets no real vote. [A sidelined voter](bugs/copy-follows-a-spared-voter.md) needs the same word to lead.
+- A member that a replica's log does not list is heard only once a listed one has told of a move. So [one that joined in a copy](bugs/member-of-a-copy-wins-a-real-vote.md) gets no real vote.
 
 ## What we guessed wrong
 

@@ -1,5 +1,7 @@
 # A voter that is long away is sidelined
 
+**This was [taken out](no-sidelining.md), as it lost writes.** The page tells of format 5, and its code, tests and commands are those of commit 11942f21.
+
 While a region was dark, one plain reboot elsewhere stopped all that machine's shards, until the region returned or an operator accepted a loss.
 Now a shard's log **sidelines** a voter that has been away for a minute. No leader sends it entries until the log reinstates it, so a reboot needs no word from it.
 Harm to a minority of disks still loses nothing. The price is another wait, which is rarer.

@@ -109,37 +109,6 @@ func TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne(t *testing.T) {
 	c.restart(n3)
 }
 
-func TestRebootNeedsNoPeerThatHasLongBeenAway(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Flags: []string{"--replace-after", "1s"}})
-	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
-	awaitSidelined := func() {
-		require.Eventually(t, func() bool {
-			return strings.Count(c.verb(n1, "shard", "list", "--json"), `"sidelined"`) == 8
-		}, patience, 100*time.Millisecond)
-	}
-	n3.Kill()
-	awaitSidelined()
-	w, original := c.collect(n1, parcel)
-	n1.Kill()
-	require.NoError(t, os.RemoveAll(memory(n1)))
-	require.NoError(t, n1.Restart())
-	c.requireOriginal(n2, w, original)
-
-	// The price: the voter that returns does not take a silent one's place unasked.
-	awaitSidelined()
-	n2.Kill()
-	require.NoError(t, n3.Restart())
-	require.Eventually(t, func() bool {
-		return strings.Contains(c.verb(n1, "status"), "`waybill node do-without n2 --accept-loss`")
-	}, patience, 100*time.Millisecond)
-	require.Eventually(t, func() bool {
-		c.verb(n1, "node", "do-without", "n2", "--accept-loss")
-		return try(n1, "/v1/write", w).Outcome != "UNKNOWN"
-	}, patience, 100*time.Millisecond)
-	c.requireOriginal(n3, w, original)
-}
-
 func TestAllRebootAndOneDiskIsEmpty(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c, reboot := startRebootable(t)
@@ -219,39 +188,4 @@ func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
 	c.restart(witness)
 	c.awaitLogged(victim, "this node's catalog member has caught up")
 	c.requireOriginal(lagging, w, original)
-}
-
-// The catalog sidelines nobody, so a voter that its shards have spared may have an edit that the others lack.
-func TestCatalogMemberWaitsForASidelinedNode(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Flags: []string{"--replace-after", "3s"}})
-	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
-	says := func(node *devcluster.Node, text string, times int, args ...string) {
-		t.Helper()
-		require.Eventually(t, func() bool { return strings.Count(c.verb(node, args...), text) >= times }, patience, 100*time.Millisecond, text)
-	}
-	n3.Kill()
-	says(n1, "sidelined", 8, "shard", "list", "--json")
-	w, original := c.collect(n1, parcel)
-	const wait = "a node waits for n3"
-
-	n1.Kill()
-	require.NoError(t, os.RemoveAll(memory(n1)))
-	require.NoError(t, n1.Restart())
-	c.requireOriginal(n2, w, original)
-	require.Eventually(t, func() bool {
-		identity, err := os.ReadFile(filepath.Join(n1.Dir, "data", "identity"))
-		return err == nil && !strings.Contains(string(identity), "unproven")
-	}, patience, 100*time.Millisecond)
-	says(n2, wait, 1, "status")
-
-	n1.Kill()
-	require.NoError(t, n1.Restart())
-	c.requireOriginal(n2, w, original)
-	says(n2, wait, 1, "status")
-	require.Contains(t, c.verb(n2, "status"), "the catalog is down")
-
-	says(n2, "n1 goes on without n3", 1, "node", "do-without", "n3", "--accept-loss")
-	says(n2, "up on n1,n2", 1, "status")
-	require.NotContains(t, c.verb(n2, "status"), wait)
 }

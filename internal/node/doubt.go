@@ -48,9 +48,7 @@ func (n *Node) vouchForMember() {
 			return
 		}
 	}
-	if n.trusted == nil {
-		n.core.ForgetSpared()
-	} else if !n.core.HoldMember(n.catalog.Awaits) && n.core.MayJoinCatalog() && !slices.ContainsFunc(n.core.Witnesses(), n.catalog.Awaits) {
+	if n.trusted != nil && n.core.MayJoinCatalog() && !slices.ContainsFunc(n.core.Witnesses(), n.catalog.Awaits) {
 		close(n.trusted)
 		n.trusted = nil
 	}

@@ -14,3 +14,5 @@ One that is reinstated while its node runs on another disk is noted as skipped (
 **Cost.** A replica that has missed a reinstatement drops that voter's first message, and waits if all the other players are down.
 
 **Test.** `TestCopyFollowsNoVoterThatItSpared` in `internal/verify/sim`, and the planted bugs `fork-follows-a-sidelined-voter` and `fork-reinstates-a-voter-unseen`.
+
+**Since.** [Sidelining was taken out](../no-sidelining.md), and this fix and its test went with it.

@@ -31,11 +31,10 @@ A node that holds no replica and has rebooted counts as gone too, as it gives wa
 | The disks that ran in both histories are gone. | The snapshot replaces a history unasked. That is the real one's last replica, if the new members are the copy's. |
 | Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
 | Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
-| The copy has moved the shard, which reinstated a voter that it had spared. | It follows that voter, so the histories can mix. |
 | The disks that ran in both have left the shard and are down or gone, and the copy had done without a voter that stays. | That voter is no stranger, so the histories can mix. |
 | A real replica has missed the move, and the disk that comes back [joined its shard in the copy](member-of-a-copy-wins-a-real-vote.md). | It may take that for one of the real new members, and be overwritten. |
 
-The last three are argued, and no seed has shown them.
+The last two are argued, and no seed has shown them.
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 

@@ -1,6 +1,6 @@
 # old-disks-serve-after-recovery
 
-**State.** Fixed, but for old machines that are half of the nodes, of which one has run on or which had [sidelined](../sidelining.md) the survivor, and that reach no survivor: there no fix is possible.
+**State.** Fixed, but for old machines that are half of the nodes, of which one has run on, and that reach no survivor: there no fix is possible.
 
 **Found by** an independent test of disasters, after 1.0.0.
 
@@ -25,7 +25,7 @@ So does a long pause of all, if their clocks have counted it (`core/woken.go`).
 1. n2 and n3 are cut off together, and n1 fails for good.
 2. n2 and n3 are cut off together. Two other machines take their names, and the shard is recovered from n1 and acknowledges a write.
 
-In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1, or once they have served for a minute without it and sidelined it.
+In the first they must serve, as only a minority has failed. So they serve in the second. The same holds once an operator tells them to do without n1.
 A client whose ids carry the new lineage gets `UNKNOWN` from them, but a read carries none.
 
 So before a node is started on another machine for a recovery, its old machine must be switched off. It may then boot again where it reaches the cluster.

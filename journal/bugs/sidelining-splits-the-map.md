@@ -14,3 +14,5 @@ Their catalog lacked the edit, and took another. n3 came back with a different m
 **Cost.** As before sidelining, a reboot of one member's node while another's is away stops a catalog of three, until that is back or done without. The shards serve.
 
 **Test.** `TestCatalogMemberWaitsForASidelinedNode` in `test`.
+
+**Since.** [Sidelining was taken out](../no-sidelining.md), and this fix and its test went with it.

@@ -95,8 +95,6 @@ type OwnedShard struct {
 	// Behind has those of Disks that don't count: they are out of reach, have not caught up, or can't vote now.
 	Behind   []DiskID `json:"behind,omitempty"`
 	Learners []NodeID `json:"learners,omitempty"`
-	// Sidelined are the voters that have long been away.
-	Sidelined []NodeID `json:"sidelined,omitempty"`
 	// Settled is true when the voters are exactly the nodes of the placement with this Revision, none
 	// is known to run on another disk, and no change is under way. That is no all-clear: see package survey.
 	Settled  bool   `json:"settled"`

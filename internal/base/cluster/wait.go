@@ -2,11 +2,10 @@ package cluster
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
-// Wait is for a node's word, by replicas that can't show that their disks have not gone back in time, or that need its vote.
+// Wait is for a node's word, by replicas that can't show that their disks have not gone back in time.
 type Wait struct {
 	For NodeID `json:"for"`
 	// Shards are in order.
@@ -15,8 +14,6 @@ type Wait struct {
 	Silent bool `json:"silent,omitempty"`
 	// Accuses is set if that node is silent, and has shown that it remembers more of the waiting disk than that does.
 	Accuses bool `json:"accuses,omitempty"`
-	// Sidelining is set if the shards would have a majority without that node, but for a voter that is sidelined.
-	Sidelining bool `json:"sidelining,omitempty"`
 	// Witness is a node whose mark has shown that the waiting disk is behind, or 0.
 	Witness NodeID `json:"witness,omitempty"`
 }
@@ -32,11 +29,6 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 		if w.Accuses {
 			accusers = append(accusers, m.NameOf(w.For))
 		}
-	}
-	if !slices.ContainsFunc(waits, func(w Wait) bool { return !w.Sidelining || w.Accuses }) {
-		return fmt.Sprintf("%s, without which a node that was long away can't be reinstated. Start or resume %s, on an empty disk if its own is gone, "+
-			"or run `waybill node do-without %s --accept-loss`, which loses nothing while the other disks are sound",
-			strings.Join(parts, ", and "), strings.Join(names, " and "), strings.Join(names, " "))
 	}
 	text := fmt.Sprintf("after a reboot or a long stop, or on an old disk, %s, which may hold writes that no other node has. Start or resume %s on its own disk",
 		strings.Join(parts, ", and "), strings.Join(names, " and "))

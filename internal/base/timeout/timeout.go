@@ -73,9 +73,6 @@ const (
 	Multiple = 4
 	// Longest is the most that a node waits for others that are slow or missing. Two such waits in a row fit into 10 s.
 	Longest = 4 * time.Second
-	// Sideline is how long a voter may be away before its shards do without it, unless --replace-after is shorter. Until then
-	// another's reboot stops them. From then on, another's death does, even once this one is back. So it outlasts a restart or a blip.
-	Sideline = time.Minute
 	// Abandon is how long a node may be out of contact before a snapshot that has hardly begun is first given up. See Absence.
 	Abandon = 2 * Contact
 	// Memory is how long news of a node counts if nothing renews it: that its

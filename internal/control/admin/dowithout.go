@@ -188,11 +188,8 @@ func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
 	merged := map[cluster.NodeID]cluster.Wait{}
 	for _, report := range seen.Reports {
 		for _, w := range report.Waits {
-			m, others := merged[w.For]
-			merged[w.For] = cluster.Wait{
-				For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness),
-				Sidelining: w.Sidelining && (m.Sidelining || !others),
-			}
+			m := merged[w.For]
+			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness)}
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(merged)) {

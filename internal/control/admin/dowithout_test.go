@@ -82,14 +82,6 @@ func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 	require.ErrorContains(t, checkNoneRunsUnheard(state, seen, []string{"n2"}), accusation)
 }
 
-func TestStatusTellsAWaitToReinstateFromOneAfterAReboot(t *testing.T) {
-	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
-	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{2: {Node: 2, Waits: []cluster.Wait{{For: 1, Sidelining: true}}}}}
-	require.Contains(t, describeWaits(state, seen), "can't be reinstated")
-	seen.Reports[3] = cluster.Report{Node: 3, Waits: []cluster.Wait{{For: 1}}}
-	require.Contains(t, describeWaits(state, seen), "may hold writes that no other node has")
-}
-
 func TestLeaveReachesANodeThatWasBetweenTwoWaits(t *testing.T) {
 	t.Parallel()
 	first, second := Waiting{Node: "n1", For: "n3", Shards: 8}, Waiting{Node: "n2", For: "n3", Shards: 8}

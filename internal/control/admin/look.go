@@ -45,7 +45,6 @@ type Shard struct {
 	// Replicas are its voters now, and Placement is where they should be.
 	Replicas  []string `json:"replicas"`
 	Learners  []string `json:"learners,omitempty"`
-	Sidelined []string `json:"sidelined,omitempty"`
 	Placement []string `json:"placement"`
 	Revision  uint64   `json:"revision"`
 	// Placed is true once those are the same. Missing are the voters that are down, have lost their disks,
@@ -138,7 +137,7 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 	}
 	return Shard{
 		Shard: i, Owner: owner.Name, Term: shard.Term,
-		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners), Sidelined: names(state, shard.Sidelined),
+		Replicas: names(state, shard.Voters), Learners: names(state, shard.Learners),
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
 		Placed: seen.Placed(i), Missing: names(state, seen.Missing(i)), Searching: names(state, seen.Searching(i)),
 		Seating: names(state, seen.Seating), Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,

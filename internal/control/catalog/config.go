@@ -37,8 +37,6 @@ type Config struct {
 	// Trusted is closed once the node's peers have vouched for its disk. Until
 	// then no etcd member runs here. Nil means at once.
 	Trusted <-chan struct{}
-	// Unvouched is set if the member has not run since an earlier start that was not proven.
-	Unvouched bool
 	// Disks tells other nodes' disks from copies of them. Without it, nothing is known of any.
 	Disks Disks
 	// Credentials, if set, put mutual TLS on every connection, etcd's too.

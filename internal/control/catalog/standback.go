@@ -22,7 +22,7 @@ const turnTime = 5 * time.Second
 // standBack returns once the catalog works without this member, or it is this one's turn.
 func (s *seat) standBack(ctx context.Context) {
 	c, had := s.c, s.c.loaded
-	if had == nil || !c.startedUnproven() && !c.cfg.Unvouched {
+	if had == nil || !c.startedUnproven() {
 		return
 	}
 	me, _ := c.self(had)

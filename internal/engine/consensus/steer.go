@@ -88,12 +88,6 @@ func (r *Raft) ApplyChange(e *raftlog.Entry) (membership.Group, error) {
 	return group, r.library.ApplyConfChange(change).Equivalent(group.ConfState())
 }
 
-// MembersAfter returns the members that such an entry would lead to.
-func MembersAfter(e *raftlog.Entry) membership.Group {
-	_, group, _ := ReadChange(e) // One that can't be read stops the node when it is applied.
-	return group
-}
-
 // ReadChange returns the change of members in an entry, and the group that it leads to.
 func ReadChange(e *raftlog.Entry) (*pb.ConfChangeV2, membership.Group, error) {
 	change := &pb.ConfChangeV2{}

@@ -106,7 +106,7 @@ func newTrio(b testing.TB, shards int) *trio {
 			Self: n.id, Map: layout, Host: n, Lanes: benchLanes, Nonce: uint64(n.id), Limits: &limit.Table{}, Logger: slog.Default(),
 			Identity: &identity.Identity{Disk: node.FoundingDisk}, SaveIdentity: func(identity.Identity) error { return nil },
 			Log: wal.Config{FS: vfs.Default, Dir: b.TempDir()}, Store: stored, Cache: func(lane int) owner.Cache { return heads[lane] }, CheckpointSize: 64 << 20, RecordMemory: 16 << 20,
-			SidelineAfter: time.Minute, LongLog: longlog.Config{FS: vfs.Default, Dir: b.TempDir()},
+			LongLog: longlog.Config{FS: vfs.Default, Dir: b.TempDir()},
 		})
 		require.NoError(b, err)
 		t.nodes = append(t.nodes, n)

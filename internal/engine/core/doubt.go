@@ -34,8 +34,6 @@ type doubt struct {
 	relapses uint64
 	// waived are the nodes that an operator has said to do without.
 	waived []cluster.NodeID
-	// forMember are the spared nodes that the catalog's member waits for.
-	forMember []cluster.NodeID
 	// waiting describes the waits as of checked, and is nil if there are none.
 	waiting error
 	checked time.Duration
@@ -195,14 +193,7 @@ func (c *Core) liftDoubt() {
 		return
 	}
 	c.doubt.saving = true
-	spared := slices.DeleteFunc(c.Witnesses(), func(node cluster.NodeID) bool {
-		return !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.replica != nil && s.replica.Sidelines(node) })
-	})
-	lift := func(id *identity.Identity) {
-		id.Clear()
-		id.Spared = spared
-	}
-	c.afterSync(func() { c.amend(lift, func() { c.doubt.waiting = nil }) })
+	c.afterSync(func() { c.amend((*identity.Identity).Clear, func() { c.doubt.waiting = nil }) })
 }
 
 // accusation is a peer's mark from which this disk has forked.
@@ -234,23 +225,19 @@ func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(o
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
-	if !c.config.Identity.Doubted() && len(c.standing.awaited)+len(c.doubt.forMember) == 0 && !c.standing.health.ownerless || !c.hasWaited() {
+	if !c.config.Identity.Doubted() && len(c.standing.awaited) == 0 && !c.standing.health.ownerless || !c.hasWaited() {
 		return nil
 	}
-	shards, sidelining := map[cluster.NodeID][]uint32{}, !c.config.Identity.Doubted()
+	shards := map[cluster.NodeID][]uint32{}
 	if c.standing.caution == shard.InDoubt {
 		for _, node := range c.unheard() {
 			shards[node] = nil
 		}
 	}
-	for _, node := range c.doubt.forMember {
-		shards[node], sidelining = nil, false
-	}
 	for _, s := range c.slots {
 		if s.replica != nil {
 			for _, node := range s.replica.WaitsFor() {
 				shards[node] = append(shards[node], s.shard)
-				sidelining = sidelining && s.replica.MaySideline()
 			}
 		}
 	}
@@ -264,7 +251,7 @@ func (c *Core) waits() (waits []cluster.Wait) {
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
 		silent := node != c.config.Self && !c.peers.Live(node)
 		accuses := c.peers.Verdict(node) == identity.Forked || isWitness(node)
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Sidelining: sidelining, Witness: witness})
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Witness: witness})
 	}
 	return waits
 }
@@ -281,27 +268,9 @@ func (c *Core) Witnesses() []cluster.NodeID {
 	if !c.config.Identity.Doubted() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.standing.watched), c.isNoWitness)
-}
-
-func (c *Core) isNoWitness(node cluster.NodeID) bool {
-	return c.peers.Answered(node) && c.peers.Accepted(node) || slices.Contains(c.doubt.waived, node)
-}
-
-// HoldMember reports whether the catalog's member must wait for a node that the replicas have spared, and adds that to
-// the waits. The catalog sidelines nobody, so this disk may have made an edit with that node alone, and forgotten it.
-func (c *Core) HoldMember(seated func(cluster.NodeID) bool) bool {
-	c.doubt.forMember = slices.DeleteFunc(slices.Clone(c.config.Identity.Spared), func(node cluster.NodeID) bool {
-		return !seated(c.config.Self) || !seated(node) || !slices.Contains(c.standing.watched, node) || c.isNoWitness(node)
+	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
+		return c.peers.Answered(node) && c.peers.Accepted(node) || slices.Contains(c.doubt.waived, node)
 	})
-	return len(c.doubt.forMember) > 0
-}
-
-// ForgetSpared is for when the catalog's member may run.
-func (c *Core) ForgetSpared() {
-	if len(c.config.Identity.Spared) > 0 && !c.doubt.saving {
-		c.amend(func(id *identity.Identity) { id.Spared = nil }, func() {})
-	}
 }
 
 // WentBack reports whether one has, and the replicas have yet to make up for it.

@@ -36,18 +36,6 @@ func (t *Table) LiveFor(id cluster.NodeID, d time.Duration) bool {
 	return p.live && t.now-p.liveSince >= d
 }
 
-// Away returns how long this run has watched a node without finding it live. It is 0 only for one that is.
-func (t *Table) Away(id cluster.NodeID) time.Duration {
-	switch p := t.lookUp(id); {
-	case p.live:
-		return 0
-	case p.awaySince == 0:
-		return 1
-	default:
-		return max(t.now-p.awaySince, 1)
-	}
-}
-
 // Recent reports whether a peer has acknowledged something so lately that it can hardly have died since.
 func (t *Table) Recent(id cluster.NodeID) bool {
 	return t.now-t.lookUp(id).ack < timeout.Heartbeat+t.contact/timeout.Multiple

@@ -53,11 +53,9 @@ type Member struct {
 	// its disk has forgotten its votes, so it comes back as another member.
 	Disk cluster.DiskID
 	Role Role
-	// Sidelined is set for a voter that has long been away: see sideline.go. No member of a joint group is.
-	Sidelined bool
 }
 
-// sidelinedVoter is how such a voter's role is encoded.
+// sidelinedVoter is how format 5 encoded a voter that had long been away. It is a voter like any other.
 const sidelinedVoter = Outgoing + 1
 
 // Votes reports whether the member has a vote.
@@ -160,9 +158,6 @@ func (g *Group) Append(buf []byte) []byte {
 	for _, m := range g.Members {
 		buf = codec.AppendUint(buf, m.ID)
 		buf = codec.AppendFixed(buf, uint64(m.Disk))
-		if m.Sidelined {
-			m.Role = sidelinedVoter
-		}
 		buf = codec.AppendUint(buf, m.Role)
 	}
 	buf = codec.AppendUint(buf, g.LastSerial)
@@ -180,7 +175,7 @@ func ReadGroup(r *codec.Reader) Group {
 	for range r.Count() {
 		m := Member{ID: ReplicaID(r.Uint()), Disk: cluster.DiskID(r.Fixed()), Role: Role(r.Uint())}
 		if m.Role == sidelinedVoter {
-			m.Role, m.Sidelined = Voter, true
+			m.Role = Voter
 		}
 		if m.Role > Outgoing {
 			r.Fail()

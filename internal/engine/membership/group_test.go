@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
@@ -18,4 +19,13 @@ func TestFounderThatLeftIsOnNoDisk(t *testing.T) {
 	group := membership.Found(layout, 0)
 	inContact := map[cluster.NodeID]cluster.DiskID{1: 11}
 	require.False(t, group.HasMajority(func(m membership.Member) bool { return inContact[m.ID.Node()] == m.Disk }))
+}
+
+func TestVoterThatFormat5HadSidelinedIsAVoter(t *testing.T) {
+	const sidelined = 4
+	stored := membership.Group{Members: []membership.Member{{ID: 1<<16 | 1, Disk: 11, Role: sidelined}}, LastSerial: 1}
+	r := codec.NewReader(stored.Append(nil))
+	group := membership.ReadGroup(&r)
+	require.NoError(t, r.Err())
+	require.Equal(t, []membership.Member{{ID: 1<<16 | 1, Disk: 11, Role: membership.Voter}}, group.Members)
 }

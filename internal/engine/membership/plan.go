@@ -17,8 +17,6 @@ type Situation struct {
 	Disk func(cluster.NodeID) cluster.DiskID
 	// CaughtUp reports whether a member is live and has nearly all of the log.
 	CaughtUp func(Member) bool
-	// Presence says whether a voter should be sidelined or reinstated.
-	Presence func(Member) Presence
 	// Zone returns the zone that a node is in.
 	Zone func(cluster.NodeID) string
 }
@@ -50,22 +48,12 @@ func (s *Situation) Wanted(m Member) bool {
 
 // Plan returns the next step. It depends only on the present situation, so any
 // owner can resume a move, or undo it if the placement has changed back.
+//
+// A replica joins as a learner, and takes a voter's seat only once it has caught up.
 func (s *Situation) Plan() Step {
 	if s.Group.Joint() {
 		return s.leaveJoint()
 	}
-	if step := s.reinstate(); step.Change != nil {
-		return step
-	}
-	step := s.move()
-	if step.Change != nil || step.StepAside {
-		return step
-	}
-	return cmp.Or(s.sideline(), step)
-}
-
-// move has a replica join as a learner, and take a voter's seat only once it has caught up.
-func (s *Situation) move() Step {
 	var surplus []Member
 	learning := false
 	for _, m := range s.Group.Members {
@@ -172,16 +160,11 @@ func (s *Situation) firstToGo(g *Group, surplus []Member) ReplicaID {
 func (s *Situation) change(edit func(*Group)) Step {
 	next := &Group{Members: slices.Clone(s.Group.Members), LastSerial: s.Group.LastSerial, Placement: s.Target()}
 	edit(next)
-	if !next.HasMajority(s.isUp) {
+	if !next.HasMajority(func(m Member) bool { return s.Disk(m.ID.Node()) == m.Disk }) {
 		return Step{}
-	}
-	for i := 0; next.Joint() && i < len(next.Members); i++ {
-		next.Members[i].Sidelined = false
 	}
 	return Step{Change: next}
 }
-
-func (s *Situation) isUp(m Member) bool { return s.Disk(m.ID.Node()) == m.Disk }
 
 func (g *Group) addLearner(node cluster.NodeID, disk cluster.DiskID) {
 	g.LastSerial++
@@ -192,8 +175,7 @@ func (g *Group) remove(id ReplicaID) {
 	g.Members = slices.DeleteFunc(g.Members, func(m Member) bool { return m.ID == id })
 }
 
-func (g *Group) setRole(id ReplicaID, role Role) { g.member(id).Role = role }
-
-func (g *Group) member(id ReplicaID) *Member {
-	return &g.Members[slices.IndexFunc(g.Members, func(m Member) bool { return m.ID == id })]
+func (g *Group) setRole(id ReplicaID, role Role) {
+	i := slices.IndexFunc(g.Members, func(m Member) bool { return m.ID == id })
+	g.Members[i].Role = role
 }

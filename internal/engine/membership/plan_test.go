@@ -42,7 +42,6 @@ func newShard(t *rapid.T, replicas int) *shard {
 		return s.disks[node]
 	}
 	s.CaughtUp = func(m membership.Member) bool { return s.up(m) && !s.lagging[m.ID.Node()] }
-	s.Presence = func(membership.Member) membership.Presence { return membership.Away }
 	s.Zone = func(node cluster.NodeID) string { return string(rune('a' + (node-1)%3)) }
 
 	storage := raft.NewMemoryStorage()

@@ -37,15 +37,13 @@ func (g *Group) ChangeTo(next *Group) *pb.ConfChangeV2 {
 		change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
 	}
 	for _, m := range next.Members {
-		switch was, known := g.Member(m.ID); {
+		switch _, known := g.Member(m.ID); {
 		case !known:
 			add(pb.ConfChangeAddLearnerNode, m.ID)
 		case m.Role == Incoming:
 			add(pb.ConfChangeAddNode, m.ID)
 		case m.Role == Outgoing:
 			add(pb.ConfChangeRemoveNode, m.ID)
-		case m.Sidelined != was.Sidelined:
-			add(pb.ConfChangeUpdateNode, m.ID) // Raft does nothing for it.
 		}
 	}
 	for _, m := range g.Members {

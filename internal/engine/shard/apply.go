@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
@@ -57,10 +56,8 @@ func (h host) applyChange(e *raftlog.Entry) error {
 	}
 	before := h.state.Group
 	h.state.Group = group
-	h.hasSidelined = slices.ContainsFunc(group.Members, isSidelined)
 	h.roster.env.Regrouped = true
 	h.strangers.movedOn = false
-	h.doubt.skipReplaced(&before)
 	if h.raft.Leads() {
 		h.leader.regrouped(&before)
 	}

@@ -17,9 +17,6 @@ type host struct{ *Replica }
 
 // Send adds to a message what the parts have to say.
 func (h host) Send(m *wire.RaftMessage) {
-	if (h.hasSidelined || !h.raft.OnFastPath()) && h.sideline.forbids(m) {
-		return
-	}
 	switch m.Type {
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
 		m.Context = h.election.commitNews()

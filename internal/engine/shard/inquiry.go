@@ -4,12 +4,11 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-// A replica in doubt needs the word of every other voter that is not sidelined. All but one would not do: that one may be
+// A replica in doubt needs the word of every other voter. All but one would not do: that one may be
 // the leader, which still counts an acknowledgement that the disk has forgotten. No time-out ends the wait.
 
 // inquiry weighs the words that a replica in doubt has had.
@@ -56,7 +55,7 @@ func (q inquiry) verdict() verdict {
 		case !m.Votes() || q.spoke(m) || !q.needsWordOf(node):
 		case q.forgot(m):
 			gone = append(gone, node)
-		case !q.spares(m):
+		default:
 			absent = append(absent, node)
 		}
 	}
@@ -96,17 +95,6 @@ func (q inquiry) verdict() verdict {
 	return verdict{} // Only a forced recovery can help.
 }
 
-// spares reports whether the players' words stand for that of a sidelined voter: see sideline.go. It still gets the time
-// to answer, and to accuse. If it is up after all, it may show that more than one disk has gone back.
-func (q inquiry) spares(m membership.Member) bool {
-	unsure := func(player membership.Member) bool {
-		w := q.words[player.ID.Node()]
-		return player.Votes() && !player.Sidelined && player.ID != q.state.Replica && (!q.spoke(player) || w.Changing || w.Lost)
-	}
-	peers, node := q.env.Peers, m.ID.Node()
-	return m.Sidelined && peers.Away(node) >= 2*timeout.Contact && !peers.Estranged(node) && !slices.ContainsFunc(q.group.Members, unsure)
-}
-
 // early returns a node for each voter that spoke before it had weighed the marks of another, in the run that we know.
 // Those may yet show that it is cut, or that the two have forked and we are to choose between them.
 func (q inquiry) early() (nodes []cluster.NodeID) {
@@ -135,7 +123,7 @@ func (q inquiry) unmet() (disks []cluster.DiskID) {
 	self, _ := q.group.Member(q.state.Replica)
 	for _, m := range q.group.Members {
 		met := q.env.Peers.Disk(m.ID.Node()) == m.Disk
-		if self.Votes() && m.Votes() && (!q.spoke(m) || q.waived(m.ID.Node())) && !met && !q.spares(m) && !slices.Contains(q.env.Identity.Skipped, m.Disk) {
+		if self.Votes() && m.Votes() && (!q.spoke(m) || q.waived(m.ID.Node())) && !met && !slices.Contains(q.env.Identity.Skipped, m.Disk) {
 			disks = append(disks, m.Disk)
 		}
 	}

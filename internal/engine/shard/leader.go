@@ -31,11 +31,11 @@ type leader struct {
 	lapsedTicks int
 }
 
-func (l *leader) init(roster roster, raft *consensus.Raft, sideline *sideline) {
+func (l *leader) init(roster roster, raft *consensus.Raft) {
 	l.roster, l.raft = roster, raft
 	l.ownership = ownership{roster: roster, raft: raft}
 	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership, repair: &l.repair}
-	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer, sideline: sideline}
+	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer}
 	l.repair = repair{roster: roster, raft: raft, move: &l.move}
 	l.tally = tally{roster: roster, raft: raft}
 }
@@ -209,9 +209,6 @@ func (l *leader) describe(counts func(membership.Member) bool) cluster.OwnedShar
 	for _, m := range l.state.Group.Members {
 		if m.Votes() {
 			owned.Voters, owned.Disks = append(owned.Voters, m.ID.Node()), append(owned.Disks, m.Disk)
-			if m.Sidelined {
-				owned.Sidelined = append(owned.Sidelined, m.ID.Node())
-			}
 			if !counts(m) {
 				owned.Behind = append(owned.Behind, m.Disk)
 			}

@@ -32,7 +32,6 @@ type move struct {
 	raft      *consensus.Raft
 	ownership *ownership
 	transfer  *transfer
-	sideline  *sideline
 
 	// proposed is set while a change is in the log and not applied.
 	proposed   bool
@@ -55,7 +54,7 @@ func (m *move) hurry() { m.briskUntil = m.now() + briskTime }
 func (m *move) isBrisk() bool { return m.now() < m.briskUntil }
 
 func (m *move) endTerm() {
-	*m = move{roster: m.roster, raft: m.raft, ownership: m.ownership, transfer: m.transfer, sideline: m.sideline}
+	*m = move{roster: m.roster, raft: m.raft, ownership: m.ownership, transfer: m.transfer}
 }
 
 // resume is for a new owner. The last may have stepped aside in the middle of a move.
@@ -82,7 +81,6 @@ func (m *move) plan() membership.Step {
 			return peers.Disk(node)
 		},
 		CaughtUp: func(member membership.Member) bool { return m.holds(m.raft, member, m.recentCommit()) },
-		Presence: m.sideline.presence,
 		Zone: func(id cluster.NodeID) string {
 			node, _ := m.env.Map.Node(id)
 			return node.Zone

@@ -63,7 +63,7 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := *r.state
 	summary.Replica = w.To
-	needed := r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m) && !r.move.sideline.shutsOut(w.To, nil)
+	needed := r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m)
 	if needed {
 		r.begun = append(r.begun, w.To)
 	}

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -16,7 +15,6 @@ import (
 // A stranger is a member that a replica's own log does not list, on that disk. It may have joined while the replica was away,
 // or in a copy of the cluster, and no mark tells which. So it is heard only once a referee, which is one of the replica's own
 // members, has said that the shard has moved on, or too few of those are left. Even then only a snapshot can follow.
-// A voter that the log has as sidelined needs a referee too before it may lead, as either history can have gone on without it.
 
 // strangers has what the replica had applied when one last called, and whether a referee has told of later members than its present ones.
 type strangers struct {
@@ -24,13 +22,13 @@ type strangers struct {
 	movedOn  bool
 }
 
-func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id, true) }
+func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id) }
 
 // lists reports whether the log has a member on its node's present disk.
-func (r *Replica) lists(id membership.ReplicaID, evenSidelined bool) bool {
+func (r *Replica) lists(id membership.ReplicaID) bool {
 	isIn := func(g *membership.Group) bool {
 		m, listed := g.Member(id)
-		return listed && m.Disk == r.roster.env.Peers.Mark(id.Node()).Disk && (evenSidelined || !m.Sidelined)
+		return listed && m.Disk == r.roster.env.Peers.Mark(id.Node()).Disk
 	}
 	return isIn(&r.state.Group) || slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
 		if !e.ChangesMembers() {
@@ -49,7 +47,7 @@ func (r *Replica) HearsStranger() bool { return r.raft.Leader() != 0 && r.isStra
 func (r *Replica) shuns(m *wire.RaftMessage) bool {
 	from := membership.ReplicaID(m.From)
 	if !r.isStranger(from) {
-		return r.hasSidelined && !raft.IsResponseMsg(m.Type) && !r.lists(from, false) && r.askReferees()
+		return false
 	}
 	if _, taken := r.state.Group.Member(from); taken || r.state.Group.Removed(from) {
 		// Raft only answers an older term's heartbeat with its own term. An owner that missed its removal learns of it so.
@@ -76,13 +74,8 @@ func (r *Replica) seemsToFit(m *wire.RaftMessage) bool {
 
 func (r *Replica) hearReferee(from cluster.NodeID, w *Word) {
 	m, own := r.state.Group.On(from, r.roster.env.Peers.Mark(from).Disk)
-	// A sidelined voter stands in for a player that has lost its replica.
-	plays := func(ours membership.Member) bool {
-		theirs, _ := w.Group.Member(ours.ID)
-		return ours.Sidelined && (!w.Holds || w.Lost || w.Changing || !theirs.Sidelined && r.state.Applied.Before(w.Applied))
-	}
 	moved := w.Group.LastSerial > r.state.Group.LastSerial || !w.Holds && w.Replica >= m.ID
-	if own && !m.Sidelined && (moved || slices.ContainsFunc(r.state.Group.Members, plays)) {
+	if own && moved {
 		r.strangers.movedOn = true
 	}
 }
@@ -91,8 +84,7 @@ func (r *Replica) hearReferee(from cluster.NodeID, w *Word) {
 func (r *Replica) referees() (nodes []cluster.NodeID) {
 	isLeft := func(m membership.Member) bool {
 		node, env := m.ID.Node(), r.roster.env
-		return (!m.Sidelined || m.ID == r.state.Replica) && r.roster.mayReturn(node) &&
-			(env.Peers.Agreed(node) == 0 || r.doubt.agreesWith(m))
+		return r.roster.mayReturn(node) && (env.Peers.Agreed(node) == 0 || r.doubt.agreesWith(m))
 	}
 	if r.strangers.calledAt != r.state.Applied || r.strangers.movedOn || !r.state.Group.HasMajority(isLeft) {
 		return nil

@@ -14,8 +14,7 @@ import (
 // Those may come from a member of another history, which has no mark against this disk.
 func (r *Replica) MayHaveForked(next membership.ReplicaID) bool {
 	d := &r.doubt
-	unvouched := !d.isVouched() || r.hasSidelined && r.awaitsReferee()
-	return !r.Superseded() && (unvouched || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, d.inquiry().estranged))
+	return !r.Superseded() && (!d.isVouched() || (d.asking || next != r.state.Replica) && slices.ContainsFunc(r.state.Group.Members, d.inquiry().estranged))
 }
 
 // estranged reports whether a voter may have a mark against the disk. One that was removed will never send the packet that could clear it.
@@ -41,13 +40,4 @@ func (d *doubt) unweighed() (nodes []cluster.NodeID) {
 		}
 	}
 	return nodes
-}
-
-// skipReplaced notes the sidelined voters whose nodes run on other disks. A move reinstates them unseen, and a start may have spared them.
-func (d *doubt) skipReplaced(group *membership.Group) {
-	for _, m := range group.Members {
-		if m.Sidelined && d.env.Peers.Agreed(m.ID.Node()) != 0 && !d.agreesWith(m) && !slices.Contains(d.env.Identity.Skipped, m.Disk) {
-			d.env.Unnoted, d.env.Skipping = true, append(d.env.Skipping, m.Disk)
-		}
-	}
 }

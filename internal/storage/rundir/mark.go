@@ -40,7 +40,8 @@ func Unkept() *Mark { return &Mark{words: new(words)} }
 
 // Open maps the mark of the disk at a path, for as long as the process runs. The caller has the
 // directory's lock. The name has the path, as a copy that runs on the same machine has the same disk id.
-// It has the size of the words too, so that no other program's file is misread.
+// It has the format too, so that the first start after an upgrade of all nodes is not proven. The older program may have
+// written other words, and may have ended a doubt without the word of all voters, as that of format 5 did.
 func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	dir, err := filepath.Abs(dir)
 	if err == nil {
@@ -49,7 +50,7 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	if err = errors.Join(err, prepare(folder)); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s%x-%x-%d", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)), markSize)
+	name := fmt.Sprintf("%s%x-%x-format-%d", markPrefix, uint64(disk), crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)), cluster.BaseFormat)
 	m := &Mark{path: filepath.Join(folder, name), leadsAt: ((markSize+len(dir))/leadSize + 1) * leadSize}
 	file, err := os.OpenFile(m.path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {

@@ -1,6 +1,9 @@
 package rundir
 
 import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc64"
 	"os"
 	"path/filepath"
 	"testing"
@@ -107,4 +110,16 @@ func BenchmarkKeep(b *testing.B) {
 		kept.Mark.Position++
 		mark.Keep(kept)
 	}
+}
+
+// That program may have ended a doubt without the word of a voter that was long away.
+func TestMarkOfFormat5ProvesNothing(t *testing.T) {
+	folder := inMemory(t)
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	name := fmt.Sprintf("mark-7-%x-48", crc64.Checksum([]byte(dir), crc64.MakeTable(crc64.ISO)))
+	words, err := binary.Append(nil, binary.NativeEndian, []uint64{7, 2, 3, 4, 5, 6})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, name), append(words, dir...), 0o600))
+	require.Zero(t, open(t, folder, dir).Kept())
 }

@@ -75,7 +75,6 @@ var namedKinds = []*kind{
 	{"region-detour", "with --regions: make a region's routes 60 ms longer", 10 * second, needsRegions, (*strike).regionDetour},
 	{"region-outage", "with --regions: cut a region off for 25 s, and wait until it has its shards again", 45 * second, needsRegions, (*strike).regionOutage},
 	{"region-blackout", "the same, and it loses power", 50 * second, needsRegions | needsVolume, (*strike).regionBlackout},
-	{"region-old-disk", "cut a region off for 90 s, and after a minute restart a node elsewhere, and then roll its disk back", 115 * second, needsRegions, (*strike).regionOldDisk},
 	{"regions-lossy", "with --regions: lose 0.1% of the packets between them for 15 s", 15 * second, needsRegions, (*strike).regionsLossy},
 	{"regions-calm", "with --regions: do no harm for as long", 15 * second, needsRegions, (*strike).regionsCalm},
 	{"replicas", "go to 5 replicas and back, with kills or cuts in the middle", 120 * second, 0, (*strike).changeReplicas},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
-	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/audit"
 	"github.com/parcelwise/waybill/internal/verify/drill/rig"
@@ -60,29 +59,9 @@ func (s *strike) regionOutage() error { return s.loseRegion(func(...*node) error
 
 func (s *strike) regionBlackout() error { return s.loseRegion(s.cutPower) }
 
-// regionOldDisk waits until the region's voters are sidelined. The shards must then serve without their word.
-func (s *strike) regionOldDisk() error {
-	s.fault.Outage = true // Two of three are down for a moment.
-	return s.loseRegion(func(dark ...*node) error {
-		const pause = 12 * time.Second
-		s.clients.SetAway(s.lostRegion(), time.Now().Add(timeout.Sideline+3*pause+backlogTime))
-		n := s.anyOf(s.others(dark...))
-		s.note("%s restarts, and then goes back", n.Name)
-		err := errors.Join(sleep.For(s.ctx, timeout.Sideline+pause/2), s.backUp(n))
-		n.Kill()
-		err = errors.Join(err, n.Restart(), sleep.For(s.ctx, pause))
-		n.Kill()
-		return errors.Join(err, s.restore(n), n.Restart(), sleep.For(s.ctx, pause))
-	})
-}
-
-func (s *strike) lostRegion() int {
-	return slices.DeleteFunc(s.ownerRegions(), func(region int) bool { return region == s.Regions.Home })[0]
-}
-
 // loseRegion takes away one that owns shards, and returns once it has them again and its clients count again. The drill's own probes are in another.
 func (s *strike) loseRegion(harm func(...*node) error) error {
-	region := s.lostRegion()
+	region := slices.DeleteFunc(s.ownerRegions(), func(region int) bool { return region == s.Regions.Home })[0]
 	nodes := s.nodesIn(region)
 	s.begin(nodes...)
 	s.clients.SetAway(region, time.Now().Add(darkness+backlogTime))
@@ -118,10 +97,6 @@ func (o *outcome) regionFigures() (figures []figure) {
 				atMost(f.Kind+": p99 after the failover", waits.Between(f.Start.Add(afterSilence), f.End).P99, 100*ms),
 				longestWait(f.Kind+", the return", 500*ms, back),
 				figure{what: f.Kind + ", the return: p99", got: audit.Brief(back.P99), met: true})
-		case "region-old-disk":
-			figures = append(figures,
-				longestWait(f.Kind, 10*time.Second, waits.Between(f.Start, f.End)),
-				longestWait(f.Kind+", the return", 500*ms, waits.Between(f.End, s.turn.Add(scriptCalm/2))))
 		default:
 			figures = append(figures, figure{what: f.Kind + ": longest wait", got: audit.Brief(waits.Between(f.Start, f.End).Longest), met: true})
 		}

@@ -89,9 +89,6 @@ func (w *world) noteGroup(m *machine, replica *shard.Summary) {
 	if l.group().Joint() {
 		w.reach(JointGroup)
 	}
-	if len(w.sidelined(l)) > 0 {
-		w.reach(Sidelined)
-	}
 	w.ambush(m)
 }
 

@@ -60,7 +60,7 @@ func init() {
 		// Only RealStoreSeeds have these.
 		{"cut-in-store", 0, (*world).cutInStore},
 		{"bad-table", 0, (*world).spoilTable},
-		// Only seeds with Sidelining have this one.
+		// Only seeds with Darkness have this one.
 		{"go-dark", 0, (*world).goDark},
 		// And only TightSeeds this one.
 		{"bad-tail", 0, (*world).spoilLoneTail},

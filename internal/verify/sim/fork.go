@@ -191,8 +191,8 @@ func runFork(seed uint64, log io.Writer) Result {
 			w.awaitMap()
 			w.startClients()
 			w.strikeFor(w.dice.between(0, 4*time.Second))
-			if w.shape.sidelineAfter != 0 && w.dice.chance(0.7) {
-				// The copy is made while a voter is sidelined.
+			if w.shape.darkFor != 0 && w.dice.chance(0.7) {
+				// The copy is made while a voter is away.
 				w.isolate(w.anyMember(), w.dice.between(5*time.Second, 12*time.Second))
 				w.runFor(5 * time.Second)
 			}

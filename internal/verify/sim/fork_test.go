@@ -518,5 +518,5 @@ func TestTwoNodesHaveSkippedEachOther(t *testing.T) {
 
 // The copy's replica heard the heartbeats of a member that is newer than the copy, and told a consumer that its cursor was rewound.
 func TestCopyServesNoChangesUnderAStranger(t *testing.T) {
-	require.Nil(t, Run(ForkSeeds+Sidelining+100217, nil).Failure)
+	require.Nil(t, Run(ForkSeeds+Darkness+100217, nil).Failure)
 }

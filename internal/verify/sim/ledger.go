@@ -137,9 +137,7 @@ func (l *ledger) regroup(from uint64, group membership.Group) {
 
 // sameMembers leaves disks to checkDisks.
 func sameMembers(a, b *membership.Group) bool {
-	return slices.EqualFunc(a.Members, b.Members, func(a, b membership.Member) bool {
-		return a.ID == b.ID && a.Role == b.Role && a.Sidelined == b.Sidelined
-	})
+	return slices.EqualFunc(a.Members, b.Members, func(a, b membership.Member) bool { return a.ID == b.ID && a.Role == b.Role })
 }
 
 func (w *world) ledgerOf(key string) *ledger { return w.ledgers[api.ShardOf(key, w.shape.shards)] }
@@ -334,9 +332,6 @@ func describe(g *membership.Group) string {
 	var members []string
 	for _, m := range g.Members {
 		members = append(members, fmt.Sprintf("%v:d%d%s", m.ID, m.Disk, [...]string{"(learner)", "", "(in)", "(out)"}[m.Role]))
-		if m.Sidelined {
-			members[len(members)-1] += "(sidelined)"
-		}
 	}
 	return fmt.Sprint(members)
 }

@@ -102,9 +102,13 @@ type oldMachine struct {
 }
 
 // replaceMachines recovers the shard from its owner, which acknowledges one more write and stops. So do the new machines.
-func (s script) replaceMachines() (old []oldMachine) {
+func (s script) replaceMachines() []oldMachine {
 	survivor, first, second := s.cast()
 	s.apply(survivor)
+	return s.replaceAllBut(survivor, first, second)
+}
+
+func (s script) replaceAllBut(survivor, first, second *machine) (old []oldMachine) {
 	for _, m := range []*machine{first, second} {
 		m.stop(killed)
 		old = append(old, oldMachine{machine: *m, into: m})

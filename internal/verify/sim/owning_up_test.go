@@ -83,6 +83,6 @@ func TestSeedsThatJudgedADiskWrongly(t *testing.T) {
 		require.Nil(t, Run(seed, nil).Failure)
 	}
 	for _, seed := range []uint64{24001303, 24001596, 24001863, 24001935} {
-		require.Nil(t, Run(ForkSeeds+Sidelining+seed, nil).Failure)
+		require.Nil(t, Run(ForkSeeds+Darkness+seed, nil).Failure)
 	}
 }

@@ -254,13 +254,8 @@ var plantedDiskBugs = []plantedBug{
 		old:  "q.asking && q.estranged(m)", new: "false",
 	},
 	{
-		name: "fork-follows-a-sidelined-voter", breaks: SameEntries, script: "TestCopyFollowsNoVoterThatItSpared",
-		file: "engine/shard/stranger.go",
-		old:  "return r.hasSidelined &&", new: "return false &&",
-	},
-	{
-		name: "fork-reinstates-a-voter-unseen", breaks: SameEntries, script: "TestCopyFollowsNoVoterThatItSpared",
-		file: "engine/shard/vouch.go",
-		old:  "if m.Sidelined &&", new: "if false &&",
+		name: "leave-outlasts-the-absence", breaks: Liveness, script: "TestLeaveToDoWithoutANodeEndsWithItsReturn",
+		file: "engine/core/doubt.go",
+		old:  "if slices.ContainsFunc(d.waived, c.peers.Live)", new: "if false",
 	},
 }

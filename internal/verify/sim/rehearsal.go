@@ -69,12 +69,8 @@ func (w *world) recoverFrom(survivor *machine) {
 func (w *world) allWhole() bool { return !slices.ContainsFunc(w.ledgers, w.isShort) }
 
 // meetRehearsal runs the original with some of the copy's disks. Most of them, in their own machines, would just be the copy.
-// So they are in any machines, if they have sidelined another.
 func (w *world) meetRehearsal(rehearsal *world, comeBack []int) {
 	most := 2*len(comeBack) > len(w.machines)
-	for _, l := range rehearsal.ledgers {
-		w.divided = w.divided || most && len(rehearsal.sidelined(l)) > 0
-	}
 	for _, i := range comeBack {
 		m := w.machines[i]
 		w.bringBack(m, rehearsal, !most && w.dice.chance(0.6))

@@ -72,8 +72,8 @@ type shape struct {
 	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
 	clusterID string
 	lineages  bool
-	// sidelineAfter is 0 for the usual time, which few runs reach.
-	sidelineAfter time.Duration
+	// darkFor is added to the absence of a minority that goes dark. It is 0 in the seeds that have none.
+	darkFor time.Duration
 	// strict is for StrictSeeds.
 	strict bool
 	// limits has the values of those that are shrunk.
@@ -129,8 +129,8 @@ func drawShape(d dice) shape {
 			}
 		}
 	}
-	if d.sidelining {
-		s.sidelineSoon(d)
+	if d.dark {
+		s.darken(d)
 	}
 	return s
 }

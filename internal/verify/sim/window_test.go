@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // In these stories clocks go wrong around an id. It keeps its result for a window, and one that has expired stays so.
@@ -200,34 +199,25 @@ func TestAHalfMendedClockAgesNoId(t *testing.T) {
 
 // One node stops just after a jump, and is back at a start of all, over two windows later. Its clock is still slow, so that start ends in another.
 func TestAnOldJumpRevivesNoId(t *testing.T) {
-	for name, sidelineAfter := range map[string]time.Duration{"it still plays": time.Hour, "it was sidelined": timeout.Sideline} {
-		t.Run(name, func(t *testing.T) {
-			shape := calmShape(3)
-			shape.sidelineAfter = sidelineAfter
-			tellOn(t, shape, func(s script) {
-				_, slow, right := s.applyBehind(40 * time.Second)
-				s.startAll()
-				s.runFor(3 * time.Second)
-				slow.stop(killed)
-				s.runFor(s.shape.window)
-				wr := s.apply(right)
-				s.runFor(s.shape.window * 3 / 2)
-				s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
-				s.stopAll()
-				slow.start()
-				right.start()
-				if len(s.sidelined(s.ledgers[0])) > 0 {
-					s.awaitThat("an operator does without the third", func() bool { return s.doWithout(func(m *machine) bool { return m.process == nil }) })
-				}
-				s.awaitOwner()
-				s.runFor(2 * time.Second)
-				s.startAll()
-				s.runFor(3 * time.Second)
-				s.rest()
-				s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
-			})
-		})
-	}
+	tell(t, 3, func(s script) {
+		_, slow, right := s.applyBehind(40 * time.Second)
+		s.startAll()
+		s.runFor(3 * time.Second)
+		slow.stop(killed)
+		s.runFor(s.shape.window)
+		wr := s.apply(right)
+		s.runFor(s.shape.window * 3 / 2)
+		s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
+		s.stopAll()
+		slow.start()
+		right.start()
+		s.awaitOwner()
+		s.runFor(2 * time.Second)
+		s.startAll()
+		s.runFor(3 * time.Second)
+		s.rest()
+		s.Equal(api.Outcome_EXPIRED, s.ask(right, wr.copy(), wr).Outcome)
+	})
 }
 
 func TestAnOldTieRevivesNoId(t *testing.T) {

@@ -318,12 +318,12 @@ func (a *agenda) Pop() any {
 // dice is a run's only source of chance.
 type dice struct {
 	*rand.Rand
-	// sidelining is set for the seeds of any family that have Sidelining added.
-	sidelining bool
+	// dark is set for the seeds of any family that have Darkness added.
+	dark bool
 }
 
 func newDice(seed uint64) dice {
-	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Sidelining%2 == 1}
+	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1}
 }
 
 func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }

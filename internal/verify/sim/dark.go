@@ -5,36 +5,25 @@ import (
 	"time"
 )
 
-// Sidelining, added to a seed of any family, makes shards sideline an absent voter within seconds.
-const Sidelining = ExpiringSeeds / 20
+// Darkness, added to a seed of any family, takes minorities away and harms the rest meanwhile.
+const Darkness = ExpiringSeeds / 20
 
-// SidelineMarks are reached by such seeds.
-var SidelineMarks = []Mark{Sidelined, HarmInTheDark, ChangeOfSides}
+// DarkMarks are reached by such seeds.
+var DarkMarks = []Mark{HarmInTheDark, ChangeOfSides}
 
 // These are those marks.
 const (
-	Sidelined     Mark = "a voter was sidelined"
-	HarmInTheDark Mark = "a disk was harmed while a voter was sidelined"
-	ChangeOfSides Mark = "sidelined voters returned just as others were cut off"
+	HarmInTheDark Mark = "a disk was harmed while a minority was dark"
+	ChangeOfSides Mark = "dark voters returned just as others were cut off"
 )
 
-func (s *shape) sidelineSoon(d dice) {
-	s.sidelineAfter = pick(d, 300*time.Millisecond, time.Second, 2*time.Second)
+func (s *shape) darken(d dice) {
+	s.darkFor = pick(d, 300*time.Millisecond, time.Second, 2*time.Second)
 	s.faultTime += 10 * time.Second
 	s.faults = append(s.faults, slices.Repeat([]string{"go-dark"}, 1+len(s.faults)/3)...)
 }
 
-// sidelined returns the machines of a shard's sidelined voters.
-func (w *world) sidelined(l *ledger) (machines []*machine) {
-	for _, m := range l.group().Members {
-		if m.Sidelined {
-			machines = append(machines, w.machine(m.ID.Node()))
-		}
-	}
-	return machines
-}
-
-// goDark takes a minority away until it may be sidelined, and then reboots one of the rest, or harms its disk.
+// goDark takes a minority away for some seconds, and then reboots one of the rest, or harms its disk.
 // Before that the minority may return for a moment, to the victim alone, and commit what it can.
 func (w *world) goDark(*machine) {
 	shard, players, dark := w.drawBareMajority()
@@ -42,7 +31,7 @@ func (w *world) goDark(*machine) {
 		return
 	}
 	dark, victim := dark[:1+w.dice.IntN(len(dark))], pick(w.dice, players...)
-	span := w.shape.sidelineAfter + w.dice.between(2*time.Second, 5*time.Second)
+	span := w.shape.darkFor + w.dice.between(2*time.Second, 5*time.Second)
 	visit := pick(w.dice, 0, w.dice.between(time.Second, 4*time.Second))
 	away := span
 	if visit == 0 {
@@ -64,9 +53,7 @@ func (w *world) goDark(*machine) {
 		if visit == 0 || victim.process == nil || victim.process.clusterTime() == 0 {
 			return
 		}
-		if len(w.sidelined(w.ledgers[shard])) > 0 {
-			w.reach(ChangeOfSides)
-		}
+		w.reach(ChangeOfSides)
 		for _, m := range players {
 			if m != victim {
 				w.isolate(m, visit)
@@ -78,7 +65,7 @@ func (w *world) goDark(*machine) {
 	})
 	unlessCalm(span+visit, func() {
 		pick(w.dice, w.crash, w.restoreCopy, w.restoreBlocks, w.restoreBlocks, w.emptyDisk, w.spoilFile)(victim)
-		if victim.disk.harmed && len(w.sidelined(w.ledgers[shard])) > 0 {
+		if victim.disk.harmed {
 			w.reach(HarmInTheDark)
 		}
 		for i := 0; i < len(dark) && visit > 0; i++ {

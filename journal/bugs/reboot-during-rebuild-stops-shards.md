@@ -1,0 +1,15 @@
+# reboot-during-rebuild-stops-shards
+
+**State.** The promise that it broke is withdrawn, and the wait stays. Nothing is lost.
+
+**Found by** an independent test of the core.
+
+**How it showed.** n5 had been dead for over a minute, and was [sidelined](../sidelining.md). While its replicas were rebuilt, n3 lost power for two seconds. The shards that were changing members then waited for n5, though the manual said that a reboot needs no word from it.
+
+**Cause.** No voter was spared while any player's log had a change of members, as that might reinstate it. A joint group also reinstated all voters. So a drain, a move or a change of `replicas` did the same.
+
+**Fix.** To narrow those two rules would have spared more voters, and to spare one [loses writes](../no-sidelining.md). So none is spared, and the manual says so.
+
+**Cost.** Every shard that the rebooted node shares with the dead one waits, and not only those that are changing. That is the rule of 1.1.0. `waybill node do-without` ends the wait, and loses nothing if the disks are sound.
+
+**Test.** `TestRebootWaitsForAVoterThatIsLongAway` in `internal/verify/sim`.
