@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,8 +37,15 @@ func twoStrands(t *testing.T) (out *braid, b *node, strands [2]*cuttable) {
 
 	listener.mu.Lock()
 	defer listener.mu.Unlock()
-	accepted := listener.sockets[len(listener.sockets)-2:]
-	return out, b, [2]*cuttable{{sockets: accepted[:1]}, {sockets: accepted[1:]}}
+	// A slow dial makes more connections than it keeps.
+	for _, accepted := range listener.sockets[1:] {
+		for i, s := range out.strands {
+			if accepted.(net.Conn).RemoteAddr().String() == s.socket.LocalAddr().String() {
+				strands[i] = &cuttable{sockets: []syscall.Conn{accepted}}
+			}
+		}
+	}
+	return out, b, strands
 }
 
 func sendOn(t *testing.T, out *braid, from, to int) {
