@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	pageTime = 30 * time.Second
 	// pageIdle is how long a connection is kept for the next page. It counts among the few that a token may have.
 	pageIdle = 5 * time.Second
+	// secondOpinions is how many other addresses are tried once a node has refused the token. It may lack a new key.
+	secondOpinions = 3
 )
 
 // A pageSource asks for pages over HTTP. On the client's stream, the answers to writes would wait behind them.
@@ -31,7 +34,7 @@ type pageSource struct {
 	client    *Client
 	http      *http.Transport
 	onTrouble func(error)
-	// turn picks the address.
+	// turn picks the address. It is -1 before the first request.
 	turn atomic.Int64
 }
 
@@ -41,14 +44,21 @@ func newPageSource(c *Client, onTrouble func(error)) *pageSource {
 		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return config.Dialer(ctx, addr) },
 		TLSClientConfig: config.TLS, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: pageIdle,
 	}}
-	s.turn.Store(int64(rand.Int32()))
+	s.turn.Store(-1)
 	return s
 }
 
 // retry goes from node to node until one answers, or refuses for good.
+// It starts where the client's stream is, and returns there at every other try, as a gateway may be the only way in.
 func (s *pageSource) retry(ctx context.Context, ask func(token string) error) error {
 	dialer, renewed := &s.client.driver.dialer, false
-	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+	if home, count := s.home(); home >= 0 {
+		s.turn.CompareAndSwap(-1, home)
+	} else {
+		s.turn.CompareAndSwap(-1, rand.Int64N(count))
+	}
+	var distrust error
+	for pause, further, opinions := 20*time.Millisecond, s.turn.Load(), int64(0); ; pause = min(2*pause, time.Second) {
 		dialer.mu.Lock()
 		token := dialer.token
 		dialer.mu.Unlock()
@@ -57,17 +67,32 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 		if err == nil || errors.Is(err, ErrClosed) {
 			return err
 		}
-		if refusal, ok := errors.AsType[*RefusedError](err); ok {
-			if refusal.Cause != api.Cause_UNAUTHENTICATED || dialer.config.RenewToken == nil || renewed {
-				return err
-			}
+		switch refusal, refused := errors.AsType[*RefusedError](err); {
+		case !refused:
+			renewed = false // An outage may outlast the new token too.
+		case refusal.Cause != api.Cause_UNAUTHENTICATED:
+			return err
+		case dialer.config.RenewToken == nil || renewed:
+			distrust = err
+		default:
 			if _, err = dialer.renew(ctx, token); err == nil {
 				renewed = true
 				continue
 			}
 		}
-		renewed = false // An outage may outlast the new token too.
-		if s.turn.CompareAndSwap(turn, turn+1); s.onTrouble != nil && ctx.Err() == nil {
+		next, count := s.home()
+		if distrust != nil {
+			if opinions++; opinions > min(count-1, secondOpinions) {
+				return distrust
+			}
+		}
+		if next < 0 || next == turn%count || opinions > 1 {
+			if further++; further%count == turn%count {
+				further++
+			}
+			next = further % count
+		}
+		if s.turn.CompareAndSwap(turn, next); s.onTrouble != nil && ctx.Err() == nil {
 			s.onTrouble(err)
 		}
 		// An idle client would not learn that the nodes have changed.
@@ -76,9 +101,18 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 		<-pausing.Done()
 		cancel()
 		if ctx.Err() != nil {
-			return unansweredRead(fmt.Errorf("%w: %v", ctx.Err(), err))
+			return cmp.Or(distrust, unansweredRead(fmt.Errorf("%w: %v", ctx.Err(), err)))
 		}
 	}
+}
+
+// home returns the turn of the address that the client's stream goes to, or -1, and the number of addresses.
+func (s *pageSource) home() (turn, count int64) {
+	d := s.client.driver
+	d.lock()
+	defer d.unlock()
+	_, addrs := d.session.Addrs()
+	return int64(d.session.Home()), int64(len(addrs))
 }
 
 // send returns a response whose body is still to be read, and what to call after that. The node may wait for so long by itself.

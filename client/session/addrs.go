@@ -1,5 +1,10 @@
 package session
 
+import (
+	"cmp"
+	"slices"
+)
+
 // Closed reports whether Close has been called.
 func (s *Session) Closed() bool { return s.closed }
 
@@ -9,4 +14,12 @@ func (s *Session) Addrs() (cluster string, addrs []string) {
 		addrs = append(addrs, n.addr)
 	}
 	return s.cluster.id, addrs
+}
+
+// Home returns the place among Addrs of one that the session is connected to, or -1.
+func (s *Session) Home() int {
+	if len(s.links.open) == 0 {
+		return -1
+	}
+	return slices.Index(s.cluster.nodes, cmp.Or(s.links.home, s.links.open[0]).node)
 }
