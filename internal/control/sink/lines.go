@@ -2,11 +2,10 @@ package sink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -30,10 +29,19 @@ type lines struct {
 // OpenLines returns a sink that writes a line of JSON for each change. It keeps the cursor in a file, unless that is "".
 // It first prints what a crash has left there.
 func OpenLines(out io.Writer, file string) (Sink, error) {
-	l := &lines{out: out, file: file, lock: flock.New(file + ".lock")}
 	if file == "" {
-		return l, nil
+		return &lines{out: out, lock: flock.New("")}, nil
 	}
+	// To save would replace a link, and leave its target behind. That must exist to be found.
+	made, err := os.OpenFile(file, os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	made.Close()
+	if file, err = filepath.EvalSymlinks(file); err != nil {
+		return nil, err
+	}
+	l := &lines{out: out, file: file, lock: flock.New(file + ".lock")}
 	if locked, err := l.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -41,10 +49,10 @@ func OpenLines(out io.Writer, file string) (Sink, error) {
 	}
 	text, err := os.ReadFile(file)
 	cursor, unprinted, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
-	if l.cursor = cursor; unprinted != "" {
-		err = l.print([]byte(unprinted + "\n"))
+	if l.cursor = cursor; err == nil && unprinted != "" {
+		err = l.print([]byte("\n" + unprinted + "\n")) // The first line must not join one that was cut short.
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		l.Close()
 		return nil, err
 	}

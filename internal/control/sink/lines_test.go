@@ -26,7 +26,7 @@ func TestThePageThatWasBeingPrintedIsPrintedAgain(t *testing.T) {
 	require.Error(t, out.Put(t.Context(), &api.ChangePage{Cursor: "second", Changes: []*api.Change{record, record}}))
 	out.Close()
 
-	for _, want := range []string{strings.Repeat(string(record.AppendJSON(nil))+"\n", 2), ""} {
+	for _, want := range []string{"\n" + strings.Repeat(string(record.AppendJSON(nil))+"\n", 2), ""} {
 		var printed strings.Builder
 		out, err = OpenLines(&printed, file)
 		require.NoError(t, err)
@@ -34,6 +34,20 @@ func TestThePageThatWasBeingPrintedIsPrintedAgain(t *testing.T) {
 		require.Equal(t, want, printed.String())
 		require.Equal(t, "second", out.Cursor())
 	}
+}
+
+func TestACursorIsSavedBehindItsLink(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "cursor"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(target, link))
+	out, err := OpenLines(io.Discard, link)
+	require.NoError(t, err)
+	defer out.Close()
+	require.NoError(t, out.Put(t.Context(), &api.ChangePage{Cursor: "next"}))
+	saved, err := os.ReadFile(target)
+	require.NoError(t, err)
+	require.Equal(t, "next\n", string(saved))
+	_, err = OpenLines(io.Discard, target)
+	require.ErrorContains(t, err, "another process")
 }
 
 func TestLinesCannotSteerATerminal(t *testing.T) {

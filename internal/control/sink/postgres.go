@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +46,9 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
+	if err := checkUnheeded(); err != nil {
+		return nil, err
+	}
 	table := cmp.Or(config.RuntimeParams["table"], "waybill_changes")
 	delete(config.RuntimeParams, "table")
 	if len(table[strings.LastIndex(table, ".")+1:]) >= maxNameSize {
@@ -63,6 +69,22 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 		return nil, err
 	}
 	return p, nil
+}
+
+// checkUnheeded refuses the settings by which psql would choose or refuse a server, and which pgx passes over in silence. In a URL, the server refuses them.
+func checkUnheeded() error {
+	for _, name := range []string{"PGSSLCRL", "PGSSLCRLDIR", "PGHOSTADDR", "PGREQUIREPEER", "PGREQUIRESSL", "PGSSLMINPROTOCOLVERSION", "PGGSSENCMODE"} {
+		// Go asks for TLS 1.2 anyway.
+		if value := os.Getenv(name); !slices.Contains([]string{"", "0", "disable", "prefer", "TLSv1", "TLSv1.1", "TLSv1.2"}, value) {
+			return fmt.Errorf("%w: %s is set, and unlike psql this program can't heed it", ErrUnfit, name)
+		}
+	}
+	home, _ := os.UserHomeDir()
+	list := filepath.Join(home, ".postgresql", "root.crl")
+	if _, err := os.Stat(list); err == nil {
+		return fmt.Errorf("%w: unlike psql, this program can't heed %s", ErrUnfit, list)
+	}
+	return nil
 }
 
 func (p *postgres) transact(ctx context.Context, work func(pgx.Tx) error) error {
