@@ -32,7 +32,7 @@ type consumers struct {
 	free    atomic.Int64
 	queries *semaphore.Weighted
 	client  *http.Client
-	// silent has, by node, the monotonic time at which it last failed a query.
+	// silent has the silence of each node that has failed a query.
 	silent sync.Map
 	owners func() changes.Owners
 	given  atomic.Uint64

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/changes"
 	"github.com/parcelwise/waybill/internal/engine/core"
@@ -17,7 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// This file has both ends of a query for changes, which goes to the peer port of a node with the replicas.
+// This file answers a query for changes, which comes to the peer port of a node with the replicas.
 
 const (
 	queryPath = "/changes"
@@ -32,6 +29,9 @@ const (
 // serveQuery answers another node's.
 func (n *Node) serveQuery(w http.ResponseWriter, r *http.Request) {
 	servePeer(w, r, func(data []byte, send func([]byte)) error {
+		if name := r.URL.Query().Get(relayParameter); name != "" {
+			return n.relayQuery(r.Context(), name, data, send)
+		}
 		query, err := changes.DecodeQuery(data)
 		if err != nil {
 			return err
@@ -107,59 +107,4 @@ func (s *changeSource) Pin(shard uint32, use func(changes.Records) error) error 
 		return s.node.store.Scan(snapshot, after, visit)
 	}
 	return errors.Join(use(records), snapshot.Close())
-}
-
-// exchange sends queries side by side.
-func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
-	var all sync.WaitGroup
-	defer all.Wait()
-	layout, silent := n.catalog.Map(), &n.consumers.silent
-	for _, e := range exchanges {
-		node, listed := layout.Node(e.Node)
-		since, wasSilent := silent.Load(e.Node)
-		switch {
-		case !listed:
-		case node.Name == n.config.Catalog.Name:
-			all.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, timeout.SlowClient)
-				defer cancel()
-				_ = n.answerQuery(ctx, e.Query, func(reply *changes.Reply) { e.Reply = reply }) // Other replicas are asked then.
-			})
-		case !wasSilent:
-			all.Go(func() {
-				var err error
-				if e.Reply, err = n.sendQuery(ctx, node, e.Query); err != nil && ctx.Err() == nil {
-					silent.Store(e.Node, n.mono())
-				}
-			})
-		case n.mono()-since.(time.Duration) > timeout.MaxRedial && silent.CompareAndSwap(e.Node, since, n.mono()+queryTime):
-			// No consumer waits while it is tried again.
-			go func() {
-				if _, err := n.sendQuery(n.failed, node, e.Query.Empty()); err == nil {
-					silent.Delete(e.Node)
-				} else {
-					silent.Store(e.Node, n.mono())
-				}
-			}()
-		}
-	}
-}
-
-// sendQuery gives up as soon as the heartbeats do. A pass may meet a lost region's nodes one after another, or in the middle of a reply.
-func (n *Node) sendQuery(ctx context.Context, to cluster.Node, query *changes.Query) (*changes.Reply, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for sleep.For(ctx, timeout.SecondLook) == nil {
-			// If asking fails, the query ends too.
-			if lost, _ := ask(ctx, n, func(c *core.Core) bool { return c.OutOfContact(to.ID) }); lost {
-				cancel()
-			}
-		}
-	}()
-	data, err := n.postQuery(ctx, to.PeerAddr+queryPath, query.Encode(), queryTime)
-	if err != nil {
-		return nil, err
-	}
-	return query.DecodeReply(data)
 }

@@ -1,4 +1,4 @@
-// Package names runs real nodes that know each other by DNS names, as in the Helm chart, on a name server of its own.
+// Package names runs real nodes in a network of their own. Most know each other by DNS names, as in the Helm chart, on a name server of its own.
 package names
 
 import (
@@ -80,13 +80,18 @@ func host(index int) string { return fmt.Sprintf("n%d.wb.test", index+1) }
 
 func ip(last int) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 1, byte(last)}) }
 
-// start runs nodes at 127.0.1.1 and on, which all have the same port.
-func start(t *testing.T, nodes int) (*devcluster.Cluster, *nameServer, *rig.Firewall) {
-	firewall, err := rig.NewFirewall()
+// requireRig takes the error of a tool that not every machine allows.
+func requireRig(t *testing.T, err error) {
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
+}
+
+// start runs nodes at 127.0.1.1 and on, which all have the same port.
+func start(t *testing.T, nodes int) (*devcluster.Cluster, *nameServer, *rig.Firewall) {
+	firewall, err := rig.NewFirewall()
+	requireRig(t, err)
 	settings := filepath.Join(t.TempDir(), "resolv.conf")
 	require.NoError(t, os.WriteFile(settings, []byte("nameserver 127.0.0.53\nsearch svc.wb.test\noptions ndots:5\n"), 0o644))
 	require.NoError(t, syscall.Mount(settings, "/etc/resolv.conf", "", syscall.MS_BIND, ""))

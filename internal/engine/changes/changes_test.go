@@ -61,8 +61,12 @@ func (log expiries) ask(t *testing.T, layout *cluster.Map, now uint64, request *
 
 // askAmong takes the nodes from 1 on.
 func askAmong(t *testing.T, nodes []Source, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
+	return askInPasses(t, 3, nodes, layout, now, request)
+}
+
+func askInPasses(t *testing.T, passes int, nodes []Source, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
 	reader, refusal := Open(request, layout, now)
-	for passes := 0; refusal == nil && passes < 3; passes++ {
+	for ; refusal == nil && passes > 0; passes-- {
 		refusal = reader.Pass(layout, make(Owners, layout.Shards), now, 1<<20, func(exchanges []*Exchange) {
 			for _, e := range exchanges {
 				var err error
@@ -133,6 +137,26 @@ func TestTheOldestChangesAreThoseOfAnyReplica(t *testing.T) {
 		}
 		require.Equal(t, log, times, name)
 	}
+}
+
+func TestAllThatFollowsAnAcceptedLossComes(t *testing.T) {
+	page, _ := expiries{10, 20}.ask(t, oneShard(), 25, &api.ChangesRequest{})
+	for name, node := range map[string]replica{"trimmed": {expiries{10, 20, 30, 40}, 5, true}, "put back": {expiries{10, 40}, 2, true}} {
+		request := &api.ChangesRequest{Cursor: page.Cursor, AcceptLoss: true, From: api.ChangesRequest_NOW}
+		told, _ := askInPasses(t, 1, []Source{node}, oneShard(), 45, request)
+		require.Equal(t, []uint32{0}, told.Lost, name)
+		node.expiries = append(node.expiries, 50)
+		next, _ := askAmong(t, []Source{node}, oneShard(), 55, &api.ChangesRequest{Cursor: told.Cursor})
+		require.Len(t, next.Changes, 1, name)
+	}
+}
+
+func TestTheFirstCursorOfAWholeLogSkipsNothing(t *testing.T) {
+	log := expiries{10, 20, 30}
+	page, _ := askInPasses(t, 1, []Source{log}, oneShard(), 35, &api.ChangesRequest{})
+	require.Empty(t, page.Changes)
+	_, cause := askAmong(t, []Source{replica{log, 4, true}}, oneShard(), 50, &api.ChangesRequest{Cursor: page.Cursor})
+	require.Equal(t, api.Cause_TRIMMED, cause)
 }
 
 // replaced takes itself for the owner, and gets no proof.

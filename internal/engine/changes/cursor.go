@@ -17,8 +17,8 @@ type mode uint8
 const (
 	// exact goes on at the index.
 	exact mode = iota
-	// oldest goes on at the first entry that is kept, which must not be after the index. That is
-	// settled only when the shard has its first turn, since the oldest entries keep ageing out until then.
+	// oldest goes on at the first entry that is kept, which must not be after the index. Unless the log is
+	// still whole, that is settled only when the shard has its first turn, since the oldest entries keep ageing out until then.
 	oldest
 	// copying is exact for the keys up to after. The later ones' records are still to come.
 	// Until it has a key, it goes on at the end of any log that has come as far as the index.

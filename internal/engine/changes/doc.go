@@ -13,7 +13,7 @@
 //
 //   - A place moves only with the run that moved it. A run is taken whole or not at all.
 //   - Nothing is skipped unasked. A place that the replicas no longer have is TRIMMED. A cursor of another lineage is REWOUND,
-//     and so is one that the logs contradict, as after all disks were put back.
+//     and so is one that the logs contradict, as after all disks were put back. A page that lists a loss has the shard's new place.
 //   - The oldest changes are those of any replica that answers. So if the owner's log is cut short, the others are asked too.
 //     Those that are about to be deleted are left out, or a consumer would lose its place as soon as it had one.
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only

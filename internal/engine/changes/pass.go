@@ -47,6 +47,8 @@ type pass struct {
 	layout   *cluster.Map
 	owners   Owners
 	searches []search
+	// restarts has the places that have accepted a loss, and go on at the present.
+	restarts []int
 	// room is for the changes of one round of exchanges, which send makes.
 	room int
 	send func([]*Exchange)
@@ -70,9 +72,16 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 		}
 	}
 	if !p.search(open) || !p.replaceCopies(mostKeys-keys) {
-		return r.putBack()
+		if refusal := r.putBack(); refusal != nil {
+			return refusal
+		}
+		return r.Pass(layout, owners, now, size, send) // No log can contradict the new places, and the page must have them.
 	}
-	return p.merge(now, size)
+	if refusal := p.merge(now, size); refusal != nil {
+		return refusal
+	}
+	p.restart()
+	return nil
 }
 
 // search asks one node after another for some places. It returns false if a log contradicts the cursor.
@@ -246,11 +255,33 @@ func (p *pass) miss(i int) *api.Answer {
 		if at.next, at.follows = s.first, 0; at.mode == oldest {
 			at.mode = exact
 		}
+	case p.request.From == api.ChangesRequest_NOW:
+		p.restarts, c.atEnd = append(p.restarts, i), false
+		return nil
 	default:
-		*at = place{next: at.next, mode: startOf(p.request.From).mode}
+		*at = place{next: at.next, mode: copying}
 	}
 	p.lost, c.atEnd = append(p.lost, shard), false
 	return nil
+}
+
+// restart tells of a loss only together with the place at which the shard goes on.
+// A consumer may read the shard's records afresh once it is told, and is owed all that follows.
+func (p *pass) restart() {
+	c := &p.cursor
+	old := make([]place, len(p.restarts))
+	for n, i := range p.restarts {
+		old[n], c.places[i], p.searches[i] = c.places[i], place{next: c.places[i].next, mode: newest}, search{}
+	}
+	agree := p.search(slices.Clone(p.restarts))
+	for n, i := range p.restarts {
+		if found := p.searches[i].found; agree && found != nil {
+			c.places[i], p.lost = found.place, append(p.lost, c.shard(i))
+		} else {
+			c.places[i] = old[n]
+			p.noteStuck(c.shard(i))
+		}
+	}
 }
 
 func (p *pass) noteStuck(shard uint32) {

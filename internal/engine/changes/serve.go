@@ -77,6 +77,7 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	if err := s.readLogs(s.judgeTips()); err != nil {
 		return nil, err
 	}
+	s.settleWholeLogs()
 	reply := &Reply{runs: s.runs}
 	for i := range s.runs {
 		r, tip := &s.runs[i], &s.tips[i]
@@ -163,18 +164,46 @@ func (s *serving) readLogs(toRead []int) error {
 // No log has an entry before this index.
 const firstEntry = 2
 
-// starts returns where some runs are to be read from. To ask for an entry that never was gives the oldest.
-func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
-	var sought []longlog.Cursor
-	for _, i := range runs {
-		at := s.cursor(i)
-		if cursors = append(cursors, at); s.runs[i].mode == oldest {
-			at.Next, at.Lasting = firstEntry-1, true
-			sought = append(sought, at)
+// settleWholeLogs gives a new consumer exact places in the logs that still have their first entries, so that it is told if those go before their turn.
+// That is a search for each, unless some show that the node's logs are too old for it.
+func (s *serving) settleWholeLogs() {
+	var fresh []int
+	for i := range s.runs {
+		if r := &s.runs[i]; r.mode == oldest && s.asks[i].next == 0 && r.status == crowdedOut {
+			fresh = append(fresh, i)
 		}
 	}
-	found := s.source.Read(sought, 1)
+	sample := min(len(fresh), readAtOnce)
+	if s.settle(fresh[:sample]) {
+		s.settle(fresh[sample:])
+	}
+}
+
+// settle reports whether any of the runs' logs was whole.
+func (s *serving) settle(runs []int) (some bool) {
+	for n, log := range s.seekOldest(runs) {
+		if r := &s.runs[runs[n]]; log.First == firstEntry {
+			r.next, r.mode, some = firstEntry, exact, true
+		}
+	}
+	return some
+}
+
+// seekOldest tells where some runs' logs begin. To ask for an entry that never was gives the oldest.
+func (s *serving) seekOldest(runs []int) []longlog.Run {
+	sought := make([]longlog.Cursor, len(runs))
 	for n, i := range runs {
+		sought[n] = s.cursor(i)
+		sought[n].Next, sought[n].Lasting = firstEntry-1, true
+	}
+	return s.source.Read(sought, 1)
+}
+
+// starts returns where some runs are to be read from.
+func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
+	found := s.seekOldest(slices.DeleteFunc(slices.Clone(runs), func(i int) bool { return s.runs[i].mode != oldest }))
+	for n, i := range runs {
+		cursors = append(cursors, s.cursor(i))
 		if r := &s.runs[i]; r.mode == oldest {
 			r.first = min(found[0].First, cursors[n].Next)
 			r.cutShort = r.first > firstEntry && !found[0].Aging
