@@ -146,6 +146,11 @@ func (s *Session) looksUp(w *Call) bool {
 
 // resolve ends w with its final answer.
 func (s *Session) resolve(w *Call, r *api.Response) {
+	if original := r.GetAnswer().GetOriginal(); original != nil && (s.looksUp(w) || w.Kind == Attempt) {
+		// Wrong clocks have expired the id, and a look-up might come too late.
+		r = r.CloneVT()
+		r.Response = original.Response().Response
+	}
 	outcome := r.GetAnswer().GetOutcome()
 	if outcome == api.Outcome_EXPIRED && s.looksUp(w) && w.state == active {
 		// The look-up gets a new number, so that late answers to the write are not taken for its own.

@@ -34,6 +34,7 @@ var claimCases = []testCase{
 	{"outbox-full-queues", time.Hour, outboxFullQueues},
 	{"outbox-threads", time.Hour, outboxThreads},
 	{"outbox-formerly", time.Hour, outboxFormerly},
+	{"expired-early", time.Hour, expiredEarly},
 }
 
 // copyOf returns the setting for a copy of a closed outbox.

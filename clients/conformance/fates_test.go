@@ -141,11 +141,15 @@ func withRefused(response *http.Response, body []byte, refusals []*api.Answer) [
 	return body
 }
 
-// refuseAlone is for an UNKNOWN.
+// refuseAlone is for an UNKNOWN or an EXPIRED.
 func refuseAlone(w http.ResponseWriter, i item, refusal *api.Answer) {
 	body, _ := protojson.Marshal(refusal)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set(api.ShardHeader, strconv.Itoa(int(api.ShardOf(i.Key, shards))))
-	w.WriteHeader(http.StatusServiceUnavailable)
+	if refusal.Outcome == api.Outcome_EXPIRED {
+		w.WriteHeader(http.StatusGone)
+	} else {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
 	_, _ = w.Write(body)
 }

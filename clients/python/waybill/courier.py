@@ -69,6 +69,7 @@ def reply_of(call: Call, response: Response) -> Reply | None:
 
 
 def _answer_of(body: dict[str, Any]) -> Answer:
+    body = body.get("original") or body  # An id that wrong clocks have expired may have its answer all the same.
     get = body.get
     return Answer(
         body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False),

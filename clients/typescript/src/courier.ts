@@ -53,6 +53,8 @@ export function replyOf(call: Call, { status, body, checksum }: Response): Reply
   }
 }
 
-function answerOf({ outcome, cause, reason, position, stuck, outOfScope, checksum, results }: Body): Answer {
+/** An id that wrong clocks have expired may have its answer all the same. */
+function answerOf(body: Body): Answer {
+  const { outcome, cause, reason, position, stuck, outOfScope, checksum, results } = body.original ?? body;
   return { outcome, cause, reason, position: Number(position ?? 0), stuck, outOfScope, checksum, results };
 }

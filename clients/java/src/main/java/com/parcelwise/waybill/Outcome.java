@@ -44,10 +44,8 @@ public final class Outcome {
         }
     }
 
-    /** An id that a leap of the clocks has expired may have its answer all the same. */
     static Outcome from(WriteId id, JSONObject answer) {
-        JSONObject original = answer.optJSONObject("original");
-        return new Outcome(id, Response.answerOf(original != null ? original : answer));
+        return new Outcome(id, Response.answerOf(answer));
     }
 
     static Outcome notSent(String reason) {

@@ -65,8 +65,11 @@ final class Response {
         throw new IOException("an answer with the status " + reply.status + " did not come from a node");
     }
 
-    /** Its detail is its results, if it has any. */
+    /** Its detail is its results, if it has any. An id that wrong clocks have expired may have its answer all the same. */
     static Answer answerOf(JSONObject json) {
+        if (json.optJSONObject("original") != null) {
+            return answerOf(json.optJSONObject("original"));
+        }
         Answer answer = new Answer(json.optString("outcome"), json.optString("cause"), json.optString("reason"));
         answer.position = Json.number(json, "position");
         answer.stuck = json.optBoolean("stuck");
