@@ -479,6 +479,8 @@ components:
         now: {$ref: "#/components/schemas/Uint64"}
         lineage: {$ref: "#/components/schemas/Lineage"}
         original: {$ref: "#/components/schemas/Answer"}
+        keptFrom: {$ref: "#/components/schemas/Uint64"}
+        claimsLost: {$ref: "#/components/schemas/Uint64"}
         checksum:
           description: |
             With `INVALID`, if the node read the request to its end: the first 16 hex digits of the SHA-256 of the body,

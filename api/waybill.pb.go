@@ -1376,7 +1376,11 @@ type Answer struct {
 	// With UNKNOWN: the shard has had no owner for seconds. Over HTTP and gRPC the node then answers without waiting for one.
 	Stuck bool `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// With FORBIDDEN: the token has the right name and role, but not the prefix or the operation.
-	OutOfScope    bool `protobuf:"varint,11,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	OutOfScope bool `protobuf:"varint,11,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	// With a search that finds no later seq (see WriteID.trace): it could not have found one below this.
+	KeptFrom uint64 `protobuf:"varint,12,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	// With kept_from: a forced recovery may have lost the claims that this client made before this time.
+	ClaimsLost    uint64 `protobuf:"varint,13,opt,name=claims_lost,json=claimsLost,proto3" json:"claims_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1490,20 @@ func (x *Answer) GetOutOfScope() bool {
 		return x.OutOfScope
 	}
 	return false
+}
+
+func (x *Answer) GetKeptFrom() uint64 {
+	if x != nil {
+		return x.KeptFrom
+	}
+	return 0
+}
+
+func (x *Answer) GetClaimsLost() uint64 {
+	if x != nil {
+		return x.ClaimsLost
+	}
+	return 0
 }
 
 // WriteID names a write to cancel or look up. The key finds its shard.
@@ -3105,7 +3123,9 @@ type Delivered struct {
 	Mark  *DeliveryMark          `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	Time  uint64                 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
 	// The seq of one that was sought, or 0.
-	Sign          uint64 `protobuf:"varint,3,opt,name=sign,proto3" json:"sign,omitempty"`
+	Sign uint64 `protobuf:"varint,3,opt,name=sign,proto3" json:"sign,omitempty"`
+	// With that: no lower one could have been found.
+	KeptFrom      uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3157,6 +3177,13 @@ func (x *Delivered) GetTime() uint64 {
 func (x *Delivered) GetSign() uint64 {
 	if x != nil {
 		return x.Sign
+	}
+	return 0
+}
+
+func (x *Delivered) GetKeptFrom() uint64 {
+	if x != nil {
+		return x.KeptFrom
 	}
 	return 0
 }
@@ -4374,7 +4401,7 @@ const file_waybill_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
 	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
 	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
-	"\x06result\"\xf2\x02\n" +
+	"\x06result\"\xb0\x03\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -4388,7 +4415,10 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05stuck\x18\n" +
 	" \x01(\bR\x05stuck\x12 \n" +
 	"\fout_of_scope\x18\v \x01(\bR\n" +
-	"outOfScope\"\xae\x01\n" +
+	"outOfScope\x12\x1b\n" +
+	"\tkept_from\x18\f \x01(\x04R\bkeptFrom\x12\x1f\n" +
+	"\vclaims_lost\x18\r \x01(\x04R\n" +
+	"claimsLost\"\xae\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -4554,11 +4584,12 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12.\n" +
 	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12+\n" +
-	"\x06sought\x18\b \x01(\v2\x13.waybill.v1.WriteIDR\x06sought\"a\n" +
+	"\x06sought\x18\b \x01(\v2\x13.waybill.v1.WriteIDR\x06sought\"~\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
-	"\x04sign\x18\x03 \x01(\x04R\x04sign\"}\n" +
+	"\x04sign\x18\x03 \x01(\x04R\x04sign\x12\x1b\n" +
+	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\"}\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +

@@ -456,6 +456,8 @@ func (m *Answer) CloneVT() *Answer {
 	r.Checksum = m.Checksum
 	r.Stuck = m.Stuck
 	r.OutOfScope = m.OutOfScope
+	r.KeptFrom = m.KeptFrom
+	r.ClaimsLost = m.ClaimsLost
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1020,7 @@ func (m *Delivered) CloneVT() *Delivered {
 	r.Mark = m.Mark.CloneVT()
 	r.Time = m.Time
 	r.Sign = m.Sign
+	r.KeptFrom = m.KeptFrom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2222,6 +2225,12 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if this.OutOfScope != that.OutOfScope {
 		return false
 	}
+	if this.KeptFrom != that.KeptFrom {
+		return false
+	}
+	if this.ClaimsLost != that.ClaimsLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3074,6 +3083,9 @@ func (this *Delivered) EqualVT(that *Delivered) bool {
 		return false
 	}
 	if this.Sign != that.Sign {
+		return false
+	}
+	if this.KeptFrom != that.KeptFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4964,6 +4976,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimsLost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimsLost))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.KeptFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFrom))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OutOfScope {
 		i--
 		if m.OutOfScope {
@@ -6572,6 +6594,11 @@ func (m *Delivered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFrom))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Sign != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sign))
@@ -8284,6 +8311,12 @@ func (m *Answer) SizeVT() (n int) {
 	if m.OutOfScope {
 		n += 2
 	}
+	if m.KeptFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptFrom))
+	}
+	if m.ClaimsLost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimsLost))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8922,6 +8955,9 @@ func (m *Delivered) SizeVT() (n int) {
 	}
 	if m.Sign != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sign))
+	}
+	if m.KeptFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11835,6 +11871,44 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutOfScope = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFrom", wireType)
+			}
+			m.KeptFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimsLost", wireType)
+			}
+			m.ClaimsLost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimsLost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16396,6 +16470,25 @@ func (m *Delivered) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sign |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFrom", wireType)
+			}
+			m.KeptFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

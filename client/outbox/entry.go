@@ -65,6 +65,8 @@ type state struct {
 	Lineage string `json:"lineage,omitempty"`
 	Floor   int64  `json:"floor,omitempty"`
 	Former  int64  `json:"former,omitempty"`
+	Since   int64  `json:"since,omitempty"`
+	Older   bool   `json:"older,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
@@ -78,7 +80,7 @@ func (e entry) write() Write {
 }
 
 func stepOf(save machine.Save) step {
-	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former}
+	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since, Older: save.Older}
 	if save.Result != nil {
 		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
 	}
@@ -91,7 +93,7 @@ func (s step) decode() (e entry, st state, err error) {
 		return e, st, err
 	}
 	if s.State == nil {
-		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Answer: e.Answer}, nil
+		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Older: e.Write.ID.Seq == 0, Answer: e.Answer}, nil
 	}
 	err = json.Unmarshal(s.State, &st)
 	return e, st, err
@@ -102,7 +104,7 @@ func (s step) unsettled() (machine.Write, error) {
 	size, _ := e.write().check()
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
-		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since, Older: st.Older,
 	}, err
 }
 
@@ -135,5 +137,6 @@ func machineAnswer(a *api.Answer) machine.Answer {
 	return machine.Answer{
 		Outcome: a.GetOutcome().String(), Cause: a.GetCause().String(), Reason: a.GetReason(),
 		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(), Detail: a.GetResults(),
+		KeptFrom: int64(a.GetKeptFrom()), ClaimsLost: int64(a.GetClaimsLost()),
 	}
 }

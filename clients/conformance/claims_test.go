@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ import (
 // claimCases are for an outbox that claims its ids. Their faults reach HTTP and the stream alike.
 var claimCases = []testCase{
 	{"outbox-old-backup-forgotten", window, outboxOldBackup},
+	{"outbox-lost-claim-forgotten", window, outboxLostClaim},
 	{"outbox-two-copies", time.Hour, outboxTwoCopies},
 	{"outbox-claim-in-doubt", time.Hour, outboxClaimInDoubt},
 	{"outbox-batch-expires", window, outboxBatchExpires},
@@ -30,6 +32,7 @@ var claimCases = []testCase{
 	{"outbox-cancelled-by-a-person", time.Hour, outboxCancelledByAPerson},
 	{"outbox-cancelled-in-the-middle", time.Hour, outboxCancelledInTheMiddle},
 	{"outbox-answers-lost", time.Hour, outboxAnswersLost},
+	{"outbox-answer-nested", time.Hour, outboxAnswerNested},
 	{"outbox-write-swallowed", window, outboxWriteSwallowed},
 	{"outbox-full-queues", time.Hour, outboxFullQueues},
 	{"outbox-threads", time.Hour, outboxThreads},
@@ -411,4 +414,14 @@ func outboxFormerly(t *testing.T, r *rig) {
 	d := r.start(settings)
 	requireApplied(t, d.wait(d.put(parcel, "new")), collected(3)...)
 	r.requireStored(parcel, append(events, "new")...)
+}
+
+// outboxAnswerNested has a gateway answer with JSON that overflows a parser's stack. That call must end like any other.
+func outboxAnswerNested(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	queueOffline(r, settings, 1)
+	r.network.meddleWith(2, "", answerWith(http.StatusOK, strings.Repeat(`{"a":`, 200_000)))
+	r.network.setOnline(true)
+	requireApplied(t, r.start(settings).wait(1), collected(1)...)
+	r.requireStored(parcel, "1")
 }

@@ -12,4 +12,8 @@
 
 **Cost.** They add to those that can end as `EXPIRED`.
 
-**Test.** The conformance case `outbox-full-queues`, and the outbox's transcript `stuck-shard`.
+**It still showed,** in 4 of 7 runs of its script, for another reason. The writes were large, so most needed a claim, and the stream's record was on a shard that had died too.
+A node holds such a claim for 4 s, and it took all the room meanwhile. So the plain write was saved without an id, and then waited for that shard [for good](many-dead-shards-stop-sqlite-outbox.md).
+A claim that is a second late no longer counts against a put, in all four libraries. Up to twice the limit of ids may then be unanswered.
+
+**Test.** The conformance case `outbox-full-queues`, and the outbox's stories `stuck-shard` and `late-claim`.

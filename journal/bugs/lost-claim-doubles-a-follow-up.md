@@ -1,6 +1,6 @@
 # lost-claim-doubles-a-follow-up
 
-**State.** Fixed, for as long as outcomes are kept. After that it is a case of [old-outbox-backup](old-outbox-backup.md). Version 1.1.0 has it.
+**State.** Fixed. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
 
 **Found by** [an independent test of the outboxes](../runs/outboxes.md).
 
@@ -27,12 +27,21 @@ On six real nodes, ten of 20 backed-up vans sent 40 writes each before a recover
 With a follow-up on every write, at 6,000 a second on a crowded machine, the nodes took 162, 159 and 181 µs a write, against 156, 154 and 147.
 After a recovery, a search in that shard waits until every shard has once given its mark, and then while one on the list is dead. That ends with `--keep-outcomes`.
 
-**What is left.** The note goes when outcomes do. Then these look the same again, and the first must not send, while the second must:
+**Once the note is gone,** as it is when outcomes are, these look the same again:
 
 1. Van A sent its write, and the follow-up was done. A recovery lost the claim and the write, and A's backup was put back.
 2. All that befell van B, with an equal write. A was offline throughout.
 
-An event of the follow-up would bear the stream's name. But it is under a key that the source does not know, and does not say which of the stream's writes it followed.
+We had concluded that nothing could be done, which assumed that B's write must be sent. The outbox now says in both that nobody knows, and it does so too where only the claim was lost. Three facts keep that to the writes which are in doubt:
 
-**Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, and the story `lost-claim-and-write`.
-`test/known/lost-claim-doubles-a-follow-up` shows that the search finds nothing once outcomes are gone, and is expected to fail.
+| Fact | From |
+|---|---|
+| The search could have found nothing below some time. | The answer's `keptFrom`: the latest of the shard's own and of those of the targets that were asked. A target forgets first, as its source's outage does not count. |
+| The shard of the stream's claims was recovered at some time. | The answer's `claimsLost`. A recovery's generation counts minutes, so the map dates it for good, also in format 5 and through a restore. |
+| The write is older than both. | Its floor, or its age. A put without an id notes the wall clock. The first option above failed for want of that. |
+
+**Cost of that.** A sound backlog ends as `EXPIRED` if it is older than `--keep-outcomes` and its claims' shard was recovered meanwhile. Keeping the outcomes of the lost span for ever would spare it, but the store drops them by time alone.
+A wall clock that is set back by days between two openings makes a write look young, and it is then sent as before. A file of format 5 has no ages, and goes by its time of modification.
+
+**Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`,
+and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `offline-for-long` and `queued-after-a-recovery`.

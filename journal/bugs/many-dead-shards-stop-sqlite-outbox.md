@@ -15,4 +15,9 @@ With 101 of 256 shards dead, and a write for each of 60 of them, one for a live 
 
 **What is left.** A write that was saved without an id needs a claim, and so waits for the shard of its stream's record. A second record would let two copies of a file both win, and [nothing else tells a restored file from its original](../outbox-gaps.md#what-stays).
 
+That assumes one record for each stream. Two designs do without it, and neither is built:
+
+- A record in each shard that the stream writes to. A backlog then needs nearly a claim for each write, kept for ever.
+- Such a record only while the first is dead. Each ordinary claim must then be followed by a read of it, in each of its shards, before a copy leaves. A library of format 5 would not do that, so a copy of the file under one could double a write.
+
 **Test.** `outbox-dead-shard` and `outbox-full-queues` in `clients/conformance`. `test/known/many-dead-shards-stop-sqlite-outbox` shows what is left, and is expected to fail.

@@ -21,4 +21,12 @@ A second id that today's library makes is claimed, so a backup finds it, in Go t
 
 File and cluster are the same in both, events too. To say "unknown" in both would give up the write in flight of each sound file of 1.0.0, for the sake of a restore that 1.0.0 forbade.
 
+**Weighed since.** None of these was built.
+
+| Option | What decided it |
+|---|---|
+| [The file's time](old-outbox-backup.md) | It settles a backup that is older than `--keep-outcomes`. But 1.0.0 may make a second id as soon as the window has closed, and a sound file that went offline in mid-send is as old. |
+| Give the write up only if its record exists | A parcel's record nearly always does, and has no time of its last change. So most such sound files would lose a write, while the backup's writes without an id would still apply again. |
+| Look for an outcome with the write's fingerprint, under any client | It would tell the first history from all but the second. But the store finds outcomes only by their client. |
+
 **Test.** The story `older-libraries` has the sound file, and `TestOutboxesOfEarlierReleasesOpenWithNothingLost` today's second id. What is left is in `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.

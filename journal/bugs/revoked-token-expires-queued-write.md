@@ -28,6 +28,9 @@ the replacement's too, and load the owners. Nor would it help after a key is ret
 
 Neither leaves an event, so once the outcome is gone they look the same. An event that is there shows a write that was not lost, but not its results. The result has the id to look for.
 
+**What the proof assumes** is that the cluster forgets. The outcomes of a revoked name's last window are few, and keeping them for good would settle its ids. The store drops outcomes by time alone, and can't list them by name, so that is not built.
+No rule of the outbox alone can help: its id is in the file, so a copy of that may have sent it, whatever became of this one's requests.
+
 **Meanwhile,** give a device that is still in use its next token within `--keep-outcomes`.
 
 **Test.** `test/known/revoked-token-expires-queued-write`, which is expected to fail.

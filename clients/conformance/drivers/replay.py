@@ -7,7 +7,8 @@ import sys
 
 from waybill.machine import Answer, Machine, Reply, Write
 
-NAMES = {"source": "from", "target": "to", "wake_at": "wakeAt", "out_of_scope": "outOfScope"}
+NAMES = {"source": "from", "target": "to", "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost"}
+FIELDS = {its: name for name, its in NAMES.items()}
 
 
 def plain(value):
@@ -19,7 +20,7 @@ def plain(value):
 
 
 def reply_of(fields):
-    answers = [Answer(out_of_scope=answer.pop("outOfScope", False), **answer) for answer in fields.pop("answers", [])]
+    answers = [Answer(**{FIELDS.get(name, name): its for name, its in answer.items()}) for answer in fields.pop("answers", [])]
     refusal = Answer(**fields.pop("refusal")) if "refusal" in fields else None
     return Reply(answers=answers, refusal=refusal, stuck_shards=fields.pop("stuckShards", []), **fields)
 
@@ -31,7 +32,7 @@ def play(event):
         case "open":
             config, tags = event["config"], (f"{event['tags']}{n}" for n in itertools.count(1))
             writes = [Write(**write) for write in event.get("writes", [])]
-            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes)
+            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("written", 0))
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
         case "put":

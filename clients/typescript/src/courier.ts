@@ -55,6 +55,9 @@ export function replyOf(call: Call, { status, body, checksum }: Response): Reply
 
 /** An id that wrong clocks have expired may have its answer all the same. */
 function answerOf(body: Body): Answer {
-  const { outcome, cause, reason, position, stuck, outOfScope, checksum, results } = body.original ?? body;
-  return { outcome, cause, reason, position: Number(position ?? 0), stuck, outOfScope, checksum, results };
+  const { outcome, cause, reason, position, stuck, outOfScope, checksum, results, keptFrom, claimsLost } = body.original ?? body;
+  return {
+    outcome, cause, reason, stuck, outOfScope, checksum, results,
+    position: Number(position ?? 0), keptFrom: Number(keptFrom ?? 0), claimsLost: Number(claimsLost ?? 0),
+  };
 }

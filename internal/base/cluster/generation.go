@@ -1,5 +1,7 @@
 package cluster
 
+import "time"
+
 // Generation returns a shard's present generation. A restore or a forced recovery
 // founds a shard anew under a higher one, and no earlier replica takes part again.
 func (m *Map) Generation(shard uint32) uint64 {
@@ -13,6 +15,32 @@ func (m *Map) Generation(shard uint32) uint64 {
 func (m *Map) IsRecovered(shard uint32) bool {
 	generation := m.Generation(shard)
 	return generation > 0 && (m.Restore == nil || generation > m.Restore.Last)
+}
+
+// firstMinute is the cluster time from which a recovery's generation counts minutes. No restore or older release counts up to firstDated.
+var firstMinute = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+const firstDated = 1 << 16
+
+// GenerationAt returns the minutes since 2026, for a recovery's generation to be above. If all disks are put back
+// to before a recovery, the catalog forgets its generation, but cursors and backups still name it.
+// Half of the 16 million generations are never reached in this way, whatever the clocks say.
+func GenerationAt(now uint64) uint64 {
+	minutes := time.UnixMicro(int64(now)).Sub(firstMinute) / time.Minute
+	if minutes < 0 || minutes >= 1<<23 {
+		return 0
+	}
+	return uint64(minutes)
+}
+
+// RecoveredBy returns a cluster time after a shard's latest forced recovery, or 0 if it has had none.
+// A restore's generations are above all of its backup's, so each shard then counts as recovered when any last was.
+func (m *Map) RecoveredBy(shard uint32) uint64 {
+	generation := m.Generation(shard)
+	if generation < firstDated {
+		return 0
+	}
+	return uint64(firstMinute.Add(time.Duration(generation) * time.Minute).UnixMicro())
 }
 
 // Restore is the catalog's record of filling the cluster from a backup.

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog"
@@ -39,22 +38,11 @@ func (h *handler) recover(r *http.Request) (any, error) {
 			}
 			shards = append(shards, shard)
 		}
-		issued.Generation = s.NewGeneration(shards, generationAt(seen.Now()))
+		issued.Generation = s.NewGeneration(shards, cluster.GenerationAt(seen.Now()))
 		if len(shards) == 0 || req.Lineage != s.LineageName().String() || !s.Recover(req.Runs) {
 			return refuse(http.StatusServiceUnavailable, "a recovery needs every node's answer under the present map")
 		}
 		return nil
 	})
 	return issued, err
-}
-
-// generationAt returns the minutes since 2026, for a recovery's generation to be above. If all disks are put back
-// to before a recovery, the catalog forgets its generation, but cursors and backups still name it.
-// Half of the 16 million generations are never reached in this way, whatever the clocks say.
-func generationAt(now uint64) uint64 {
-	minutes := time.UnixMicro(int64(now)).Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Minute
-	if minutes < 0 || minutes >= 1<<23 {
-		return 0
-	}
-	return uint64(minutes)
 }

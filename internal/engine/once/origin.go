@@ -3,6 +3,7 @@ package once
 import (
 	"slices"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
@@ -55,6 +56,18 @@ func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
 		return Here
 	}
 	return o.ofOther(lineage, shard)
+}
+
+// ClaimsLost returns a time before which a forced recovery may have lost the claims of an outbox's stream, or 0.
+func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
+	if o.layout == nil || len(o.layout.Generations) == 0 {
+		return 0
+	}
+	recovered := o.layout.RecoveredBy(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)))
+	if recovered == 0 {
+		return 0
+	}
+	return p.FenceAt(recovered)
 }
 
 func (o *Origins) ofOther(lineage cluster.LineageName, shard uint32) Origin {

@@ -24,7 +24,13 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 		return
 	}
 	id := t.call.Request().GetOutcome()
-	if !isSearch(id) || answer.Outcome != api.Outcome_EXPIRED || answer.Position != 0 || id.Seq >= o.applied.Times.Lost {
+	if !isSearch(id) || answer.Outcome != api.Outcome_EXPIRED || answer.Position != 0 {
+		o.answer(t, answer)
+		return
+	}
+	// That there is no sign says nothing of the time before the outcomes that are kept.
+	answer.KeptFrom, answer.ClaimsLost = o.applied.Times.KeptFrom, o.env.Origins.ClaimsLost(id.Client, o.env.Policy)
+	if id.Seq >= o.applied.Times.Lost {
 		o.answer(t, answer)
 		return
 	}
@@ -62,7 +68,7 @@ func (s *source) takeSign(id *api.WriteID, done *api.Delivered) {
 	if done == nil {
 		s.owner.answer(q.task, api.Refusal(api.Cause_RESTORING, "the shard was recovered, and one that has its follow-ups does not answer"))
 	}
-	q.answer.Position = max(q.answer.Position, done.GetSign())
+	q.answer.Position, q.answer.KeptFrom = max(q.answer.Position, done.GetSign()), max(q.answer.KeptFrom, done.GetKeptFrom())
 	if q.open--; q.open == 0 {
 		delete(s.inquiries, id)
 		s.owner.answer(q.task, q.answer)
@@ -88,5 +94,8 @@ func (tg *target) seek(t *task, d *api.Delivery) {
 			}
 		}
 		return nil
-	}, func() { o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}}) })
+	}, func() {
+		done.KeptFrom = o.applied.Times.KeptFrom
+		o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+	})
 }

@@ -67,4 +67,11 @@ func TestASearchFindsTheFollowUpOfALostWrite(t *testing.T) {
 		source.failOver(0)
 		source.settle()
 	}
+
+	// The target forgets first, as the source's outage did not count. The search then says that it could not have found them.
+	require.Less(t, search("van/b", api.MinSeq).KeptFrom, uint64(start-100))
+	target.idle(3 * keep)
+	forgotten := search("van/a", api.MinSeq)
+	require.Zero(t, forgotten.Position)
+	require.Greater(t, forgotten.KeptFrom, uint64(start))
 }

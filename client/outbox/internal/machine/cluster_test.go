@@ -41,6 +41,8 @@ type shard struct {
 	// It has no owner until downUntil. Ids from before recovery number recovered are lost, as are those without a lineage below fence.
 	downUntil, fullUntil, fence int64
 	recovered                   int
+	// recoveredAt outlasts a restore, which gives each shard the latest of all.
+	recoveredAt int64
 	// orphaned is the time of the last follow-up that has outlived its write.
 	orphaned int64
 	// orphans has the writes of all such.
@@ -52,9 +54,9 @@ type cluster struct {
 	now, window, keep int64
 	shards            []*shard
 	// A restore counts the one up, and a recovery the other.
-	restores, recoveries int
-	restoredAt           int64
-	lostClaims           bool
+	restores, recoveries    int
+	restoredAt, recoveredAt int64
+	lostClaims              bool
 	// missed has each stream, with a shard's number, in which a search has found no sign.
 	missed map[Item]bool
 }
@@ -95,7 +97,7 @@ func (s *shard) cut(at int64) (claims bool) {
 func (c *cluster) recover(s *shard, at int64) {
 	c.recoveries++
 	c.lostClaims = s.cut(at) || c.lostClaims
-	s.recovered, s.fence = c.recoveries, c.now
+	s.recovered, s.fence, s.recoveredAt, c.recoveredAt = c.recoveries, c.now, c.now, c.now
 }
 
 // restore needs no note of lost claims, as a cut that has a write has its claim.
@@ -103,7 +105,7 @@ func (c *cluster) restore(at int64) {
 	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
 	for _, s := range c.shards {
 		s.cut(at)
-		s.recovered, s.fence, s.orphaned, s.orphans = 0, 0, 0, nil
+		s.recovered, s.fence, s.orphaned, s.orphans, s.recoveredAt = 0, 0, 0, nil, c.recoveredAt
 	}
 }
 
@@ -266,6 +268,9 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 				if a.Outcome == "EXPIRED" && id.Lineage == "" && r.client == id.Client && r.seq >= id.Seq && r.at >= c.now-c.keep {
 					a.Position = r.seq
 				}
+			}
+			if a.Outcome == "EXPIRED" && id.Lineage == "" && a.Position == 0 {
+				a.KeptFrom, a.ClaimsLost = c.now-c.keep, c.shardOf(api.ClaimKey(id.Client)).recoveredAt
 			}
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
 				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true

@@ -9,17 +9,30 @@ type search struct {
 	floor       int64
 	lineage     string
 	done, found bool
+	// These are from an answer that showed no sign.
+	keptFrom, claimsLost int64
+}
+
+// outOfSight reports whether e may have been sent with no claim to show for it, and too long ago for the search to find.
+func (m *Machine) outOfSight(s search, e *entry) bool {
+	since := e.Floor
+	if e.Since != 0 {
+		// Only its age is taken from the device's clock.
+		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
+	}
+	return since != 0 && since < s.keptFrom && (e.Older || since < s.claimsLost)
 }
 
 // cleared reports whether the record of claims is sure to list any id that e has had.
 func (m *Machine) cleared(l *lane, e *entry) bool {
 	s := l.search
-	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage
+	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage && !m.outOfSight(s, e)
 }
 
+// wasFound reports whether the first write must be given up: the search has found a sign of it, or could not have.
 func (m *Machine) wasFound(l *lane) bool {
 	first, s := l.writes[0], l.search
-	return s.found && s.stream == first.stream && s.floor == first.Floor && first.Lineage != m.lineage
+	return s.stream == first.stream && first.Lineage != m.lineage && (s.found && s.floor == first.Floor || m.outOfSight(s, first))
 }
 
 // needsSearch is for a lane without ids. The look-up also shows when a dead shard is back.
@@ -59,7 +72,7 @@ func searchAnswered(l *lane, a *Answer) bool {
 		return formerAnswered(l, a)
 	case a.Outcome == "EXPIRED":
 		// An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-		s.done, s.found = true, a.Position != 0
+		s.done, s.found, s.keptFrom, s.claimsLost = true, a.Position != 0, a.KeptFrom, a.ClaimsLost
 	case a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "INVALID":
 		s.done = true
 	case a.Outcome == "APPLIED" || a.Outcome == "NOT_APPLIED":

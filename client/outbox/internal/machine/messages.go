@@ -14,6 +14,9 @@ type Config struct {
 	MaxInFlight int64 `json:"maxInFlight"`
 	// Jitter scales each pause, in thousandths. It is drawn from 750 to 1,250.
 	Jitter int64 `json:"jitter"`
+	// Epoch is what the device's wall clock read when `now` was 0, and Written what it read at the file's last change before this opening.
+	Epoch   int64 `json:"epoch"`
+	Written int64 `json:"written,omitempty"`
 	// Tag returns a new random text of 12 letters or digits.
 	Tag func() string `json:"-"`
 }
@@ -37,6 +40,10 @@ type Write struct {
 	Floor int64 `json:"floor,omitempty"`
 	// Former is the seq of its first id that became void under another lineage. A restore can bring that id's write back.
 	Former int64 `json:"former,omitempty"`
+	// Since is for a write that was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
+	Since int64 `json:"since,omitempty"`
+	// Older says that 1.0.0 or 1.1.0 left it without an id. Those made no claims.
+	Older bool `json:"older,omitempty"`
 }
 
 // Save is a write's new state.
@@ -55,6 +62,9 @@ type Answer struct {
 	Stuck      bool   `json:"stuck,omitempty"`
 	OutOfScope bool   `json:"outOfScope,omitempty"`
 	Checksum   string `json:"checksum,omitempty"`
+	// A search could have found no id below KeptFrom, and the stream's claims from before ClaimsLost may be lost.
+	KeptFrom   int64 `json:"keptFrom,omitempty"`
+	ClaimsLost int64 `json:"claimsLost,omitempty"`
 	// Detail is the driver's. It comes back in the result.
 	Detail any `json:"-"`
 }

@@ -3,6 +3,9 @@ package machine
 // PutWait is how long a put may wait for an answer that would give it an id, and so spare it a claim.
 const PutWait = 250 * millisecond
 
+// lateClaim is well under the 4 s after which a node first calls a shard stuck.
+const lateClaim = second
+
 // maxClaims bounds what a restart must read: after so many, new writes get a new stream.
 const maxClaims = 1000
 
@@ -29,7 +32,7 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 		m.own = m.newStream()
 	}
 	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}
-	if shard := m.shardOf(key); m.inTouch() && m.writable && !m.inLastMoments() && m.used < m.limit && !m.dead[shard] {
+	if shard := m.shardOf(key); m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
 		l := m.lanes[shard]
 		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {
 			e.Seq = m.nextSeq()
@@ -37,8 +40,21 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 			m.used += e.weight()
 		}
 	}
+	if e.Seq == 0 {
+		e.Since = m.config.Epoch + now
+	}
 	m.enqueue(e)
 	m.changed[number] = e
+}
+
+// lateWeight is that of the claims that are late. Their shard may be dead, and a put that they kept from an id would wait for it too.
+func (m *Machine) lateWeight() (weight int64) {
+	for _, f := range m.flights {
+		if f.kind == Claim && m.now-f.sentAt > lateClaim {
+			weight += weightOf(f.entries)
+		}
+	}
+	return weight
 }
 
 // takesIDs reports whether new ids would expire, or be fenced, together with those that l has.

@@ -150,7 +150,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		deliver()
 	}
 
-	// The price: a claim is lost, and a copy of the file looks for its write before that has applied, or after it is forgotten.
+	// The price: a claim is lost, and a copy of the file looks for its write before that has applied.
 	for _, s := range w.scans {
 		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1 && w.missed[Item{Client: s.stream, Number: int64(slices.Index(w.shards, w.shardOf(s.key)))}]
 	}
@@ -179,6 +179,7 @@ func (w *world) quiesce() {
 // queueOldWrites fills a file as 1.0.0 or 1.1.0 would have, and has some of its writes sent since it was saved.
 func (d *device) queueOldWrites(copied bool) {
 	used := map[*shard]bool{}
+	d.written = d.now + skew - 21*minute
 	for i := range 1 + d.rand.IntN(6) {
 		s, seq := d.randomScan(), d.now-pick[int64](d.world, second, 10*minute, 20*minute)
 		write := Write{Stream: fmt.Sprint("van/old", i)}
@@ -198,10 +199,10 @@ func (d *device) queueOldWrites(copied bool) {
 				d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 			}
 		case first && copied && d.chance(50) && !s.malformed:
-			s.everApplied, s.mayDouble = true, d.keep < 7*day
+			s.everApplied = true
 			d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 		}
-		used[d.shardOf(s.key)], s.old = true, true
+		used[d.shardOf(s.key)], s.old, write.Older = true, true, write.Seq == 0
 		d.queue(s, write)
 	}
 }

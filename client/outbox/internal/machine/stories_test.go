@@ -244,6 +244,23 @@ var stories = []story{
 			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
 		}
 	}, "APPLIED APPLIED"},
+	{"late-claim", "A claim has taken all the room, and a node holds it. A put for another shard still gets its id.", func(w *world, d *device) {
+		w.maxInFlight = 1
+		d.open().scanOffline(here)
+		w.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind == Claim {
+				w.roundTrip = 8 * second
+			}
+			return &Reply{Answers: []Answer{refusal(api.Cause_NO_OWNER)}}, call.Kind == Claim
+		}
+		w.run(2 * second)
+		w.expect(Claim, 1)
+		w.roundTrip, w.intercept = 30*millisecond, nil
+		d.scan(there)
+		if w.run(100 * millisecond); len(d.rows) != 1 {
+			w.t.Fatalf("the file has %v", d.rows)
+		}
+	}, "APPLIED APPLIED"},
 	{"refused-token", "No write gets an id while its token is refused, may only read, or is about to end.", func(w *world, d *device) {
 		w.refuses = api.Cause_UNAUTHENTICATED
 		d.scan(here)
@@ -302,6 +319,49 @@ var stories = []story{
 		w.recover(w.shardOf(key), 0)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED"},
+	{"lost-claim-long-ago", "A recovery loses a claim, and the write's outcome is forgotten. A backup can't know, and says so. What it has queued since is sent.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(claims, 0)
+		w.sleep(hour)
+		w.offline = true
+		restored := w.newDevice(backup).open()
+		restored.scanOffline(key)
+		restored.close()
+		w.sleep(w.keep)
+		restored.open()
+	}, "APPLIED,EXPIRED APPLIED"},
+	{"offline-for-long", "Writes wait for longer than outcomes are kept, past a restore and a recovery of another shard than their claims'. They are sent.", func(w *world, d *device) {
+		key, _ := d.keyApartFromClaims()
+		d.scanOffline(key)
+		d.close()
+		w.sleep(hour)
+		w.restore(0)
+		w.recover(w.shardOf(key), 0)
+		w.sleep(30 * day)
+		d.open()
+	}, "APPLIED"},
+	{"queued-after-a-recovery", "A new file has never heard a node. Its write is younger than any recovery, and is sent however long it has waited.", func(w *world, d *device) {
+		_, claims := d.keyApartFromClaims()
+		w.recover(claims, 0)
+		w.sleep(minute)
+		d.scanOffline(here)
+		d.close()
+		w.sleep(30 * day)
+		d.open()
+	}, "APPLIED"},
+	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. An opening while offline does not make the file look new.", func(w *world, d *device) {
+		sent := w.newScan(here)
+		d.queue(sent, Write{Stream: "van/a", Older: true})
+		d.written = w.now + skew
+		w.write(Item{Client: "van/a", Seq: w.now + second}, sent)
+		w.sleep(w.keep + minute)
+		w.offline = true
+		d.open().scanOffline(here)
+		d.open()
+	}, "EXPIRED APPLIED"},
 	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		w.sleep(hour)
@@ -477,8 +537,9 @@ var stories = []story{
 	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
 	{"sent-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is about to be forgotten. It is found all the same.", func(w *world, d *device) {
 		sent := w.newScan(here)
-		d.queue(sent, Write{Stream: "van/a"})
-		d.queue(w.newScan(here), Write{Stream: "van/b"})
+		d.queue(sent, Write{Stream: "van/a", Older: true})
+		d.queue(w.newScan(here), Write{Stream: "van/b", Older: true})
+		d.written = w.now + skew
 		w.write(Item{Client: "van/a", Seq: w.now}, sent)
 		w.sleep(w.keep - minute)
 		d.open()

@@ -39,7 +39,7 @@ class Entry(Save):
     )
 
     def __init__(self, w: Write, record: Record) -> None:
-        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former)
+        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since, w.older)
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
@@ -72,7 +72,10 @@ class Entry(Save):
         return Item(self.number, self.client or self.stream, self.seq, self.lineage, after)
 
     def save(self) -> Save:
-        return Save(self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former, self.result)
+        return Save(
+            self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
+            self.since, self.older, self.result,
+        )
 
 
 def weight_of(entries: list[Entry]) -> int:
@@ -89,6 +92,9 @@ class Search:
     lineage: str = ""
     done: bool = False
     found: bool = False
+    # These are from an answer that showed no sign.
+    kept_from: int = 0
+    claims_lost: int = 0
 
 
 @dataclass(slots=True, eq=False)

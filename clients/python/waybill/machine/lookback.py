@@ -8,15 +8,24 @@ from .state import State
 _MIN_SEQ = 1_577_836_800_000_000
 
 
+def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
+    """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
+    since = e.floor
+    if e.since:  # Only its age is taken from the device's clock.
+        since = max(since, m.earliest() - (m.epoch + m.now - e.since))
+    return 0 < since < s.kept_from and (e.older or since < s.claims_lost)
+
+
 def cleared(m: State, lane: Lane, e: Entry) -> bool:
     """Whether the record of claims is sure to list any id that e has had."""
     s = lane.search
-    return e.lineage == m.lineage or s.done and not s.found and s.record is e.record and s.lineage == m.lineage
+    return e.lineage == m.lineage or s.done and not s.found and s.record is e.record and s.lineage == m.lineage and not _out_of_sight(m, s, e)
 
 
 def was_found(m: State, lane: Lane) -> bool:
+    """Whether the first write must be given up: the search has found a sign of it, or could not have."""
     first, s = lane.writes[0], lane.search
-    return s.found and s.record is first.record and s.floor == first.floor and first.lineage != m.lineage
+    return s.record is first.record and first.lineage != m.lineage and (s.found and s.floor == first.floor or _out_of_sight(m, s, first))
 
 
 def needs_search(m: State, lane: Lane) -> bool:
@@ -52,7 +61,7 @@ def search_answered(lane: Lane, answer: Answer) -> bool:
     if not s.record:
         return _former_answered(lane, answer)
     if answer.outcome == "EXPIRED":  # An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-        s.done, s.found = True, answer.position != 0
+        s.done, s.found, s.kept_from, s.claims_lost = True, answer.position != 0, answer.kept_from, answer.claims_lost
     elif answer.cause in ("NEVER_ARRIVED", "STILL_OPEN") or answer.outcome == "INVALID":
         s.done = True
     elif answer.outcome in ("APPLIED", "NOT_APPLIED"):

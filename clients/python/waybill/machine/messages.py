@@ -18,6 +18,9 @@ class Answer:
     # The driver's. It comes back in the result.
     detail: Any = None
     out_of_scope: bool = False
+    # A search could have found no id below the first, and the stream's claims from before the second may be lost.
+    kept_from: int = 0
+    claims_lost: int = 0
 
     def is_decision(self) -> bool:
         """Whether it is a write's result, whatever else is known."""
@@ -44,6 +47,10 @@ class Write:
     floor: int = 0
     # The seq of its first id that became void under another lineage. A restore can bring that id's write back.
     former: int = 0
+    # If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
+    since: int = 0
+    # 1.0.0 or 1.1.0 left it without an id. Those made no claims.
+    older: bool = False
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

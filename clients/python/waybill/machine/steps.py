@@ -14,6 +14,8 @@ from .state import State
 
 # How long a put may wait for an answer that would give it an id, and so spare it a claim.
 PUT_WAIT = 250 * MILLISECOND
+# It is well under the 4 s after which a node first calls a shard stuck.
+_LATE_CLAIM = SECOND
 # It bounds what a restart must read: after so many, new writes get a new stream.
 _MAX_CLAIMS = 1000
 # A token's last moments are so long, or a quarter of its life, and a second more for the nodes' clocks.
@@ -23,9 +25,12 @@ _LAST_MOMENTS = 5 * SECOND
 class Machine(State):
     """One opening of an outbox. Each `now` is from a clock that counts through sleep, and is never set."""
 
-    def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write]) -> None:
-        """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text."""
-        super().__init__(name, max_in_flight, jitter, tag)
+    def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int, written: int) -> None:
+        """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text.
+
+        epoch is what the device's wall clock read when `now` was 0, and written what it read at the file's last change before this opening.
+        """
+        super().__init__(name, max_in_flight, jitter, tag, epoch)
         # The writes of the last step.
         self._saving: list[Entry] = []
         records: dict[str, Record] = {}
@@ -33,7 +38,9 @@ class Machine(State):
             if write.stream not in records:
                 records[write.stream] = Record(write.stream) if write.stream else self.new_stream()
             self.enqueue(e := Entry(write, records[write.stream]))
-            if not write.stream:
+            if undated := not write.seq and not write.since:
+                e.since = written
+            if not write.stream or undated and write.older:
                 self.changed[e.number] = e
 
     def token(self, issued: int, expires: int) -> None:
@@ -64,9 +71,12 @@ class Machine(State):
             self.own = self.new_stream()
         e = Entry(Write(number, key, size, lineage=self.lineage, floor=self.high), self.own)
         e.is_new = True
-        if self.used < self.limit and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(self.shard_of(key)):
+        has_room = self.used - self._late_weight() < self.limit
+        if has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(self.shard_of(key)):
             self.high = e.seq = self.next_seq()
             self.used += e.weight
+        else:
+            e.since = self.epoch + now
         self.enqueue(e)
         self.changed[number] = e
 
@@ -126,6 +136,10 @@ class Machine(State):
             if e.record is self.own:  # Its number is given out again, and a copy of the file may have it all the same.
                 self.own = self.new_stream()
         self._saving, self.out = [], Output()
+
+    def _late_weight(self) -> int:
+        """That of the claims that are late. Their shard may be dead, and a put that they kept from an id would wait for it too."""
+        return sum(weight_of(f.entries) for f in self.flights.values() if f.call.kind == "claim" and self.now - f.sent_at > _LATE_CLAIM)
 
     def _takes_own_id(self, shard: int) -> bool:
         if not (lane := self.lanes.get(shard)):

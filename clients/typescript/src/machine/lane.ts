@@ -82,6 +82,9 @@ export interface Search {
   lineage?: string;
   done?: boolean;
   found?: boolean;
+  // These are from an answer that showed no sign.
+  keptFrom?: number;
+  claimsLost?: number;
 }
 
 /** One shard's unsettled writes, in order. It has at most one call under way, and only its first stream's writes get ids. */

@@ -1,19 +1,27 @@
 // A recovery or a restore may lose a claim, and older libraries made none. So a write from before is looked for before its claim.
 
-import type { Entry, Lane } from "./lane.js";
+import type { Entry, Lane, Search } from "./lane.js";
 import type { Machine } from "./machine.js";
 import type { Answer, Item } from "./messages.js";
 
 /** The lowest that a node takes. */
 const minSeq = 1_577_836_800_000_000;
 
-/** Whether the record of claims is sure to list any id that e has had. */
-export function cleared(m: Machine, { search: s }: Lane, e: Entry): boolean {
-  return e.state.lineage === m.lineage || (Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage);
+/** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
+function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
+  // Only its age is taken from the device's clock.
+  const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
+  return since !== 0 && since < keptFrom && (state.older || since < claimsLost);
 }
 
+/** Whether the record of claims is sure to list any id that e has had. */
+export function cleared(m: Machine, { search: s }: Lane, e: Entry): boolean {
+  return e.state.lineage === m.lineage || (Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage && !outOfSight(m, s, e));
+}
+
+/** Whether the first write must be given up: the search has found a sign of it, or could not have. */
 export function wasFound(m: Machine, { search: s, writes: [first] }: Lane): boolean {
-  return Boolean(s.found) && s.stream === first.stream && s.floor === first.state.floor && first.state.lineage !== m.lineage;
+  return s.stream === first.stream && first.state.lineage !== m.lineage && ((s.found && s.floor === first.state.floor) || outOfSight(m, s, first));
 }
 
 /** This is for a lane without ids. The look-up also shows when a dead shard is back. */
@@ -52,7 +60,7 @@ export function searchAnswered(l: Lane, a: Answer): boolean {
     return formerAnswered(l, a);
   }
   if (a.outcome === "EXPIRED") { // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-    [s.done, s.found] = [true, Boolean(a.position)];
+    [s.done, s.found, s.keptFrom, s.claimsLost] = [true, Boolean(a.position), a.keptFrom, a.claimsLost];
   } else if (a.cause === "NEVER_ARRIVED" || a.cause === "STILL_OPEN" || a.outcome === "INVALID") {
     s.done = true;
   } else if (a.outcome === "APPLIED" || a.outcome === "NOT_APPLIED") {

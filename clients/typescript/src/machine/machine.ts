@@ -15,6 +15,8 @@ import { settle } from "./settle.js";
 
 /** A put may wait so long for an answer that would give it an id, and so spare it a claim. */
 export const putWait = 250 * millisecond;
+/** It is well under the 4 s after which a node first calls a shard stuck. */
+const lateClaim = second;
 /** It bounds what a restart must read: after so many, new writes get a new stream. */
 const maxClaims = 1000;
 /** The limit after a silence. Its 8 KiB take under 2 s at 40 kbit/s. */
@@ -54,7 +56,11 @@ export class Machine extends Contact {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
       streams.set(name, e.stream);
-      if (!name) {
+      const undated = !write.state.seq && !write.state.since;
+      if (undated) {
+        e.state.since = config.written;
+      }
+      if (!name || (undated && write.state.older)) {
         this.changed.add(e);
       }
       this.#enqueue(e);
@@ -94,15 +100,23 @@ export class Machine extends Contact {
     const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor: this.high } }, this.#own);
     const shard = this.#shardOf(key);
     e.isNew = true;
-    if (this.inTouch() && this.writable && !this.inLastMoments() && this.used < this.limit && !this.dead.has(shard)) {
+    if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
       const l = this.lanes.get(shard);
       if (!l || (l.writes[0].stream === this.#own && l.ids().length === l.writes.length && takesIDs(this, l))) {
         this.high = e.state.seq = this.nextSeq();
         this.used += e.weight;
       }
     }
+    if (!e.hasID()) {
+      e.state.since = this.config.epoch + now;
+    }
     this.#enqueue(e);
     this.changed.add(e);
+  }
+
+  /** That of the claims that are late. Their shard may be dead, and a put that they kept from an id would wait for it too. */
+  #lateWeight(): number {
+    return [...this.flights.values()].reduce((sum, f) => sum + (f.call.kind === "claim" && this.now - f.sentAt > lateClaim ? weightOf(f.entries) : 0), 0);
   }
 
   /** Ends a call. No reply is silence. */

@@ -11,6 +11,10 @@ export interface Config {
   maxInFlight: number;
   /** Scales each pause, in thousandths. */
   jitter: number;
+  /** What the device's wall clock read when `now` was 0. */
+  epoch: number;
+  /** What it read at the file's last change before this opening. */
+  written?: number;
   /** Returns a new random text. */
   tag: () => string;
 }
@@ -30,6 +34,10 @@ export interface State {
   floor: number;
   /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
   former?: number;
+  /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
+  since?: number;
+  /** 1.0.0 or 1.1.0 left it without an id. Those made no claims. */
+  older?: boolean;
 }
 
 export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };
@@ -57,6 +65,9 @@ export interface Answer {
   stuck?: boolean;
   outOfScope?: boolean;
   checksum?: string;
+  // A search could have found no id below the first, and the stream's claims from before the second may be lost.
+  keptFrom?: number;
+  claimsLost?: number;
   /** The machine passes these on. */
   results?: unknown[];
 }

@@ -85,8 +85,14 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         return trouble;
     }
 
+    /** When its file was last changed before this opening, or 0. */
+    long written() {
+        return 0;
+    }
+
     final void startMachine(List<Queued> writes) {
-        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes);
+        long epoch = 1000 * System.currentTimeMillis() - Moment.micros();
+        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch, written());
         knownToken = null;
         noteToken();
     }
@@ -106,7 +112,7 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
             try {
                 response = courier.send(call, writes);
                 reply = Courier.replyOf(call, response);
-            } catch (RuntimeException e) { // Whatever goes wrong, the call must end.
+            } catch (RuntimeException | Error e) { // Whatever goes wrong, the call must end.
                 response = new Response("UNREACHABLE", e.getClass().getName());
             }
             silence = reply == null ? response.reason : null;

@@ -59,8 +59,8 @@ final class Response {
             }
         } catch (JSONException e) {
             // Its text could quote an echo of the token.
-        } catch (NumberFormatException e) {
-            // One clause for both would compile to their common class, which differs between Android's org.json and the JVM's.
+        } catch (NumberFormatException | StackOverflowError e) {
+            // One clause for all would compile to their common class, which differs between Android's org.json and the JVM's.
         }
         throw new IOException("an answer with the status " + reply.status + " did not come from a node");
     }
@@ -72,6 +72,8 @@ final class Response {
         }
         Answer answer = new Answer(json.optString("outcome"), json.optString("cause"), json.optString("reason"));
         answer.position = Json.number(json, "position");
+        answer.keptFrom = Json.number(json, "keptFrom");
+        answer.claimsLost = Json.number(json, "claimsLost");
         answer.stuck = json.optBoolean("stuck");
         answer.outOfScope = json.optBoolean("outOfScope");
         answer.checksum = json.optString("checksum");

@@ -4,6 +4,8 @@ package com.parcelwise.waybill.internal;
 public final class Answer {
     public String outcome = "", cause = "", reason = "", checksum = "";
     public long position;
+    /** A search could have found no id below the first, and the stream's claims from before the second may be lost. */
+    public long keptFrom, claimsLost;
     public boolean stuck, outOfScope;
     /** The driver's. It comes back in the result. */
     public Object detail;

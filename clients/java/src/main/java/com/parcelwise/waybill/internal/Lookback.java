@@ -12,26 +12,38 @@ final class Lookback {
         long floor;
         String lineage = "";
         boolean done, found;
-
-        boolean isFor(Pending write) {
-            return stream == write.record && floor == write.floor;
-        }
+        /** These are from an answer that showed no sign. */
+        long keptFrom, claimsLost;
     }
 
+    private final Machine machine;
     private final Contact contact;
 
     Lookback(Machine machine) {
+        this.machine = machine;
         contact = machine.contact;
+    }
+
+    /** Whether the write may have been sent with no claim to show for it, and too long ago for the search to find. */
+    private boolean isOutOfSight(Search search, Pending write) {
+        // Only its age is taken from the device's clock.
+        long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
+        return since != 0 && since < search.keptFrom && (write.older || since < search.claimsLost);
     }
 
     /** Whether the record of claims is sure to list any id that the write has had. */
     boolean isCleared(Lane lane, Pending write) {
         Search search = lane.search;
-        return write.lineage.equals(contact.lineage) || search.done && !search.found && search.stream == write.record && search.lineage.equals(contact.lineage);
+        boolean noSign = search.done && !search.found && search.stream == write.record && search.lineage.equals(contact.lineage);
+        return write.lineage.equals(contact.lineage) || noSign && !isOutOfSight(search, write);
     }
 
+    /** Whether the first write must be given up: the search has found a sign of it, or could not have. */
     boolean wasFound(Lane lane) {
-        return lane.search.found && lane.search.isFor(lane.first()) && !lane.first().lineage.equals(contact.lineage);
+        Search search = lane.search;
+        Pending first = lane.first();
+        return search.stream == first.record && !first.lineage.equals(contact.lineage)
+                && (search.found && search.floor == first.floor || isOutOfSight(search, first));
     }
 
     /** This is for a lane without ids. The look-up also shows when a dead shard is back. */
@@ -79,6 +91,8 @@ final class Lookback {
         }
         if (answer.is("EXPIRED")) {
             search.found = answer.position != 0; // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
+            search.keptFrom = answer.keptFrom;
+            search.claimsLost = answer.claimsLost;
         } else if (!answer.because("NEVER_ARRIVED") && !answer.because("STILL_OPEN") && !answer.is("INVALID")) {
             if (!answer.is("APPLIED") && !answer.is("NOT_APPLIED")) {
                 return false;

@@ -16,6 +16,8 @@ public final class Machine {
     static final long MILLISECOND = 1000, SECOND = 1000 * MILLISECOND;
     /** How long a put may wait for an answer that would give it an id, and so spare it a claim. */
     public static final long PUT_WAIT = 250 * MILLISECOND;
+    /** This is well under the 4 s after which a node first calls a shard stuck. */
+    private static final long LATE_CLAIM = SECOND;
     /** This bounds what a restart must read: after so many claims, new writes get a new stream. */
     private static final int MAX_CLAIMS = 1000;
     /** The limit after a silence. Its 8 KiB take under 2 s at 40 kbit/s. */
@@ -34,7 +36,7 @@ public final class Machine {
     private final Answers answers = new Answers(this);
 
     final Tags tags;
-    final long maxInFlight, firstLimit;
+    final long maxInFlight, firstLimit, epoch;
     private final String name;
     private final long jitter;
 
@@ -54,8 +56,12 @@ public final class Machine {
     private List<Pending> saving = new ArrayList<>();
     private Output out = new Output();
 
-    /** Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. */
-    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes) {
+    /**
+     * Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. Epoch is what
+     * the device's wall clock read when "now" was 0, and written what it read at the file's last change before this opening.
+     */
+    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long written) {
+        this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
         this.jitter = jitter;
@@ -68,7 +74,9 @@ public final class Machine {
                 streams.put(queued.stream, queued.stream.isEmpty() ? newStream() : new Stream(queued.stream));
             }
             Pending write = new Pending(queued, streams.get(queued.stream));
-            if (queued.stream.isEmpty()) {
+            boolean undated = queued.seq == 0 && queued.since == 0;
+            write.since = undated ? written : queued.since;
+            if (queued.stream.isEmpty() || undated && queued.older) {
                 save(write);
             }
             enqueue(write);
@@ -109,15 +117,25 @@ public final class Machine {
         write.floor = contact.high;
         write.isNew = true;
         long shard = shardOf(key);
-        if (contact.inTouch() && contact.writable && !contact.inLastMoments() && used < limit && !contact.dead.contains(shard)) {
+        if (contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)) {
             Lane lane = lanes.get(shard);
             if (lane == null || lane.first().record == own && lane.ids().size() == lane.writes.size() && takesIds(lane)) {
                 write.seq = contact.high = contact.nextSeq();
                 used += write.weight();
             }
         }
+        write.since = write.hasId() ? 0 : epoch + now;
         enqueue(write);
         save(write);
+    }
+
+    /** That of the claims that are late. Their shard may be dead, and a put that they kept from an id would wait for it too. */
+    private long lateWeight() {
+        long weight = 0;
+        for (Flight flight : flights.values()) {
+            weight += flight.call.kind == Kind.CLAIM && now - flight.sentAt > LATE_CLAIM ? Pending.weightOf(flight.writes) : 0;
+        }
+        return weight;
     }
 
     /** Ends a call, with null for silence. */

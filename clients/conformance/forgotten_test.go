@@ -1,0 +1,56 @@
+package conformance
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// outboxLostClaim opens a file whose claims a recovery may have lost, once a search could find nothing. It may be a backup, and must say so.
+func outboxLostClaim(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	queueOffline(r, settings, 2)
+	r.recoverFromFirstNode()
+	r.network.setOnline(true)
+	d := r.start(nil)
+	later := d.write(parcel, collect("later")...)
+	requireApplied(t, later, collected(1)...)
+	require.Eventually(t, func() bool { return d.do("outcome", object{"id": later.ID}).Outcome == "EXPIRED" }, patience, 200*time.Millisecond)
+
+	// The writes keep their age, though the file is new.
+	r.network.setOnline(false)
+	r.start(settings).kill()
+	r.network.setOnline(true)
+	d = r.start(copyOf(t, settings["outbox"].(string)))
+	require.Equal(t, "EXPIRED", d.wait(1).Outcome)
+	require.Equal(t, "EXPIRED", d.wait(2).Outcome)
+	requireApplied(t, d.wait(d.put(parcel, "new")), collected(2)...)
+	r.requireStored(parcel, "later", "new")
+}
+
+// TestOlderFilesThatHaveLainTooLong has two writes that an older library may have sent, longer ago than outcomes are kept.
+func TestOlderFilesThatHaveLainTooLong(t *testing.T) {
+	for language := range strings.SplitSeq(*languages, ",") {
+		if language == "go" {
+			continue // Its outbox has such a test of its own.
+		}
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			_, driver := install(t, language)
+			r := newRig(t, driver, time.Hour, 1)
+			settings, path := withOutbox(t)
+			shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path)
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
+			queueOffline(r, settings, 1) // That must not make the file look new.
+			r.network.setOnline(true)
+			d := r.start(settings)
+			require.Equal(t, "EXPIRED", d.wait(3).Outcome)
+			require.Equal(t, "EXPIRED", d.wait(4).Outcome)
+			requireApplied(t, d.wait(5), collected(1)...)
+			r.requireStored(parcel, "1")
+		})
+	}
+}
