@@ -31,9 +31,9 @@ scp() {
 var codeBlock = regexp.MustCompile("(?s)```(sh|text)\n(.*?)```")
 
 // TestOperatorsPage runs the commands of the page as they stand, but for the
-// addresses in its first block.
+// addresses in its first block. It runs alone: the page's `waybill status` must find 2,000 shards
+// healthy, and under the race detector they are not, if other clusters take their processors.
 func TestOperatorsPage(t *testing.T) {
-	t.Parallel()
 	probe, err := net.Listen("tcp", "127.0.0.4:0")
 	if err != nil {
 		t.Skip("this machine has only one loopback address")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 )
 
@@ -39,26 +40,48 @@ func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error
 	return founding, err
 }
 
-// AwaitReady returns when every node is ready, and every shard is served and has all the replicas that there are nodes for.
+// AwaitReady returns once a new cluster has lacked nothing for timeout.Behind, which a replica that can't keep up takes to show.
 // It also waits for as long as shards are passing to their preferred owners, as a new owner can't vouch for its followers at once.
 func (c *Client) AwaitReady(ctx context.Context) error {
-	fewestLent, since := math.MaxInt, time.Now()
+	fewestLent, passedAt := math.MaxInt, time.Now()
+	var wholeSince time.Time
 	return c.await(ctx, func() (string, bool, error) {
 		s, err := c.Status(ctx)
-		if s.NodesReady == s.Nodes && s.ShardsOwned < s.Shards {
-			return fmt.Sprintf("%d of %d shards have an owner", s.ShardsOwned, s.Shards), false, err
+		lack := s.lack()
+		if lack != "" {
+			fewestLent = math.MaxInt
+		} else if s.ShardsLent < fewestLent {
+			fewestLent, passedAt = s.ShardsLent, time.Now()
 		}
-		if s.NodesReady == s.Nodes && s.ShardsDegraded > 0 && s.Nodes >= s.Replicas {
-			return fmt.Sprintf("%d of %d shards are short of a replica", s.ShardsDegraded, s.Shards), false, err
+		if lack == "" && s.ShardsLent > 0 && time.Since(passedAt) <= transferWait {
+			lack = fmt.Sprintf("%d of %d shards are passing to their owners", s.ShardsLent, s.Shards)
 		}
-		if s.NodesReady == s.Nodes && s.ShardsLent > 0 {
-			if s.ShardsLent < fewestLent {
-				fewestLent, since = s.ShardsLent, time.Now()
-			}
-			return fmt.Sprintf("%d of %d shards are passing to their owners", s.ShardsLent, s.Shards), time.Since(since) > transferWait, err
+		if lack != "" || err != nil {
+			wholeSince = time.Time{}
+			return lack, false, err
 		}
-		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes), s.NodesReady == s.Nodes, err
+		if wholeSince.IsZero() {
+			wholeSince = time.Now()
+		}
+		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes), time.Since(wholeSince) >= timeout.Behind, nil
 	})
+}
+
+// lack names the first thing that a new cluster has yet to get, if any. It never gets replicas that there are no nodes for.
+func (s *Status) lack() string {
+	switch {
+	case s.NodesReady < s.Nodes:
+		return fmt.Sprintf("%d of %d nodes are ready", s.NodesReady, s.Nodes)
+	case s.ShardsOwned < s.Shards:
+		return fmt.Sprintf("%d of %d shards have an owner", s.ShardsOwned, s.Shards)
+	case s.ShardsDegraded > 0 && s.Nodes >= s.Replicas:
+		return fmt.Sprintf("%d of %d shards are short of a replica", s.ShardsDegraded, s.Shards)
+	case s.NodesSearching > 0:
+		return fmt.Sprintf("%d of %d nodes are searching their stores for damage", s.NodesSearching, s.Nodes)
+	case len(s.Catalog.Down) > 0:
+		return "the catalog's member is starting on " + strings.Join(s.Catalog.Down, ",")
+	}
+	return ""
 }
 
 // Move moves a shard to the named nodes, and returns when it is there.

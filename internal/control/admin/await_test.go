@@ -12,45 +12,46 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
-func TestReadyNodesAreNotEnoughWhileAShardHasNoOwner(t *testing.T) {
-	const shards = 3
-	var owned atomic.Int64
+func wholeStatus() admin.Status {
+	return admin.Status{Nodes: 3, NodesReady: 3, Replicas: 3, Shards: 3, ShardsOwned: 3}
+}
+
+// awaitReady has a node give the statuses in turn, and the last from then on. It returns how often that was asked.
+func awaitReady(t *testing.T, statuses ...admin.Status) int {
+	var asked atomic.Int64
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 3, NodesReady: 3, Shards: shards, ShardsOwned: int(owned.Add(1))})
+		_ = json.NewEncoder(w).Encode(statuses[min(int(asked.Add(1)), len(statuses))-1])
 	}))
 	defer node.Close()
 	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
-	require.EqualValues(t, shards, owned.Load())
+	return int(asked.Load())
 }
 
 // Or `waybill status` would fail right after `waybill init`, on a slow machine.
-func TestReadyNodesAreNotEnoughWhileAShardIsShortOfAReplica(t *testing.T) {
-	var short atomic.Int64
-	short.Store(3)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 3, NodesReady: 3, Shards: 3, ShardsOwned: 3, ShardsDegraded: int(short.Add(-1))})
-	}))
-	defer node.Close()
-	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
-	require.Zero(t, short.Load())
+func TestInitWaitsForAllThatStatusWouldMiss(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(s *admin.Status, left int){
+		"a node that is not ready":   func(s *admin.Status, _ int) { s.NodesReady-- },
+		"a shard without an owner":   func(s *admin.Status, _ int) { s.ShardsOwned-- },
+		"a shard short of a replica": func(s *admin.Status, _ int) { s.ShardsDegraded++ },
+		"a shard that changes hands": func(s *admin.Status, left int) { s.ShardsLent = left },
+		"a search for damage":        func(s *admin.Status, _ int) { s.NodesSearching++ },
+		"a member of the catalog":    func(s *admin.Status, _ int) { s.Catalog.Down, s.Catalog.Starting = []string{"n3"}, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// One good look is not enough. The bad ones take longer than all must be well for.
+			statuses := []admin.Status{wholeStatus()}
+			for left := 25; left > 0; left-- {
+				statuses = append(statuses, wholeStatus())
+				spoil(&statuses[len(statuses)-1], left)
+			}
+			require.Greater(t, awaitReady(t, append(statuses, wholeStatus())...), len(statuses))
+		})
+	}
 }
 
 func TestNobodyWaitsForReplicasThatThereAreNoNodesFor(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 1, NodesReady: 1, Replicas: 3, Shards: 3, ShardsOwned: 3, ShardsDegraded: 3})
-	}))
-	defer node.Close()
-	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
-}
-
-// A shard that changes hands looks short of a replica, for as long as a slow machine takes over that.
-func TestReadyNodesAreNotEnoughWhileShardsPassToTheirOwners(t *testing.T) {
-	var lent atomic.Int64
-	lent.Store(3)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(admin.Status{Nodes: 3, NodesReady: 3, Shards: 3, ShardsOwned: 3, ShardsLent: int(lent.Add(-1))})
-	}))
-	defer node.Close()
-	require.NoError(t, (&admin.Client{Addr: node.URL}).AwaitReady(t.Context()))
-	require.Zero(t, lent.Load())
+	t.Parallel()
+	awaitReady(t, admin.Status{Nodes: 1, NodesReady: 1, Replicas: 3, Shards: 3, ShardsOwned: 3, ShardsDegraded: 3})
 }
