@@ -38,6 +38,8 @@ type Options struct {
 	// SampleSize is about how many exchanges Porcupine gets. It also gets
 	// every key that the ledger could not check in full.
 	SampleSize int64
+	// Leap is the trace.Leap of the nodes' machine, from their first start to the trace's end.
+	Leap time.Duration
 
 	// Hosts, if set, lists the addresses of all the hosts that share the audit.
 	// This is the one at index Host, and takes the others' calls on Listener.
@@ -56,6 +58,7 @@ func (o *Options) fill() {
 type auditor struct {
 	tally
 	header trace.Header
+	leap   micros
 	// One key in sampleEvery goes to Porcupine.
 	sampleEvery uint64
 
@@ -94,7 +97,7 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 
 	team := make([]*auditor, options.Workers)
 	for i := range team {
-		team[i] = &auditor{header: source.header, timeline: newTimeline(), byClient: byClient.writer()}
+		team[i] = &auditor{header: source.header, leap: span(options.Leap), timeline: newTimeline(), byClient: byClient.writer()}
 	}
 	all, err := panel.deal(ctx, source, team, byKey)
 	if err != nil {

@@ -26,6 +26,7 @@ type story struct {
 	exchanges  []*trace.Exchange
 	faults     []trace.Fault
 	clockError time.Duration
+	leap       time.Duration
 }
 
 func (s *story) add(when int, request *api.Request, response *api.Response) *trace.Exchange {
@@ -69,7 +70,7 @@ func (s *story) audit(t *testing.T) *audit.Report {
 		w.Fault(f)
 	}
 	require.NoError(t, w.Close())
-	report, err := audit.Run(context.Background(), []string{dir}, audit.Options{Workers: 2, PartitionSize: 32 << 10})
+	report, err := audit.Run(context.Background(), []string{dir}, audit.Options{Workers: 2, PartitionSize: 32 << 10, Leap: s.leap})
 	require.NoError(t, err)
 	return report
 }
@@ -304,6 +305,11 @@ var stories = []struct {
 	{"an id expires early because the cluster's time jumped", audit.WindowKept, func(s *story, bad bool) {
 		s.send(0, pay, applied(40))
 		s.send(10, pay, pick(bad, applied(40), expired())).Response.Now = uint64(ms(2 * window).UnixMicro())
+	}},
+	{"an id expires earlier than a leap of the wall clock explains", audit.WindowKept, func(s *story, bad bool) {
+		s.leap = 20 * time.Second
+		s.send(0, pay, applied(40))
+		s.send(pick(bad, window, window-2)-20_000, pay, expired())
 	}},
 	{"an old id is still answered", audit.WindowClosed, func(s *story, bad bool) {
 		s.send(0, pay, applied(40))

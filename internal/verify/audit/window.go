@@ -14,7 +14,7 @@ func (a *auditor) checkWindow(w *write) {
 	honest := w.sent != never && w.sent-slack <= seq && seq <= at(w.exchanges[0].Received)+slack
 	younger := func(x *exchange, age micros) bool {
 		now := clusterTime(x)
-		return now != 0 && now < seq+age || honest && at(x.Received) < w.sent+age
+		return now != 0 && now < seq+age || honest && at(x.Received)+a.leap < w.sent+age
 	}
 	for _, x := range w.exchanges {
 		outcome := outcomeOf(x)

@@ -34,6 +34,8 @@ type drill struct {
 	trace    *trace.Writer
 	prober   *prober
 	room     room
+	// launched is when the nodes first started.
+	launched time.Time
 	// zero is when the load's warm-up ended.
 	zero time.Time
 	// strikes are the faults made so far.
@@ -52,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	d := &drill{Config: config}
+	d := &drill{Config: config, launched: time.Now()}
 	kinds, err := d.chooseFaults()
 	if err != nil {
 		return err
@@ -117,6 +119,7 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {
 	config := load.Standard(rate, duration)
 	config.Seed, config.Addrs, config.TraceDir = d.Seed, d.addresses(), d.traceDir()
+	config.Launched = d.launched
 	config.TLS, config.Token = d.cluster.TLS(), d.token
 	config.Members = d.addresses // The founders may all be gone by the final reads.
 	config.Hubs = max(1, d.Clients*config.Hubs/(config.Hubs+config.Scanners))
@@ -158,7 +161,8 @@ func (d *drill) find(format string, args ...any) {
 // judge audits the trace, and writes the report to the screen and the directory.
 func (d *drill) judge(ctx context.Context, result *load.Result) error {
 	d.say("Auditing.\n")
-	report, err := audit.Run(ctx, []string{d.traceDir()}, audit.Options{TempDir: d.Dir})
+	leap := trace.Leap(d.launched)
+	report, err := audit.Run(ctx, []string{d.traceDir()}, audit.Options{TempDir: d.Dir, Leap: leap})
 	if err != nil {
 		return err
 	}
@@ -166,6 +170,9 @@ func (d *drill) judge(ctx context.Context, result *load.Result) error {
 	out := io.MultiWriter(d.Out, &text)
 	report.Verdicts[audit.BoundedWait].NotJudged = d.room.lacking
 	fmt.Fprintln(out, d.room.story)
+	if leap >= time.Second {
+		fmt.Fprintf(out, "This machine's wall clock leapt by %s, so ids may expire that much sooner.\n", audit.Brief(leap))
+	}
 	report.Print(out)
 	var failures []string
 	if broken := report.Broken(); len(broken) > 0 {

@@ -6,12 +6,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/audit"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
+	"github.com/parcelwise/waybill/internal/verify/trace"
 )
 
 // TestShortDrill runs the real program, since a drill starts itself again in
@@ -34,6 +36,7 @@ func TestShortDrill(t *testing.T) {
 func requireClean(t *testing.T, program string, flags ...string) {
 	dir := filepath.Join(t.TempDir(), "drill")
 	args := []string{"drill", "--dir", dir, "--seed", "1", "--window", "5s", "--shards", "16", "--rate", "500", "--clients", "50", "--follow-ups"}
+	launched := time.Now()
 	output, err := exec.CommandContext(t.Context(), program, append(args, flags...)...).CombinedOutput()
 	t.Logf("%s", output)
 	exit, _ := errors.AsType[*exec.ExitError](err)
@@ -51,7 +54,7 @@ func requireClean(t *testing.T, program string, flags ...string) {
 	require.NoError(t, err)
 
 	// A drill that tested nothing would pass too.
-	report, err := audit.Run(t.Context(), []string{dir}, audit.Options{})
+	report, err := audit.Run(t.Context(), []string{dir}, audit.Options{Leap: trace.Leap(launched)})
 	require.NoError(t, err)
 	require.NotEmpty(t, report.Impacts)
 	for promise, v := range report.Verdicts {

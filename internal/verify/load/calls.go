@@ -82,13 +82,18 @@ func (s *seat) endWrite(m *member, a arrival, w ledger.Write, call span, receipt
 	s.endAndUnlock(m)
 }
 
+// inWindow reports whether an id is surely young, if the monotonic clock makes it so old.
+func (r *run) inWindow(age time.Duration) bool {
+	return age+trace.Leap(r.Launched) < r.cluster.window
+}
+
 // failed judges a write that was not acknowledged, and reports whether its
 // client learned its outcome.
 //
 // The load's conditions always hold, it cancels nothing, and the library keeps
 // its writes in order. So only a write that outlived the window may be refused.
 func (r *run) failed(w ledger.Write, call span, id client.ID, err error) (known bool) {
-	inWindow := call.ended-call.began < r.cluster.window
+	inWindow := r.inWindow(call.ended - call.began)
 	refused := errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrExpired)
 	if refused && inWindow || errors.Is(err, client.ErrInvalid) {
 		r.findings.Add(ledger.WrongRefusal, "%s, write %s %d, after %v: %v",

@@ -54,6 +54,8 @@ type Config struct {
 	TraceDir string
 	// ClockError bounds the error of this machine's clock, for the trace.
 	ClockError time.Duration
+	// Launched is when the nodes first started, if they share this machine's clock.
+	Launched time.Time
 
 	// Nodes says how to sample the nodes' CPU and memory. Without it they are read from /metrics.
 	Nodes []usage.Source

@@ -156,7 +156,7 @@ func (rs *retries) judge(old retry, call span, receipt client.Receipt, err error
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	switch expired := errors.Is(err, client.ErrExpired); {
-	case expired && call.ended-old.first.began < rs.r.cluster.window:
+	case expired && rs.r.inWindow(call.ended-old.first.began):
 		return errors.New("it expired inside the window")
 	case expired:
 		rs.counts.Expired++
