@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -111,10 +112,31 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 
 func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 3, Shards: 3, Replicas: 1})
+	for shard, node := range c.Nodes() {
+		begin(t, nil, "shard", "move", fmt.Sprint(shard), "--to", node.Name, c.addr()).succeeds()
+	}
+	library, err := client.Dial(t.Context(), client.Config{Name: "scanner", Addrs: []string{c.Node("n1").Listen}})
+	require.NoError(t, err)
+	defer library.Close()
+	var drivers []string
+	for shard := range uint32(2) {
+		driver := keyIn(shard, 3, "driver/")
+		_, err = library.Write(t.Context(), driver, client.Add("cash", math.MaxInt64))
+		require.NoError(t, err)
+		_, err = library.WriteThen(t.Context(), keyIn(1-shard, 3, "parcel/"), []client.Op{client.Add("cod_cents", 1)}, client.Then(driver, client.Add("cash", 1)))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return strings.Contains(c.verb(c.Node("n1"), "refused", "list"), driver) }, patience, 100*time.Millisecond)
+		drivers = append(drivers, driver)
+	}
+
 	c.Node("n3").Kill()
 	began := time.Now()
-	begin(t, nil, "refused", "list", "--addr", c.Node("n1").Listen).fails("leaves out shards")
+	list := begin(t, nil, "refused", "list", "--addr", c.Node("n1").Listen)
+	list.fails("leaves out shards [2]")
 	require.Less(t, time.Since(began), 15*time.Second, "it gives a failover only 4 s")
+	for _, driver := range drivers {
+		list.says(driver)
+	}
 }
 
 func TestARecoveryListsTheFollowUpsThatItCost(t *testing.T) {

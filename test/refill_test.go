@@ -15,11 +15,12 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
+// The shard has one replica, so that it can't change owners. One that stalls for a second gives way to another, which begins the copy again.
 func TestCopyKeepsToItsRateAndOutlastsAPause(t *testing.T) {
 	const events, eventSize, rate = 100, 45_000, 2_000_000
-	c := start(t, devcluster.Config{Nodes: 4, Shards: 1})
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1, Replicas: 1})
 	n1, receiver := c.Node("n1"), c.Node("n4")
-	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", c.addr()).succeeds()
+	begin(t, nil, "shard", "move", "0", "--to", "n1", c.addr()).succeeds()
 	for i := range events {
 		noise := make([]byte, eventSize)
 		rand.Read(noise)
@@ -35,17 +36,17 @@ func TestCopyKeepsToItsRateAndOutlastsAPause(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return sent() == 0 }, patience, 20*time.Millisecond)
 
-	began, move := time.Now(), begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", c.addr())
+	began, move := time.Now(), begin(t, nil, "shard", "move", "0", "--to", "n4", c.addr())
 	require.Eventually(t, func() bool { return sent() > rate }, patience, 20*time.Millisecond)
 	before := sent()
 	require.Less(t, float64(before), rate*(time.Since(began).Seconds()+0.1))
 	c.freeze(receiver)
 	c.awaitStatus("to n4: 1 shards to go")
 	time.Sleep(4 * time.Second)
-	require.GreaterOrEqual(t, sent(), before, "the copy was given up")
+	// A report may be late. No second copy could get so far, as its receiver is frozen.
+	require.Eventually(t, func() bool { return sent() >= before }, patience, 20*time.Millisecond, "the copy was given up")
 	require.NoError(t, receiver.Resume())
 	move.succeeds()
 
-	begin(t, nil, "shard", "move", "0", "--to", "n4,n1,n2", c.addr()).succeeds()
 	require.Equal(t, fmt.Sprint(events), c.record(receiver, parcel).Histories["history"])
 }
