@@ -4,6 +4,7 @@
 the race detector, nothing ran `-planted` or `-guards`, and an expected failure that went wrong in a new way counted as a skip.
 
 **The choice.** Stages run side by side in lanes. A lane with real nodes has cores of its own, and the others run at idle priority on all cores.
+The two stages that judge waits [run first, and alone](bugs/drill-loses-its-room.md). How many tests a stage runs at once is fixed, so a wider lane gives each more room.
 
 ## What each stage costs
 
@@ -77,14 +78,13 @@ All other tests already asked for free ports.
 The simulator's tests give the same result for the same code, but any change to a timer or a message throws their dice anew.
 In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 41, so an innocent change can turn it red.
 
-## Failures before 1.2.0
+## Tests that failed now and then
 
-No test was changed for these, so each can come again.
-
-| Commit | Test | What we know |
+| Commit | Test | Cause |
 |---|---|---|
-| 2b7bf3b2 | `TestShortDrill/plain`, raced | Ids expired early after all nodes were killed. The test took 57 s, and its logs span 79, so the machine's wall clock had leapt. A start on fast clocks does that, by design. |
-| f89ef212 | `TestShortDrill/secure`, raced | Nodes took 6 s to start, not 2, and writes waited 12.9 s. |
-| f89ef212 | `TestCopyKeepsToItsRateAndOutlastsAPause` | The shard changed owners during its copy, which so began again. We don't know why it did. |
-
-The last two fell in the same two minutes. That run's stages took about 1.7 times their usual CPU, so we suspect the host, but have not shown it.
+| 2b7bf3b2 | `TestShortDrill/plain`, raced | [The machine's wall clock leapt](bugs/drill-misses-a-leap-of-the-clock.md) |
+| f89ef212 | `TestShortDrill/secure`, raced | [It lost its processors after it had looked for room](bugs/drill-loses-its-room.md) |
+| f89ef212 | `TestCopyKeepsToItsRateAndOutlastsAPause` | [The shard changed owners during its copy](bugs/copy-test-counts-on-one-owner.md) |
+| 2d900a7e | `TestDisksThatARecoveryGaveUpDoNotServeAgain` | [A recovery did not wait for nodes that were starting](bugs/recovery-gives-up-on-starting-nodes.md) |
+| | `TestOperatorsPage` | [`init` returned too early](bugs/init-returns-before-health.md) |
+| | `TestALossyLinkTakesTheConnectionsThatItNeeds` | [One silent strand ended its link](bugs/one-strand-ends-a-link.md) |
