@@ -46,3 +46,6 @@ const ShardHeader = "Waybill-Shard"
 
 // WindowHeader gives the window in whole seconds, in an answer over HTTP/1.1. It tells a client how far clocks may have leapt.
 const WindowHeader = "Waybill-Window"
+
+// RequestHeader has any text that a client gives a request over HTTP/1.1. The answer repeats it, and so shows which request it is for.
+const RequestHeader = "Waybill-Request"

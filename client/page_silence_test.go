@@ -24,7 +24,6 @@ func timeFirstPage(t *testing.T, delay time.Duration, withheld int) (took time.D
 	var mu sync.Mutex
 	var silent string
 	page := api.AppendMessage(nil, &api.ChangePage{Cursor: "next"})
-	answer := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", api.ProtobufType, len(page), page)
 	serve := func(addr string, conn net.Conn) {
 		context.AfterFunc(t.Context(), func() { conn.Close() })
 		request, err := http.ReadRequest(bufio.NewReader(conn))
@@ -34,6 +33,8 @@ func timeFirstPage(t *testing.T, delay time.Duration, withheld int) (took time.D
 		_, _ = io.Copy(io.Discard, request.Body)
 		mu.Lock()
 		defer mu.Unlock()
+		answer := fmt.Sprintf("HTTP/1.1 200 OK\r\n%s: %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s",
+			api.RequestHeader, request.Header.Get(api.RequestHeader), api.ProtobufType, len(page), page)
 		sent := answer
 		if addr == silent {
 			return

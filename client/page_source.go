@@ -32,7 +32,7 @@ const (
 // A pageSource asks for pages over HTTP. On the client's stream, the answers to writes would wait behind them.
 type pageSource struct {
 	client    *Client
-	http      *http.Transport
+	http      *ownAnswers
 	onTrouble func(error)
 	// turn picks the address. It is -1 before the first request.
 	turn atomic.Int64
@@ -40,10 +40,10 @@ type pageSource struct {
 
 func newPageSource(c *Client, onTrouble func(error)) *pageSource {
 	config := &c.driver.config
-	s := &pageSource{client: c, onTrouble: onTrouble, http: &http.Transport{
+	s := &pageSource{client: c, onTrouble: onTrouble, http: &ownAnswers{Transport: &http.Transport{
 		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return config.Dialer(ctx, addr) },
 		TLSClientConfig: config.TLS, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: pageIdle,
-	}}
+	}}}
 	s.turn.Store(-1)
 	return s
 }

@@ -46,6 +46,11 @@ var cases = []testCase{
 // ruleCases hold a library to the six rules of docs/clients/libraries.md, in their order. They are slow in sum.
 var ruleCases = []testCase{
 	{"calls-in-order", time.Hour, callsInOrder},
+	{"shard-order-async", time.Hour, shardInOrder("write_async", "write_async")},
+	{"shard-order-async-then-plain", time.Hour, shardInOrder("write_async", "write")},
+	{"shard-order-plain-then-async", time.Hour, shardInOrder("write", "write_async")},
+	{"shard-order-unknown-then-plain", time.Hour, unknownKeepsShardOrder("write")},
+	{"shard-order-unknown-then-async", time.Hour, unknownKeepsShardOrder("write_async")},
 	{"waits-end", time.Hour, waitsEnd},
 	{"unsent-keeps-order", time.Hour, unsentKeepsOrder},
 	{"retry-keeps-order", time.Hour, retryKeepsOrder},
@@ -56,6 +61,8 @@ var ruleCases = []testCase{
 	{"small-leap-ends", time.Minute, leapEnds(4 * time.Second)},
 	{"large-leap-ends", 15 * time.Minute, leapEnds(33 * time.Second)},
 	{"gateway-answers", time.Hour, gatewayAnswers},
+	{"repeated-answers", time.Hour, repeatedAnswers(true)},
+	{"repeated-answers-unnamed", time.Hour, repeatedAnswers(false)},
 	{"another-cluster", time.Hour, anotherCluster},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
@@ -91,6 +98,7 @@ var ruleCases = []testCase{
 	{"many-reads", time.Hour, manyReads},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},
 	{"calls-to-a-dead-shard", time.Hour, callsToADeadShard},
+	{"mixed-calls-to-a-dead-shard", time.Hour, mixedCallsToADeadShard},
 	{"outage-ends-no-call", time.Hour, outageEndsNoCall},
 	{"outbox-renamed", time.Hour, outboxRenamed},
 	{"calls-after-an-outage", time.Hour, callsAfterAnOutage},
@@ -101,12 +109,12 @@ var ruleCases = []testCase{
 }
 
 // nodesOf has the cases that need more than three nodes.
-var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5}
+var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5, "mixed-calls-to-a-dead-shard": 5}
 
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases)
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
-		all = slices.Concat(all, asyncCases, recordCases, homeCases)
+		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases)
 	}
 	for i, c := range all {
 		t.Run(c.name, func(t *testing.T) {

@@ -1,12 +1,27 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"maps"
+	"math"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/parcelwise/waybill/api"
 )
+
+// consumerCases are for libraries that read changes as JSON.
+var consumerCases = []testCase{
+	{"changes-over-a-slow-link", time.Hour, changesOverASlowLink},
+	{"changes-behind-a-cut-link", time.Hour, changesBehindACutLink},
+}
 
 // A change is as drivers show one. Event is that of its second operation, and Counters counts those of its record.
 type change struct {
@@ -63,4 +78,43 @@ func changes(t *testing.T, r *rig) {
 	require.Len(t, records, 1)
 	require.Equal(t, []any{"RECORD", parcel, 1}, []any{records[0].Kind, records[0].Key, records[0].Counters})
 	require.Equal(t, "MALFORMED", writer.do("changes", changesWith(object{"cursor": cursor})).Cause, "the cursor has a prefix")
+}
+
+// askedForChanges returns a request for changes in JSON, and leaves its body to be read again.
+func askedForChanges(request *http.Request) (asked *api.ChangesRequest, is bool) {
+	if request.URL.Path != api.ChangesPath {
+		return nil, false
+	}
+	body, _ := io.ReadAll(request.Body) // One that is cut short does not parse.
+	request.Body, asked = io.NopCloser(bytes.NewReader(body)), new(api.ChangesRequest)
+	return asked, protojson.Unmarshal(body, asked) == nil
+}
+
+// changesOverASlowLink cuts every large page off, as a node does to one that takes too long.
+func changesOverASlowLink(t *testing.T, r *rig) {
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
+		if asked, is := askedForChanges(request); !is || asked.Size() <= 64<<10 {
+			return false
+		}
+		w.Header().Set("Content-Length", "1000000")
+		return answerWith(http.StatusOK, `{"changes":[`)(w, request)
+	})
+	d := r.start(nil)
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	require.Len(t, d.do("changes", changesWith(nil)).Changes, 1)
+}
+
+// changesBehindACutLink has the first node that the consumer asks call a shard stuck in each page, though the others reach it.
+func changesBehindACutLink(t *testing.T, r *rig) {
+	d := r.start(nil)
+	cursor := d.do("changes", changesWith(object{"start": "now"})).Cursor
+	written := d.write(parcel, collect("first")...)
+	page := fmt.Sprintf(`{"changes":[],"cursor":%q,"stuck":[%d],"now":%q}`, cursor, api.ShardOf(parcel, shards), written.ID.Seq)
+	var cutOff atomic.Value
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
+		cutOff.CompareAndSwap(nil, request.Host)
+		time.Sleep(apart / 10)
+		return cutOff.Load() == request.Host && answerWith(http.StatusOK, page)(w, request)
+	})
+	require.Len(t, d.do("changes", changesWith(object{"cursor": cursor, "follow": true})).Changes, 1)
 }

@@ -357,8 +357,10 @@ func TestPythonWritesFromAsyncio(t *testing.T) {
 	t.Parallel()
 	dir, _ := install(t, "python")
 	r := newRig(t, "", patience, 1)
-	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/tasks.py",
-		"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
+	for _, program := range []string{"tasks.py", "futures.py"} {
+		shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/"+program,
+			"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
+	}
 }
 
 func TestPythonTakesANameAsAHint(t *testing.T) {

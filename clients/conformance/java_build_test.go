@@ -46,4 +46,5 @@ func TestJavaAsItsReadmeBuildsIt(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "User.java"), []byte(source), 0o644))
 	shell(t, dir, `javac --release 8 -cp /usr/share/java/json-latest.jar -d . User.java $(find $CLIENTS/java/src -name '*.java')
 		java -cp $JARS:. User $(basename -s .class com/parcelwise/waybill/*.class)`)
+	t.Run("futures", func(t *testing.T) { shell(t, dir, "java -cp $JARS:. $CLIENTS/conformance/testdata/Futures.java") })
 }

@@ -170,11 +170,8 @@ func (n *network) mayCopy(write []byte, authorization string) {
 	})
 }
 
-// meantFor is the key, in a context, of the cluster that a request names.
-type meantFor struct{}
-
-// contentType leads to that of a request which is passed on.
-type contentType struct{}
+// passedOn leads to the headers of a request that is passed on.
+type passedOn struct{}
 
 func (n *network) send(ctx context.Context, url, authorization string, body []byte) (*http.Response, error) {
 	method := http.MethodGet
@@ -186,11 +183,11 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 		return nil, err
 	}
 	request.Header.Set("Authorization", authorization)
-	if kind, _ := ctx.Value(contentType{}).(string); kind != "" {
-		request.Header.Set("Content-Type", kind)
-	}
-	if cluster, _ := ctx.Value(meantFor{}).(string); cluster != "" {
-		request.Header.Set(api.ClusterHeader, cluster)
+	given, _ := ctx.Value(passedOn{}).(http.Header)
+	for _, name := range []string{"Content-Type", api.ClusterHeader, api.RequestHeader} {
+		if value := given.Get(name); value != "" {
+			request.Header.Set(name, value)
+		}
 	}
 	if request.URL.Path == api.StreamPath {
 		request.Header.Set("Connection", "Upgrade")
@@ -242,8 +239,7 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 	case refused:
 		body = withoutRefused(r, body, refusals)
 	}
-	typed := context.WithValue(online, contentType{}, r.Header.Get("Content-Type"))
-	response, err := n.send(context.WithValue(typed, meantFor{}, r.Header.Get(api.ClusterHeader)), node.URL()+r.URL.RequestURI(), authorization, body)
+	response, err := n.send(context.WithValue(online, passedOn{}, r.Header), node.URL()+r.URL.RequestURI(), authorization, body)
 	hangUpIf(err != nil)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {

@@ -248,7 +248,7 @@ func outboxRenamed(t *testing.T, r *rig) {
 }
 
 // callsToADeadShard has writes wait for a shard without a majority, with no deadline to speak of. None may end, and they keep their order.
-// Go's writes to another shard must not wait with them. Other libraries may keep the order of all their calls.
+// Writes to another shard must not wait with them.
 func callsToADeadShard(t *testing.T, r *rig) {
 	other, revive := killShard(t, r)
 	d := r.start(object{"timeout_ms": time.Hour.Milliseconds()})
@@ -258,24 +258,29 @@ func callsToADeadShard(t *testing.T, r *rig) {
 		calls = append(calls, d.beginWrite(parcel, event))
 	}
 	elsewhere := d.beginWrite(other, "first")
-	if r.language == "go" {
-		requireApplied(t, elsewhere(), collected(1)...)
-		read := d.begin("get", object{"key": parcel})
-		requireApplied(t, d.write(other, collect("second")...), collected(2)...)
-		revive()
-		read()
-	} else {
-		time.Sleep(12 * time.Second) // Long enough for NO_OWNER to come more than once.
-		if r.language != "" {
-			r.requireStored(other) // These libraries promise the order of all their calls.
-		}
-		revive()
-		requireApplied(t, elsewhere(), collected(1)...)
-	}
+	requireApplied(t, elsewhere(), collected(1)...)
+	read := d.begin("get", object{"key": parcel})
+	requireApplied(t, d.write(other, collect("second")...), collected(2)...)
+	time.Sleep(12 * time.Second) // Long enough for NO_OWNER to come more than once.
+	revive()
+	read()
 	for i, join := range calls {
 		requireApplied(t, join(), collected(i+1)...)
 	}
 	r.requireStored(parcel, events...)
+}
+
+// mixedCallsToADeadShard has a plain write wait there between two asynchronous ones. A plain one to another shard must go on.
+func mixedCallsToADeadShard(t *testing.T, r *rig) {
+	other, revive := killShard(t, r)
+	d := r.start(object{"timeout_ms": time.Hour.Milliseconds()})
+	calls := []func() reply{d.beginAny("write_async", parcel, "loaded"), d.beginWrite(parcel, "out"), d.beginAny("write_async", parcel, "delivered")}
+	requireApplied(t, d.write(other, collect("elsewhere")...), collected(1)...)
+	revive()
+	for i, join := range calls {
+		requireApplied(t, join(), collected(i+1)...)
+	}
+	r.requireStored(parcel, "loaded", "out", "delivered")
 }
 
 // outageEndsNoCall leaves all shards without an owner. No call could go if another ended, so all must wait.

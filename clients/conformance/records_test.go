@@ -14,6 +14,7 @@ import (
 // recordCases are for direct calls: reads of many records, and what an id and an answer carry.
 var recordCases = []testCase{
 	{"many-records", time.Hour, manyRecords},
+	{"escaped-answers", time.Hour, escapedAnswers},
 	{"saved-ids", time.Hour, savedIDs},
 	{"garbled-write-applies", time.Hour, garbledWriteApplies},
 	{"expired-with-its-original", time.Hour, expiredWithItsOriginal},

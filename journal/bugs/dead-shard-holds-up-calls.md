@@ -1,6 +1,6 @@
 # dead-shard-holds-up-calls
 
-**State.** Open. A fix was undone.
+**State.** Fixed, at the second try.
 
 **Found by** an independent test of the clients.
 
@@ -13,6 +13,10 @@ So the stuck call was made to end early, as unknown or not sent, if short look-u
 That let [a later write shut an earlier one out](retry-passes-one-that-gave-way.md), and [refused writes on a sound cluster](wary-client-refuses-live-shards.md).
 It also ended calls that had no deadline, where unknown is promised only for a time-out or a refusal.
 
-**Meanwhile,** give calls deadlines, or use asynchronous writes or the outbox, which keep order by shard, or a client for each stream of writes that needs an order.
+**Fix.** No call ends to make way, and nothing is guessed from a delay. Once a node answers a call with `stuck`, calls to other shards pass it, and those that wait behind it for its shard. They still go one at a time.
+So do they pass a call that has waited a second for asynchronous writes, while those are in trouble.
 
-**Test.** `test/known/dead-shard-holds-up-calls`, which is expected to fail. The conformance case `calls-to-a-dead-shard` requires that Go's other calls go on.
+**Cost.** The order of plain writes across shards no longer holds past a stuck one. Both can't be had: the stuck write may be in a minority's log, from which no client can take it, and apply when the shard returns.
+A program that needs one write before another of a different shard must wait for the first one's outcome. Calls to live shards still wait about 4 s, until a node calls the shard stuck.
+
+**Test.** The conformance cases `calls-to-a-dead-shard` and `mixed-calls-to-a-dead-shard`. The first used to require that the three libraries' other calls wait, and now holds them to what it required of Go.

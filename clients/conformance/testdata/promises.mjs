@@ -34,3 +34,12 @@ const room = client.room();
 client.close();
 await room;
 deepEqual(new Set((await Promise.all(writes)).map((outcome) => outcome.cause)), new Set(["NOT_SENT"]));
+
+// Any number of callers may wait for room at once, and none is then refused.
+const crowded = offline();
+const callers = Array.from({ length: 30_000 }, async () => {
+  await crowded.room();
+  return crowded.writeAsync("parcel", ops);
+});
+setImmediate(() => crowded.close());
+await Promise.all(callers);

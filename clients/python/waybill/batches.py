@@ -1,19 +1,41 @@
 """A client's asynchronous writes: an outbox with no file. As it can have no copy to agree with, its claims need no node."""
 
+import logging
 import threading
 from concurrent.futures import Future
 from queue import SimpleQueue
+from typing import Callable
 
 from .dispatcher import Dispatcher, Put, id_of, result_of
-from .machine import Answer, Reply, Save
+from .errors import Unavailable
+from .machine import Answer, Machine, Reply, Save
 from .monitor import Monitor
 from .ops import Content
 from .outcomes import NotApplied, Outcome, Unknown
 from .transport import Transport
+from .turns import Ticket
+from .writer import Writer
 
 # A write takes one place, and one more for each so many bytes.
 _PLACES, _PLACE_BYTES = 10_000, 4096
 _CLOSED = "the client is closed"
+# A wait for a plain write is looked into again after the one time, and is trouble after the other. Both are in microseconds.
+_TICK, _PATIENCE = 1_000_000, 10_000_000
+
+
+class _Future(Future[Outcome]):
+    def add_done_callback(self, fn: Callable[[Future[Outcome]], object]) -> None:
+        """Future catches only an Exception. Anything else, such as a CancelledError, would end the thread that ends all writes."""
+
+        def guarded(future: Future[Outcome]) -> None:
+            try:
+                fn(future)
+            except BaseException:
+                if threading.current_thread() is threading.main_thread():  # It may be a signal's.
+                    raise
+                logging.getLogger("waybill").exception("a write's callback has raised")
+
+        super().add_done_callback(guarded)
 
 
 class _Promise(Put):
@@ -21,7 +43,7 @@ class _Promise(Put):
         super().__init__(write)
         self.places = 1 + write.size // _PLACE_BYTES
         self.state: Save | None = None
-        self.future: Future[Outcome] = Future()
+        self.ticket, self.future = Ticket(write.key), _Future()
         self.future.set_running_or_notify_cancel()  # A write can't be cancelled by its future.
 
     def end(self) -> None:
@@ -34,23 +56,28 @@ class _Promise(Put):
 
 
 class Batcher(Dispatcher[_Promise]):
-    def __init__(self, name: str, transport: Transport) -> None:
+    def __init__(self, name: str, transport: Transport, writer: Writer) -> None:
         super().__init__(name, transport)
-        # It guards the places that all unsettled writes take. Those that the machine has take `held`.
-        self._room, self._taken, self._held = Monitor(), 0, 0
+        self._writer, self._turns = writer, writer.turns
+        # It guards the places that writes have ever taken, and freed. Those that the machine has take `held`.
+        self._room, self._taken, self._freed, self._held = Monitor(), 0, 0, 0
+        # These wait for a plain write. They are older than all in `waiting`.
+        self._behind: list[_Promise] = []
         self._unsettled: dict[int, _Promise] = {}
         self._last = 0
         self._ended: SimpleQueue[list[_Promise] | None] = SimpleQueue()
+        self._turns.wake_batches = lambda: self._news.put(None)
         self.thread.start()
 
     def write(self, write: Content, *, wait: bool) -> Future[Outcome]:
-        """The wait for room has no time-out: if this write were refused, a later one to its key could pass it."""
+        """The write has its place in the order before the call waits for room, so no later one can pass it."""
         put = _Promise(write)
         with self._room:
-            if wait and self._taken >= _PLACES:
-                self._room.wait_until(lambda: self._taken < _PLACES, float("inf"))
-            self._taken += put.places
-            self.offer(put)
+            ahead, self._taken = self._taken, self._taken + put.places
+        self._turns.join_batched(put.ticket, lambda: self.offer(put))
+        if wait and ahead - self._freed >= _PLACES:
+            with self._room:
+                self._room.wait_until(lambda: ahead - self._freed < _PLACES, float("inf"))
         return put.future
 
     def stop(self) -> None:
@@ -63,11 +90,7 @@ class Batcher(Dispatcher[_Promise]):
 
     def _step(self) -> int:
         machine = self._machine or self._start_machine([])
-        while self._waiting and self._held < _PLACES and not self._must_wait(machine, self._waiting[0]):
-            self._last += 1
-            put = self._unsettled[self._last] = self._waiting.popleft()
-            self._held += put.places
-            machine.put(self._now, self._last, put.write.key, put.write.size)
+        self._take_puts(machine)
         out = machine.step(self._now)
         for save in out.saves:
             self._unsettled[save.number].state = save
@@ -76,16 +99,35 @@ class Batcher(Dispatcher[_Promise]):
                 self._answer(machine, call, Reply(answers=[Answer("APPLIED")]))
             else:
                 self._call(machine, call, [self._unsettled[item.number].write for item in call.items])
-        self.trouble = self._trouble_of(machine, out)
+        late = self._behind and self._now - self._behind[0].since > _PATIENCE
+        self.trouble = self._trouble_of(machine, out) or (Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet") if late else None)
+        self._turns.batches_troubled = self.trouble is not None
+        wake_at = min(out.wake_at or self._now + _TICK, self._now + _TICK) if self._behind else out.wake_at
         if not (settled := [self._unsettled.pop(save.number) for save in out.saves if save.result]):
-            return out.wake_at
+            return wake_at
+        self._turns.end_batched(put.ticket for put in settled)
         self._ended.put(settled)
         freed = sum(put.places for put in settled)
         self._held -= freed
         with self._room:
-            self._taken -= freed
+            self._freed += freed
             self._room.notify_all()
-        return self._now if self._waiting else out.wake_at
+        return self._now if self._waiting else wake_at
+
+    def _take_puts(self, machine: Machine) -> None:
+        self._waiting.extendleft(reversed(self._behind))
+        self._behind = []
+        if not self._waiting:
+            return
+        is_behind = self._writer.gate()
+        while self._waiting and self._held < _PLACES and not self._must_wait(machine, self._waiting[0]):
+            if is_behind((put := self._waiting.popleft()).ticket):
+                self._behind.append(put)
+                continue
+            self._last += 1
+            self._unsettled[self._last] = put
+            self._held += put.places
+            machine.put(self._now, self._last, put.write.key, put.write.size)
 
     def _refuse(self, puts: list[_Promise]) -> None:
         for put in puts:
@@ -93,7 +135,7 @@ class Batcher(Dispatcher[_Promise]):
 
     def _end(self) -> None:
         self._room.close()
-        self._ended.put([*self._unsettled.values(), *self._waiting, *self._take_offered()])
+        self._ended.put([*self._unsettled.values(), *self._behind, *self._waiting, *self._take_offered()])
         self._ended.put(None)
         self._waiting.clear()
         super()._end()

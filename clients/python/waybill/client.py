@@ -34,7 +34,7 @@ class _Parts:
 
     def need_batcher(self) -> Batcher:
         with self._lock:
-            self.batcher = self.batcher or Batcher(self._name, self.transport)
+            self.batcher = self.batcher or Batcher(self._name, self.transport, self.writer)
         if self.transport.monitor.closed:
             self.batcher.stop()
         return self.batcher
@@ -72,7 +72,7 @@ class Client:
         return self._parts().writer.write(content(key, ops, then), deadline_in(timeout))
 
     def write_async(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Future[Outcome]:
-        """Starts a write, which goes in a batch with others. Each key's apply in the order of the calls.
+        """Starts a write, which goes in a batch with others. Each shard's apply in the order of the calls, plain ones too.
 
         It is retried until it has a final answer, or the client is closed. The call waits while 10,000 are unsettled.
         """
@@ -201,7 +201,7 @@ class Client:
         if sum(map(len, texts.values())) > _MAX_CURSOR:
             raise ValueError("the cursor, the prefix or the name is far too long")
         numbers = {"part": integer(part, 0), "parts": integer(parts, 0), "maxBytes": integer(max_bytes, 0), "acceptLoss": accept_loss}
-        return pages(lambda request: self._parts().transport.read("/v1/changes", request, Patience(), post=True), texts | numbers, follow)
+        return pages(lambda: self._parts().transport, texts | numbers, follow)
 
     def close(self) -> None:
         """Ends all retrying. A write that has left ends as Unknown, and one that waits for its turn as not sent."""

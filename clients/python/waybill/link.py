@@ -5,6 +5,7 @@ import http.client
 import math
 import random
 import re
+import secrets
 import socket
 import ssl
 import struct
@@ -22,7 +23,10 @@ _SILENCE = 10.0
 # Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a second.
 _SLOWEST = 2000
 _LARGE, _READ_BYTES = 8 << 10, 120 << 10
-_MAX_ANSWER_BYTES = 16 << 20
+# A node's largest answer has 4 MiB as protobuf, and JSON takes six bytes for a control character.
+_MAX_ANSWER_BYTES = 64 << 20
+# Once an answer was another request's, no connection is used twice for so long.
+_WARY = 60.0
 # Four batches and a claim.
 _MAX_IDLE_CONNECTIONS = 5
 # A distance is the least of so many round trips.
@@ -51,6 +55,7 @@ class Link:
         self._idle: list[socket.socket] = []
         self._busy: set[socket.socket] = set()
         self._slow = self._closed = False
+        self._wary_until = -math.inf
         # The cluster that requests are meant for, and the one that each address has last named.
         self._cluster, self._named = "", [""] * len(self._nodes)
 
@@ -75,7 +80,7 @@ class Link:
             if not idle and self._tls:
                 sock.do_handshake()
             # Each call on the socket gives up the interpreter's lock, which a busy thread then keeps for 5 ms. So they are few.
-            rest = memoryview(_head(node.netloc, path, token, self._cluster, len(data)) + data)
+            rest = memoryview(_head(node.netloc, path, token, self._cluster, tag := secrets.token_hex(8), len(data)) + data)
             while rest:
                 sock.settimeout(allow(patience))
                 rest = rest[sock.send(rest) :]
@@ -83,11 +88,14 @@ class Link:
             with http.client.HTTPResponse(sock) as response:
                 sock.settimeout(allow(patience + wait))
                 response.begin()
+                if (echo := response.getheader("Waybill-Request")) and echo != tag:
+                    self._wary_until = uptime() + _WARY
+                    raise ConnectionError("the answer was that of another request")
                 body = bytearray()
                 while len(body) < _MAX_ANSWER_BYTES:
                     sock.settimeout(allow(_SILENCE))
                     if not (piece := response.read1(_READ_BYTES)):
-                        reusable = not response.will_close
+                        reusable = echo == tag and not response.will_close and uptime() > self._wary_until
                         break
                     body += piece
             if large:
@@ -194,8 +202,8 @@ class Link:
                 sock.close()
 
 
-def _head(host: str, path: str, token: str, cluster: str, size: int) -> bytes:
-    lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host.encode('idna').decode()}", "Accept-Encoding: identity"]
+def _head(host: str, path: str, token: str, cluster: str, tag: str, size: int) -> bytes:
+    lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host.encode('idna').decode()}", "Accept-Encoding: identity", f"Waybill-Request: {tag}"]
     if token:
         lines.append(f"Authorization: Bearer {token}")
     if cluster:

@@ -58,6 +58,8 @@ class Transport:
         # The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer.
         self._stuck: dict[int | None, Line] = {}
         self._crowded = self._cut_off = False
+        # Until a node has told their number, all keys count as one shard's.
+        self.shards, self._shards_told = 1, False
 
     def call(self, path: str, body: str, patience: Patience) -> Response:
         """Returns a node's response that no retry would change. A request without a body is a GET."""
@@ -148,6 +150,14 @@ class Transport:
             self.read("/v1/time", {}, patience)
             allowed *= 2
 
+    def learn_shards(self, deadline: float) -> int:
+        if not self._shards_told:
+            self.call("/v1/time", "", Patience(deadline))
+        return self.shards
+
+    def move_on(self) -> None:
+        self._link.leave(self._link.visit)
+
     def close(self) -> None:
         self.monitor.close()
         self._link.close()
@@ -217,6 +227,8 @@ class Transport:
             response = Response(head.status, json.loads(body), shard, head.will_close, window or 0, data or path.partition("?")[2].encode())
             if response.is_from_node(path):
                 self._link.hear(visit, head.getheader("Waybill-Cluster", ""), token)
+                if isinstance(shards := response.body.get("shards"), int) and shards > 0:
+                    self.shards, self._shards_told = shards, True
                 if response.crowded:
                     self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
                 return response

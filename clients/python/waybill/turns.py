@@ -1,62 +1,127 @@
-"""Calls take turns, first come, first served."""
+"""Calls take turns, first come, first served. Only those of a shard that is stuck let other shards' pass."""
 
+import itertools
 import threading
 from dataclasses import dataclass, field
-from typing import Callable, TypeVar
+from functools import cached_property
+from typing import Callable, Iterable, TypeVar
 
 from .clock import uptime
 from .errors import Unavailable
-from .monitor import Monitor
+from .keys import hash_of
+from .transport import Transport
 
 T = TypeVar("T")
 
 
 @dataclass(eq=False)
-class Place:
-    # The key of a new write, or None for another call.
-    key: str | None
+class Ticket:
+    """Where a call stands among all of its client's, plain or asynchronous."""
+
+    key: str
+    number: int = 0
+
+    @cached_property
+    def hash(self) -> int:
+        return hash_of(self.key)
+
+
+@dataclass(eq=False)
+class Place(Ticket):
+    """That of a plain call."""
+
+    is_new_write: bool = False
     dropped: bool = False
+    stuck: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
     running: "threading.Lock" = field(default_factory=threading.Lock)
 
 
 class Turns:
-    def __init__(self, monitor: Monitor):
-        self._monitor = monitor
+    def __init__(self, transport: Transport) -> None:
+        self._transport, self._monitor, self._numbers = transport, transport.monitor, itertools.count(1)
         self._line: list[Place] = []
+        # The asynchronous writes that have no outcome, in order.
+        self._batched: dict[Ticket, None] = {}
+        # Their sender sets these: what has it look at the line again, and whether some of them are in trouble.
+        self.wake_batches: Callable[[], None] = lambda: None
+        self.batches_troubled = False
 
-    def join(self, key: str | None, call: Callable[[Place], T]) -> T:
+    def join(self, place: Place, call: Callable[[Place], T]) -> T:
         """Runs a call with its place in the line."""
-        place = Place(key)
         try:
             with place.running:
                 with self._monitor:
+                    place.number = next(self._numbers)
                     self._line.append(place)
                 return call(place)
         finally:
             with self._monitor:
-                self._line = [other for other in self._line if other.running.locked()]
+                self._line = self.line()
+                self._monitor.notify_all()
+            self.wake_batches()
+
+    def line(self) -> list[Place]:
+        return [place for place in self._line if place.running.locked()]
+
+    def join_batched(self, ticket: Ticket, offer: Callable[[], None]) -> None:
+        """The offer comes first, so that a signal's handler can leave no ticket that never ends."""
+        with self._monitor:
+            ticket.number = next(self._numbers)
+            offer()
+            self._batched[ticket] = None
+
+    def end_batched(self, tickets: Iterable[Ticket]) -> None:
+        with self._monitor:
+            for ticket in tickets:
+                self._batched.pop(ticket, None)
+            if self._line:
                 self._monitor.notify_all()
 
     def wait(self, place: Place, deadline: float) -> None:
-        with self._monitor:
-            # A signal's handler may keep a call that ends from waking the others, so they look each second.
-            while not self._monitor.wait_until(lambda: place.dropped or self._is_first(place), min(deadline, uptime() + 1)):
-                if self._monitor.closed or uptime() >= deadline:
-                    raise Unavailable("TIMED_OUT", "the time ran out behind an earlier call, or the client is closed")
-            if place.dropped:
-                raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
+        """Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes."""
+        self._wait_until(place, lambda: self._has_turn(place), deadline)
+        if not (batched := list(self._batched)) or batched[0].number > place.number:
+            return
+        shards = self._transport.learn_shards(deadline)
+        # A shard's end in order.
+        last = next((t for t in reversed(batched) if t.number < place.number and t.hash % shards == place.hash % shards), None)
+        self._wait_until(place, lambda: last not in self._batched, deadline, behind_batches=True)
+
+    def let_others_pass(self, place: Place, deadline: float) -> None:
+        if not place.stuck:
+            self._transport.learn_shards(deadline)
+            with self._monitor:
+                place.stuck = True
+                self._monitor.notify_all()
 
     def drop_later(self, place: Place) -> None:
         """Ends the writes to its key that wait behind one that was not sent."""
         with self._monitor:
             if not place.dropped:  # Else those that came since are issued again, in order.
                 for later in self._line[self._line.index(place) :]:
-                    later.dropped |= later.key == place.key
+                    later.dropped |= later.is_new_write and later.key == place.key
                 self._monitor.notify_all()
 
-    def _is_first(self, place: Place) -> bool:
+    def _wait_until(self, place: Place, done: Callable[[], bool], deadline: float, behind_batches: bool = False) -> None:
+        while True:
+            with self._monitor:
+                # A signal's handler may keep a call that ends from waking the others, so they look each second.
+                if self._monitor.wait_until(lambda: place.dropped or done(), min(deadline, uptime() + 1)):
+                    break
+            if self._monitor.closed or uptime() >= deadline:
+                raise Unavailable("TIMED_OUT", "the time ran out behind an earlier call, or the client is closed")
+            if behind_batches and self.batches_troubled:
+                self.let_others_pass(place, deadline)
+        if place.dropped:
+            raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
+
+    def _has_turn(self, place: Place) -> bool:
+        shards, stuck = self._transport.shards, set[int]()
         for other in self._line:
-            if other.running.locked():
+            if not other.running.locked() or stuck and other.hash % shards in stuck:
+                continue
+            if other is place or not other.stuck:
                 return other is place
+            stuck.add(other.hash % shards)
         return False

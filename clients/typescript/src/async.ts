@@ -1,19 +1,24 @@
 // A client's asynchronous writes: an outbox with no file. As it can have no copy to agree with, its claims need no node.
 
 import { Dispatcher, sizeOf, type Put } from "./dispatcher.js";
-import { QueueFull } from "./errors.js";
+import { QueueFull, Unavailable } from "./errors.js";
 import { hasID, noState, type State } from "./machine/messages.js";
 import type { Content } from "./ops.js";
 import { idOf, notSent, resultOf, type Outcome } from "./outcomes.js";
 import type { Transport } from "./transport.js";
+import type { Ticket } from "./turns.js";
+import type { Writer } from "./writer.js";
 
 // A write takes one place, and one more for each so many bytes. As many places again are for those who found room together.
 const placeBytes = 4096;
 const places = 10_000;
 const maxPlaces = 2 * places;
 const closed = "the client is closed";
+/** A wait for a plain write is trouble after so many microseconds. */
+const patience = 10_000_000;
 
 interface AsyncPut extends Put {
+  ticket: Ticket;
   state: State;
   resolve: (outcome: Outcome) => void;
 }
@@ -23,12 +28,19 @@ const placesOf = (size: number): number => 1 + Math.floor(size / placeBytes);
 export class AsyncWriter extends Dispatcher<AsyncPut> {
   /** Those that the machine has, in the order of their numbers. */
   readonly #unsettled = new Map<number, AsyncPut>();
-  readonly #wantRoom: (() => void)[] = [];
+  readonly #writer: Writer;
+  /** These wait for a plain write. They are older than all in `waiting`. */
+  readonly #behind: AsyncPut[] = [];
+  /** What the last to ask for room was given, and what wakes the first who waits for it. */
+  #room = Promise.resolve();
+  #roomIsFree?: () => void;
   #last = 0;
   #taken = 0;
 
-  constructor(name: string, transport: Transport) {
+  constructor(name: string, transport: Transport, writer: Writer) {
     super(name, transport);
+    this.#writer = writer;
+    writer.turns.batches = this;
     this.start([]);
   }
 
@@ -43,30 +55,46 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
     }
     this.#taken += placesOf(size);
     this.poke();
-    return new Promise((resolve) => this.waiting.push({ write, size, since: Infinity, state: noState, resolve }));
+    let resolve!: AsyncPut["resolve"];
+    const outcome = new Promise<Outcome>((given) => (resolve = given));
+    this.waiting.push({ write, size, since: Infinity, ticket: this.#writer.turns.joinBatched(write.key, outcome), state: noState, resolve });
+    return outcome;
   }
 
+  /** Callers get room one by one, so that each makes its write before the next but a few are let in. */
   room(): Promise<void> {
-    const free = this.closed || (this.#taken < places && this.#wantRoom.length === 0);
-    return free ? Promise.resolve() : new Promise((resolve) => this.#wantRoom.push(resolve));
+    const free = () => (this.closed || this.#taken < places ? undefined : new Promise<void>((resolve) => (this.#roomIsFree = resolve)));
+    return (this.#room = this.#room.then(free));
+  }
+
+  wake(): void {
+    if (this.#behind.length > 0) {
+      this.poke();
+    }
   }
 
   close(): void {
     super.close();
-    for (const { write, state, resolve } of [...this.#unsettled.values(), ...this.waiting.splice(0)]) {
+    for (const { write, state, resolve } of [...this.#unsettled.values(), ...this.#behind.splice(0), ...this.waiting.splice(0)]) {
       resolve(hasID(state) ? { outcome: "UNKNOWN", id: idOf(write.key, state), cause: "TIMED_OUT", reason: closed } : notSent(closed));
     }
     this.#unsettled.clear();
-    this.#wantRoom.splice(0).forEach((resolve) => resolve());
+    this.#roomIsFree?.();
   }
 
   protected hasWrites(): boolean {
-    return this.#unsettled.size > 0;
+    return this.#unsettled.size > 0 || this.#behind.length > 0;
   }
 
   protected step(now: number): number {
     const machine = this.withToken(this.machine!);
+    this.waiting = this.#behind.splice(0).concat(this.waiting);
+    let isBehind: ((ticket: Ticket) => boolean) | undefined;
     this.takePuts(machine, now, (put) => {
+      if ((isBehind ??= this.#writer.gate())(put.ticket)) {
+        this.#behind.push(put);
+        return;
+      }
       this.#unsettled.set(++this.#last, put);
       machine.put(now, this.#last, put.write.key, put.size);
     });
@@ -76,6 +104,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
       put.state = state;
       if (result) {
         this.#unsettled.delete(number);
+        this.#writer.turns.endBatched(put.ticket);
         this.#taken -= placesOf(size);
         put.resolve(resultOf(key, state, result));
       }
@@ -88,9 +117,12 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
       }
     }
     if (this.#taken < places) {
-      this.#wantRoom.splice(0).forEach((resolve) => resolve());
+      this.#roomIsFree?.();
     }
     this.noteTrouble(now, out);
+    if (now - (this.#behind[0]?.since ?? now) > patience) {
+      this.trouble ??= new Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet");
+    }
     return out.wakeAt;
   }
 }

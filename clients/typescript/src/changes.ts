@@ -1,6 +1,8 @@
 // The stream of all changes: docs/clients/changes.md.
 
 import { integer, text } from "./checks.js";
+import { uptime } from "./clock.js";
+import { Unavailable } from "./errors.js";
 import type { Op } from "./ops.js";
 import { valueOf, type Body, type Result } from "./outcomes.js";
 import { recordOf, type StoredRecord } from "./reads.js";
@@ -55,6 +57,12 @@ export interface ChangePage {
 
 /** A node holds a request for so long, which is well within the silence that a link allows. */
 const waitMillis = 2000;
+// A node gives a page 30 s to arrive. So after one that did not, pages are smaller, down to the least. They grow again while they take under `quick` ms.
+const defaultSize = 1 << 20;
+const leastSize = 16 << 10;
+const quick = 3000;
+/** Another node may reach the shards that one calls stuck. One is tried at most once in so many milliseconds. */
+const stay = 5000;
 const maxCursor = 1_000_000;
 
 const count = (n = 0): number => Number(integer(n, 0n, 2n ** 32n - 1n));
@@ -69,10 +77,30 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
     throw new RangeError("the cursor, the prefix or the name is far too long");
   }
   const request: Body = {
-    cursor, from: text(from).toUpperCase(), prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts), maxBytes: count(options.maxBytes),
+    cursor, from: text(from).toUpperCase(), prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts),
   };
+  const wanted = count(options.maxBytes) || defaultSize;
+  let [size, moveAt] = [wanted, 0];
+  const shrinks = (cause: unknown): boolean => cause === "UNREACHABLE" && size > leastSize;
   for (;;) {
-    const body = bodyOf(await transport.call("/v1/changes", request, { signal }))!;
+    const began = uptime();
+    let body: Body;
+    try {
+      body = bodyOf(await transport.call("/v1/changes", { ...request, maxBytes: size }, { signal, givesUp: (last) => shrinks(last.body.cause) }))!;
+    } catch (error) {
+      if (!(error instanceof Unavailable && shrinks(error.cause))) {
+        throw error;
+      }
+      size = Math.max(Math.floor(size / 4), leastSize);
+      continue;
+    }
+    if (uptime() - began < quick && body.more) {
+      size = Math.min(2 * size, wanted);
+    }
+    if (body.stuck?.length && uptime() >= moveAt) {
+      moveAt = uptime() + stay;
+      transport.moveOn();
+    }
     const through = BigInt(body.through ?? 0);
     yield { changes: body.changes.map(changeOf), cursor: body.cursor, through, lost: body.lost ?? [] };
     if (!follow && through >= BigInt(request.until ??= String(BigInt(body.now) + 1n))) {

@@ -69,7 +69,7 @@ export class Client {
     }
     this.#transport = new Transport(options);
     this.#writer = new Writer(this.#name, this.#transport);
-    this.#async = new AsyncWriter(this.#name, this.#transport);
+    this.#async = new AsyncWriter(this.#name, this.#transport, this.#writer);
   }
 
   /** Why asynchronous writes are not going out, if they are not. Being offline counts only after 30 s. */
@@ -83,7 +83,7 @@ export class Client {
   }
 
   /**
-   * Starts a write beside any others that this has started. They go in batches, and those to one key apply in the order of the calls.
+   * Starts a write beside any others that this has started. They go in batches, and a shard's apply in the order of the calls, plain ones too.
    * It has no deadline, and ends as UNKNOWN only at a close. A bad argument throws at once, and so does a full queue: see room.
    */
   writeAsync(key: string, ops: readonly Op[], options: { followUps?: readonly FollowUp[] } = {}): Promise<Outcome> {

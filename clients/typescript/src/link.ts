@@ -1,5 +1,6 @@
 // The connections to the node that is in use, and one exchange on them.
 
+import { randomUUID } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import type { Socket } from "node:net";
@@ -13,7 +14,10 @@ const silence = 10_000;
 /** Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a millisecond. */
 const slowest = 2;
 const piece = 8 << 10;
-const maxAnswerBytes = 16 << 20;
+/** A node's largest answer has 4 MiB as protobuf, and JSON takes six bytes for a control character. */
+const maxAnswerBytes = 64 << 20;
+/** Once an answer was another request's, no connection is used twice for so long. */
+const wary = 60_000;
 // A distance is the least of so many round trips, each of which may take so long.
 const probes = 4;
 const probeTime = 3000;
@@ -33,6 +37,7 @@ export class Link {
   readonly #lookup = newLookup();
   #agent: http.Agent;
   #slow = false;
+  #waryUntil = -Infinity;
   // The cluster that requests are meant for, and the one that each address has last named.
   #cluster = "";
   readonly #named: string[] = [];
@@ -57,7 +62,9 @@ export class Link {
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
   async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
     const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
+    const tag = randomUUID();
     const headers = {
+      "Waybill-Request": tag,
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
@@ -93,7 +100,17 @@ export class Link {
     };
     try {
       const head = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        request.on("response", resolve).on("error", reject);
+        request.on("error", reject).on("response", (response) => {
+          const echo = response.headers["waybill-request"];
+          request.shouldKeepAlive &&= echo === tag && performance.now() > this.#waryUntil;
+          if (echo && echo !== tag) {
+            this.#waryUntil = performance.now() + wary;
+            request.destroy();
+            reject(new Error("the answer was that of another request"));
+          } else {
+            resolve(response);
+          }
+        });
         sendFrom(0);
       });
       sending = false;

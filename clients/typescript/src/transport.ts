@@ -73,6 +73,9 @@ export class Transport {
   readonly #stuck = new Map<number | undefined, Line>();
   #crowded = false;
   #cutOff = false;
+  /** Until a node has told their number, all keys count as one shard's. */
+  shards = 1n;
+  #shardsTold = false;
 
   constructor({ nodes, tls, token, renewToken }: TransportOptions) {
     this.#link = new Link(nodes, tls);
@@ -121,6 +124,17 @@ export class Transport {
     for (let allowed = freshFor / 2; this.clock.age() >= Math.max(allowed, freshFor); allowed *= 2) {
       await this.read("/v1/time", {}, patience);
     }
+  }
+
+  async learnShards(signal: AbortSignal): Promise<bigint> {
+    if (!this.#shardsTold) {
+      await this.call("/v1/time", undefined, { signal });
+    }
+    return this.shards;
+  }
+
+  moveOn(): void {
+    this.#link.leave(this.#link.visit);
   }
 
   close(): void {
@@ -282,6 +296,9 @@ export class Transport {
       };
       if (isFromNode(path, response)) {
         this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""), token);
+        if (Number.isInteger(response.body.shards) && response.body.shards > 0) {
+          [this.shards, this.#shardsTold] = [BigInt(response.body.shards), true];
+        }
         return response;
       }
       return unknown("UNREACHABLE", `an answer with the status ${response.status} did not come from a node`);

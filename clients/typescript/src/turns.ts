@@ -1,24 +1,52 @@
-// Calls take turns, first come, first served.
+// Calls take turns, first come, first served. Only those of a shard that is stuck let other shards' pass.
 
 import { Unavailable } from "./errors.js";
+import { hashOf } from "./machine/hash.js";
 import { until, withAny } from "./signals.js";
+import type { Transport } from "./transport.js";
 
+/** Where a call stands among all of its client's, plain or asynchronous. */
+export class Ticket {
+  #hash?: bigint;
+
+  constructor(
+    readonly key: string,
+    readonly number: number,
+  ) {}
+
+  shard(shards: bigint): bigint {
+    return (this.#hash ??= hashOf(this.key)) % shards;
+  }
+}
+
+/** That of a plain call. */
 export interface Place {
+  readonly ticket: Ticket;
   /** Comes with the caller's signal, with a close, or when the write is dropped. */
   readonly signal: AbortSignal;
-  /** Returns when the call has the turn. */
+  /** Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes. */
   wait(): Promise<void>;
+  letOthersPass(): Promise<void>;
   /** Ends the writes to its key that wait behind one that was not sent. */
   dropLater(): void;
 }
 
 interface Call {
+  ticket: Ticket;
   /** The key of a new write. */
   key?: string;
   stop: AbortController;
   wake: () => void;
   dropped: boolean;
+  stuck: boolean;
   ended: Promise<void>;
+}
+
+/** The sender of the asynchronous writes. */
+interface Batches {
+  readonly trouble?: Error;
+  /** Has it look at the line again. */
+  wake(): void;
 }
 
 function signalled(): [Promise<void>, () => void] {
@@ -27,38 +55,101 @@ function signalled(): [Promise<void>, () => void] {
 }
 
 export class Turns {
+  batches?: Batches;
   readonly #line: Call[] = [];
+  /** The asynchronous writes that have no outcome, in order. */
+  readonly #batched = new Map<Ticket, Promise<unknown>>();
+  #last = 0;
 
-  constructor(readonly closed: AbortSignal) {}
+  constructor(readonly transport: Transport) {}
 
   /** Puts a call in the line, before it returns. */
-  join<T>(key: string | undefined, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
-    return withAny([signal, this.closed], async (stop) => {
+  join<T>(itsKey: string, isNewWrite: boolean, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
+    return withAny([signal, this.transport.closed], async (stop) => {
       const [[woken, wake], [ended, end]] = [signalled(), signalled()];
-      const call: Call = { key, stop, wake, dropped: false, ended };
+      const [ticket, key] = [new Ticket(itsKey, ++this.#last), isNewWrite ? itsKey : undefined];
+      const call: Call = { ticket, key, stop, wake, dropped: false, stuck: false, ended };
       this.#line.push(call);
-      this.#line[0].wake();
+      this.#admit();
       try {
-        return await work({ signal: stop.signal, wait: () => this.#wait(call, woken), dropLater: () => this.#dropLater(call) });
+        return await work({
+          ticket,
+          signal: stop.signal,
+          wait: () => this.#wait(call, woken),
+          letOthersPass: () => this.#letOthersPass(call),
+          dropLater: () => this.#dropLater(call),
+        });
       } finally {
         // Writes to a key that give up together end in order, so that each caller may issue its own again.
         const ahead = this.#line.slice(0, this.#line.indexOf(call));
         await ahead.reverse().find((other) => other.key === key && other.stop.signal.aborted)?.ended;
         this.#line.splice(this.#line.indexOf(call), 1);
-        this.#line[0]?.wake();
+        this.#admit();
+        this.batches?.wake();
         end();
       }
     });
   }
 
+  line(): Ticket[] {
+    return this.#line.map(({ ticket }) => ticket);
+  }
+
+  joinBatched(key: string, outcome: Promise<unknown>): Ticket {
+    const ticket = new Ticket(key, ++this.#last);
+    this.#batched.set(ticket, outcome);
+    return ticket;
+  }
+
+  endBatched(ticket: Ticket): void {
+    this.#batched.delete(ticket);
+  }
+
+  #admit(): void {
+    const [{ shards }, stuck] = [this.transport, new Set<bigint>()];
+    for (const call of this.#line) {
+      if (stuck.size > 0 && stuck.has(call.ticket.shard(shards))) {
+        continue;
+      }
+      call.wake();
+      if (!call.stuck) {
+        return;
+      }
+      stuck.add(call.ticket.shard(shards));
+    }
+  }
+
   async #wait(call: Call, woken: Promise<void>): Promise<void> {
     await until(woken, call.stop.signal);
+    if (!call.stop.signal.aborted && this.#batched.size > 0) {
+      await this.#waitForBatched(call);
+    }
     if (call.dropped) {
       throw new Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it");
     }
     if (call.stop.signal.aborted) {
       throw new Unavailable("TIMED_OUT", "the call was aborted before its turn, or the client is closed");
     }
+  }
+
+  async #waitForBatched(call: Call): Promise<void> {
+    const { ticket, stop } = call;
+    const shards = await this.transport.learnShards(stop.signal);
+    // A shard's end in order.
+    const last = [...this.#batched].reverse().find(([other]) => other.number < ticket.number && other.shard(shards) === ticket.shard(shards));
+    const looks = setInterval(() => this.batches?.trouble && this.#markStuck(call), 1000);
+    await until(last?.[1] ?? Promise.resolve(), stop.signal);
+    clearInterval(looks);
+  }
+
+  async #letOthersPass(call: Call): Promise<void> {
+    await this.transport.learnShards(call.stop.signal);
+    this.#markStuck(call);
+  }
+
+  #markStuck(call: Call): void {
+    call.stuck = true;
+    this.#admit();
   }
 
   #dropLater(call: Call): void {

@@ -6,8 +6,9 @@ import { Unavailable } from "./errors.js";
 import type { Content } from "./ops.js";
 import { notSent, sealOf, type Outcome, type WriteID } from "./outcomes.js";
 import * as settle from "./settle.js";
+import { pause } from "./signals.js";
 import type { Patience, Transport } from "./transport.js";
-import { Turns } from "./turns.js";
+import { Ticket, Turns, type Place } from "./turns.js";
 
 const maxDoubts = 100_000;
 
@@ -17,6 +18,8 @@ export const newTag = () => randomBytes(8).toString("hex");
 /** A write that ended as UNKNOWN. */
 interface Doubt {
   id: WriteID;
+  /** It only finds the shard. */
+  ticket: Ticket;
   /** A later write has gone ahead, although this one could not be cancelled. */
   overtaken: boolean;
 }
@@ -24,23 +27,25 @@ interface Doubt {
 export class Writer {
   readonly #name: string;
   readonly #transport: Transport;
-  readonly #turns: Turns;
+  readonly turns: Turns;
   readonly #doubts = new Map<string, Doubt>();
+  /** The shards whose doubts are being cancelled for asynchronous writes. */
+  readonly #clearing = new Set<bigint>();
   #identity: string;
   #lastSeq = 0n;
 
   constructor(name: string, transport: Transport) {
     this.#name = name;
     this.#transport = transport;
-    this.#turns = new Turns(transport.closed);
+    this.turns = new Turns(transport);
     this.#identity = `${name}/${newTag()}`;
   }
 
   write(write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.#turns.join<Outcome>(write.key, signal, async (place) => {
+    return this.turns.join<Outcome>(write.key, true, signal, async (place) => {
       const send = async (): Promise<Outcome> => {
-        const id = await this.#stamp(write.key, place.signal);
-        return this.#send(id, write, place.signal).catch(settle.unknown(id));
+        const id = await this.#stamp(place);
+        return this.#send(id, write, place).catch(settle.unknown(id));
       };
       try {
         await place.wait();
@@ -56,22 +61,22 @@ export class Writer {
   }
 
   newID(key: string, signal: AbortSignal): Promise<WriteID> {
-    return this.#turns.join(undefined, signal, async (place) => {
+    return this.turns.join(key, false, signal, async (place) => {
       await place.wait();
-      return this.#stamp(key, place.signal);
+      return this.#stamp(place);
     });
   }
 
   retry(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.#turns.join(undefined, signal, async (place) => {
+    return this.turns.join(id.key, false, signal, async (place) => {
       try {
         await place.wait();
         for (const [name, doubt] of [...this.#doubts]) {
-          if (this.#wouldPass(id, doubt.id)) {
-            await this.#shutOut(name, doubt, place.signal);
+          if (this.#wouldPass(id, doubt.id) && (await this.#sharesShard(doubt, place.ticket, place.signal))) {
+            await this.#shutOut(name, doubt, this.#patience(doubt.id, place));
           }
         }
-        return await this.#send(id, write, place.signal);
+        return await this.#send(id, write, place);
       } catch (error) {
         this.#doubt(id);
         return settle.unknown(id)(error as Error);
@@ -79,34 +84,80 @@ export class Writer {
     });
   }
 
-  async #stamp(key: string, signal: AbortSignal): Promise<WriteID> {
-    const { clock } = this.#transport;
+  /** Returns what tells whether an asynchronous write must wait for an earlier plain one to its shard. It is good for this turn of the event loop. */
+  gate(): (ticket: Ticket) => boolean {
+    const { shards } = this.#transport;
+    const firsts = new Map(this.turns.line().reverse().map((ticket) => [ticket.shard(shards), ticket.number]));
+    const doubted = new Set([...this.#doubts.values()].filter(({ overtaken }) => !overtaken).map(({ ticket }) => ticket.shard(shards)));
+    return (ticket) => {
+      if (firsts.size === 0 && doubted.size === 0) {
+        return false;
+      }
+      const shard = ticket.shard(shards);
+      if ((firsts.get(shard) ?? Infinity) < ticket.number) {
+        return true;
+      }
+      if (doubted.has(shard) && !this.#clearing.has(shard)) {
+        void this.#clear(shard, ticket);
+      }
+      return doubted.has(shard);
+    };
+  }
+
+  async #clear(shard: bigint, ticket: Ticket): Promise<void> {
+    const signal = this.#transport.closed;
+    this.#clearing.add(shard);
+    try {
+      for (const [name, doubt] of [...this.#doubts]) {
+        if (!doubt.overtaken && (await this.#sharesShard(doubt, ticket, signal))) {
+          await this.#shutOut(name, doubt, { signal, inLine: true });
+        }
+      }
+    } catch {
+      await pause(1000, signal);
+    }
+    this.#clearing.delete(shard);
+    this.turns.batches?.wake();
+  }
+
+  async #stamp(place: Place): Promise<WriteID> {
+    const [{ clock }, { key }, { signal }] = [this.#transport, place.ticket, place];
     await this.#transport.refreshClock({ signal });
     if (clock.farAhead(this.#lastSeq)) { // Time has stepped back, and an identity's seq must not.
       [this.#identity, this.#lastSeq] = [`${this.#name}/${newTag()}`, 0n];
     }
-    await this.#shutOutDoubts(key, signal);
+    const identity = this.#identity;
+    await this.#shutOutDoubts(place);
+    if (this.#identity !== identity) { // A call to another shard has taken a new one meanwhile.
+      return this.#stamp(place);
+    }
     const seq = clock.seq();
     this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
     return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
   }
 
   /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
-  async #shutOutDoubts(key: string, signal: AbortSignal): Promise<void> {
+  async #shutOutDoubts(place: Place): Promise<void> {
+    const { ticket, signal } = place;
     for (const [name, doubt] of [...this.#doubts]) {
       const { id } = doubt;
-      const inTheWay = (id.key === key && id.client !== this.#identity) || this.#doubts.size >= maxDoubts;
+      const inTheWay = (id.client !== this.#identity && (await this.#sharesShard(doubt, ticket, signal))) || this.#doubts.size >= maxDoubts;
       if (!inTheWay) {
         continue;
       }
-      await this.#shutOut(name, doubt, signal);
+      await this.#shutOut(name, doubt, this.#patience(id, place));
       await this.#transport.refreshClock({ signal });
     }
   }
 
-  /** Whether doubt is an earlier write to id's key, of another identity. One from the future was made before time stepped back. */
+  async #sharesShard({ ticket: its }: Doubt, ticket: Ticket, signal: AbortSignal): Promise<boolean> {
+    const shards = its.key === ticket.key ? 1n : await this.#transport.learnShards(signal);
+    return its.shard(shards) === ticket.shard(shards);
+  }
+
+  /** Whether doubt is an earlier write than id, of another identity. One from the future was made before time stepped back. */
   #wouldPass(id: WriteID, doubt: WriteID): boolean {
-    if (doubt.key !== id.key || doubt.client === id.client) {
+    if (doubt.client === id.client) {
       return false;
     }
     const { clock } = this.#transport;
@@ -114,9 +165,9 @@ export class Writer {
     return ahead === clock.farAhead(BigInt(id.seq)) ? BigInt(doubt.seq) < BigInt(id.seq) : ahead;
   }
 
-  async #shutOut(name: string, doubt: Doubt, signal: AbortSignal): Promise<void> {
+  async #shutOut(name: string, doubt: Doubt, patience: Patience): Promise<void> {
     try {
-      await settle.cancel(this.#transport, doubt.id, this.#patience(doubt.id, signal));
+      await settle.cancel(this.#transport, doubt.id, patience);
       this.#doubts.delete(name);
     } catch (error) {
       if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
@@ -126,8 +177,8 @@ export class Writer {
     }
   }
 
-  async #send(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
-    const patience = this.#patience(id, signal);
+  async #send(id: WriteID, write: Content, place: Place): Promise<Outcome> {
+    const patience = this.#patience(id, place);
     const outcome = await (this.#doubt(id).overtaken
       ? settle.cancel(this.#transport, id, patience)
       : settle.send(this.#transport, id, write, patience));
@@ -141,13 +192,21 @@ export class Writer {
 
   #doubt(id: WriteID): Doubt {
     const name = JSON.stringify([id.client, id.seq, id.key]);
-    const doubt = this.#doubts.get(name) ?? { id: { ...id }, overtaken: false };
+    const doubt = this.#doubts.get(name) ?? { id: { ...id }, ticket: new Ticket(id.key, 0), overtaken: false };
     this.#doubts.set(name, doubt);
     return doubt;
   }
 
-  /** A write whose time is far off does not keep the turn until then. */
-  #patience(id: WriteID, signal: AbortSignal): Patience {
-    return { signal, givesUp: (last) => last.body.cause === "CLOCK_AHEAD" && this.#transport.clock.farAhead(BigInt(id.seq)) };
+  /** A write whose time is far off does not keep the turn until then, and one whose shard is stuck keeps only that shard's. */
+  #patience(id: WriteID, place: Place): Patience {
+    return {
+      signal: place.signal,
+      givesUp: async ({ body }) => {
+        if (body.stuck) {
+          await place.letOthersPass();
+        }
+        return body.cause === "CLOCK_AHEAD" && this.#transport.clock.farAhead(BigInt(id.seq));
+      },
+    };
   }
 }

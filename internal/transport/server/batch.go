@@ -101,9 +101,25 @@ func (v *visit) batch(f *form, split func(*batch, []byte) error) (*api.AnswerBat
 	select {
 	case <-b.settled:
 	case <-late.C:
+		go v.door.watchLate(b.settled)
 	case <-v.stopped:
 	}
 	return b.collect(time.Since(started)), nil
+}
+
+// watchLate counts a batch that has been answered in part as overdue, from when the backend should have answered the rest until it has.
+func (d *door) watchLate(settled <-chan struct{}) {
+	select {
+	case <-settled:
+		return
+	case <-time.After(timeout.Reply - timeout.Batch):
+	}
+	d.overdue.Add(1)
+	defer d.overdue.Add(-1)
+	select {
+	case <-settled:
+	case <-d.stopped:
+	}
 }
 
 // splitMessage is split for protobuf.
@@ -215,11 +231,15 @@ func (b *batch) submit() {
 func (b *batch) collect(waited time.Duration) *api.AnswerBatch {
 	all := &api.AnswerBatch{Answers: make([]*api.Answer, len(b.calls)), Now: b.backend.Now(), Lineage: b.lineage(), Shards: b.shards.Load()}
 	var decoded api.Response
+	late := b.form.late
+	if b.overdue.Load() > 0 { // It is this node that is stuck, and clients leave one only for that cause.
+		late = api.Cause_TIMED_OUT
+	}
 	for i, c := range b.calls {
 		response := &decoded
 		switch {
 		case !c.answered.Load():
-			response = api.Refusal(b.form.late, "this had no answer when the rest of its batch did: retry the same id").Response()
+			response = api.Refusal(late, "this had no answer when the rest of its batch did: retry the same id").Response()
 		case c.response != nil:
 			response = c.response
 			response.Response = &api.Response_Answer{Answer: b.sign(response.GetAnswer().CloneVT())}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -332,6 +333,21 @@ func TestADeadShardHoldsBackNoOtherAnswer(t *testing.T) {
 		r.await("the shard is tried again", func() bool { return r.door.stuck.count.Load() == 0 })
 		require.Equal(t, []string{"4 after 0"}, summary(send.writes(r, by("a", keyBeside("far"), 4, 0))))
 	})
+}
+
+func TestAStuckNodeSendsBatchesElsewhere(t *testing.T) {
+	t.Parallel()
+	h := &holder{key: "far", other: applyAsOwner}
+	r := startRig(t, transport{}, h.submit)
+	defer h.letGo(applyAsOwner)
+	cause := func() api.Cause { return way((*rig).byHTTP).writes(r, by("a", "far", 1, 0))[0].Cause }
+	require.Equal(t, api.Cause_STILL_OPEN, cause())
+	for range timeout.Reply / timeout.Batch {
+		cause()
+	}
+	r.await("the node says that it is stuck", func() bool { return cause() == api.Cause_TIMED_OUT })
+	h.letGo(applyAsOwner)
+	r.await("it is so no more", func() bool { return r.door.overdue.Load() == 0 })
 }
 
 func TestEachWriteOfABatchIsChargedAndJudgedByItself(t *testing.T) {

@@ -51,6 +51,19 @@ func (s *Server) buffersOf(p *pass) *buffers {
 	return p.account.buffered
 }
 
+// holdAnswer counts an answer in JSON until release. Escapes can make one larger than any name may hold on a small node. One of those at a time goes uncounted.
+func (s *Server) holdAnswer(p *pass, size int64) (release func(), fits bool) {
+	held := s.buffersOf(p)
+	if size > max(held.limit, smallBodySize) {
+		return s.oversize.Unlock, s.oversize.TryLock()
+	}
+	if held.take(size) || size <= smallBodySize {
+		return func() { held.take(-size) }, true
+	}
+	held.take(-size)
+	return nil, false
+}
+
 // dropHoarders leaves the streams three quarters of what they hold and what is free.
 func (s *Server) dropHoarders() {
 	free := s.buffered.limit - s.buffered.Load()

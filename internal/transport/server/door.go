@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -14,6 +15,8 @@ type door struct {
 	*Server
 	quota *quota
 	stuck stuckShards
+	// overdue counts the batches that the backend has left open for longer than it does while its rounds run.
+	overdue atomic.Int32
 }
 
 // source has one request's bytes: a POST's body, a GET's query, or a message of gRPC.

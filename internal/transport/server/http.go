@@ -136,12 +136,10 @@ func (s *Server) serveMany(method string, k kind, serve func(*visit) (proto.Mess
 			return
 		}
 		body, err := appendJSON(nil, answers)
-		held := s.buffersOf(v.pass)
-		if size := int64(len(body)); held.take(size) || size <= smallBodySize {
-			defer held.take(-size)
+		if release, fits := s.holdAnswer(v.pass, int64(len(body))); fits {
+			defer release()
 			writeBody(w, http.StatusOK, body, err)
 		} else {
-			held.take(-size)
 			writeResponse(w, v.refuse(overloaded(tooManyAnswers)))
 		}
 	}

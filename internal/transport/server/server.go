@@ -110,6 +110,7 @@ type Server struct {
 	connections    atomic.Int64
 	maxConnections int64
 	buffered       buffers
+	oversize       sync.Mutex
 	// vacancies is how many more writes the streams may remember: see copies.go.
 	vacancies atomic.Int64
 	// turnWait is about how long a stream now waits for its turn, as a time.Duration.
@@ -166,7 +167,7 @@ func New(config Config) *Server {
 	s.metrics = newMetrics(registry, s)
 	s.rpc = newRPCService(s)
 	s.http = &http.Server{
-		Handler:           s.awaitStart(s.guard(s.splitByProtocol(s.routes(registry, config.Extra)))),
+		Handler:           echoRequest(s.awaitStart(s.guard(s.splitByProtocol(s.routes(registry, config.Extra))))),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       timeout.Request,
 		IdleTimeout:       2 * time.Minute,

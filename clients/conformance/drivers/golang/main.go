@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -57,6 +58,8 @@ type driver struct {
 	client  *client.Client
 	outbox  *outbox.Outbox
 	timeout time.Duration
+	// started has what waits for each asynchronous write.
+	started []func() object
 }
 
 func main() {
@@ -101,6 +104,16 @@ func (d *driver) run(c *command) (any, error) {
 		return object{}, d.open(c)
 	case "write":
 		return show(d.client.WriteThen(ctx, key, c.Ops.list(), c.followUps()...)), nil
+	case "write_async":
+		done := make(chan object, 1)
+		end := func(receipt client.Receipt, err error) { done <- show(receipt, err) }
+		if err := d.client.WriteThenAsync(context.Background(), key, c.Ops.list(), c.followUps(), end); err != nil {
+			end(client.Receipt{}, err)
+		}
+		d.started = append(d.started, sync.OnceValue(func() object { return <-done }))
+		return object{"number": len(d.started)}, nil
+	case "wait_async":
+		return d.started[c.Number-1](), nil
 	case "retry":
 		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), Then: c.followUps()})), nil
 	case "cancel":

@@ -1,5 +1,7 @@
 package com.parcelwise.waybill;
 
+import com.parcelwise.waybill.Turns.Ticket;
+import com.parcelwise.waybill.WaybillException.Unavailable;
 import com.parcelwise.waybill.internal.Answer;
 import com.parcelwise.waybill.internal.Call;
 import com.parcelwise.waybill.internal.Output;
@@ -12,14 +14,22 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A client's asynchronous writes: an outbox with no file. As it can have no copy to agree with, its claims need no node. */
 final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
     /** A write takes one place, and one more for each so many bytes. */
     private static final int PLACES = 10_000, PLACE_BYTES = 4096;
+    /** A wait for a plain write is trouble after so many microseconds. */
+    private static final long PATIENCE = 10_000_000;
 
-    private final Semaphore room = new Semaphore(PLACES, true);
+    private final Writer writer;
+    /** The places that writes have ever taken, and freed. The monitor is notified of the second. */
+    private final AtomicLong taken = new AtomicLong(), freed = new AtomicLong();
+    private final Monitor room = new Monitor();
+    /** These wait for a plain write. They are older than all in {@code waiting}. */
+    private final List<Put> behind = new ArrayList<>();
+    private volatile Unavailable heldUp;
     /** Callbacks run here, where they hold up no sending. */
     private final ExecutorService completions = Executors.newSingleThreadExecutor(Task.daemons("waybill outcomes"));
     /** Those that the machine has, in the order of their numbers. */
@@ -28,10 +38,12 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
 
     static final class Put extends Dispatcher.Put {
         private final CompletableFuture<Outcome> future = new CompletableFuture<>();
+        private final Ticket ticket;
         private Queued state = new Queued();
 
         Put(Write write) {
             super(write);
+            ticket = new Ticket(write.key);
         }
 
         private int places() {
@@ -39,41 +51,44 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         }
     }
 
-    AsyncWriter(Client client) {
+    AsyncWriter(Client client, Writer writer) {
         super(client);
+        this.writer = writer;
+        writer.turns.wakeBatches = () -> post(() -> { });
         startMachine(new ArrayList<>());
         start("waybill writes");
     }
 
-    /** The wait for room has no time-out: if this write were refused, a later one to its key could pass it. */
+    /** The write has its place in the order before the call waits for room, so no later one can pass it. */
     CompletableFuture<Outcome> write(Write write) {
-        Put put = new Put(write);
-        try {
-            room.acquire(put.places());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        if (Thread.currentThread().isInterrupted()) {
             return CompletableFuture.completedFuture(Outcome.notSent("the thread was interrupted"));
         }
-        if (!offer(put)) {
-            room.release(put.places());
+        Put put = new Put(write);
+        long end = taken.addAndGet(put.places());
+        if (writer.turns.joinBatched(put.ticket, () -> offer(put))) {
+            room.await(() -> end - freed.get() <= PLACES, Monitor.NEVER);
+        } else {
             put.future.complete(closedOutcome(put));
         }
         return put.future;
     }
 
     @Override
+    Exception trouble() {
+        Exception own = super.trouble();
+        return own != null ? own : heldUp;
+    }
+
+    @Override
     boolean hasWrites() {
-        return !unsettled.isEmpty();
+        return !unsettled.isEmpty() || !behind.isEmpty();
     }
 
     @Override
     long step() {
         long now = Moment.micros();
-        for (Put put; (put = nextPut(now)) != null; ) {
-            put.number = ++last;
-            unsettled.put(last, put);
-            machine.put(now, last, put.write.key, put.size);
-        }
+        takePuts(now);
         Output out = machine.step(now);
         List<Put> settled = new ArrayList<>();
         for (Queued save : out.saves) {
@@ -87,14 +102,35 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         }
         end(settled);
         noteTrouble(out, "");
+        boolean late = !behind.isEmpty() && now - behind.get(0).since > PATIENCE;
+        heldUp = late ? new Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet") : null;
+        writer.turns.batchesTroubled = trouble() != null;
         return out.wakeAt;
     }
 
     @Override
     void ended() {
         end(new ArrayList<>(unsettled.values()));
+        end(behind);
         end(new ArrayList<>(waiting));
         completions.shutdown();
+        room.close();
+    }
+
+    private void takePuts(long now) {
+        while (!behind.isEmpty()) {
+            waiting.push(behind.remove(behind.size() - 1));
+        }
+        Writer.Gate gate = waiting.isEmpty() ? null : writer.new Gate();
+        for (Put put; (put = nextPut(now)) != null; ) {
+            if (gate.holds(put.ticket)) {
+                behind.add(put);
+                continue;
+            }
+            put.number = ++last;
+            unsettled.put(last, put);
+            machine.put(now, last, put.write.key, put.size);
+        }
     }
 
     private void call(Call call) {
@@ -116,8 +152,10 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
             return;
         }
         for (Put put : puts) {
-            room.release(put.places());
+            freed.addAndGet(put.places());
+            writer.turns.endBatched(put.ticket);
         }
+        room.change(() -> { });
         completions.execute(() -> {
             for (Put put : puts) {
                 put.future.complete(put.state.result == null ? closedOutcome(put) : new Outcome(WriteId.of(put.state), put.state.result));

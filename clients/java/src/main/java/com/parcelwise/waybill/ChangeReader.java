@@ -2,6 +2,7 @@ package com.parcelwise.waybill;
 
 import static com.parcelwise.waybill.Checks.notNegative;
 
+import com.parcelwise.waybill.WaybillException.Unavailable;
 import org.json.JSONObject;
 
 /** Reads every applied write, follow-up and expiry once, in order for each key. Set it up before the first page. It is for one thread at a time. */
@@ -12,11 +13,15 @@ public final class ChangeReader {
     /** A node holds a request for so long, which is well within the silence that a link allows. */
     private static final int WAIT_MILLIS = 2000;
     private static final int MAX_REQUEST = 1_000_000;
+    /** A node gives a page 30 s to arrive. So after one that did not, pages are smaller, down to the least. They grow again while they take under QUICK ms. */
+    private static final int DEFAULT_SIZE = 1 << 20, LEAST_SIZE = 16 << 10, QUICK = 3000;
+    /** Another node may reach the shards that one calls stuck. One is tried at most once in so many milliseconds. */
+    private static final int STAY = 5000;
 
     private final Transport transport;
     private String cursor, prefix = "", name = "";
     private From from = From.OLDEST;
-    private long part, parts, maxBytes, waitMillis, until;
+    private long part, parts, maxBytes = DEFAULT_SIZE, size = DEFAULT_SIZE, waitMillis, until, moveAt = Long.MIN_VALUE;
     private boolean follows, acceptsLoss, ended;
 
     ChangeReader(Transport transport, String cursor) {
@@ -61,9 +66,10 @@ public final class ChangeReader {
         return this;
     }
 
-    /** That is about half the size of a page, which must arrive within 30 s. The default is 1 MiB. */
+    /** That is about half the size of the largest page. The default is 1 MiB. */
     public ChangeReader maxBytes(int maxBytes) {
-        this.maxBytes = notNegative(maxBytes);
+        this.maxBytes = notNegative(maxBytes) == 0 ? DEFAULT_SIZE : maxBytes;
+        size = this.maxBytes;
         return this;
     }
 
@@ -72,13 +78,15 @@ public final class ChangeReader {
         if (ended) {
             return null;
         }
-        String request = "{\"cursor\":" + JSONObject.quote(cursor) + ",\"prefix\":" + JSONObject.quote(prefix) + ",\"name\":" + JSONObject.quote(name)
-                + ",\"from\":\"" + from + "\",\"part\":" + part + ",\"parts\":" + parts + ",\"maxBytes\":" + maxBytes
-                + ",\"waitMillis\":" + waitMillis + ",\"until\":\"" + until + "\",\"acceptLoss\":" + acceptsLoss + "}";
-        if (request.length() > MAX_REQUEST) {
-            throw new IllegalArgumentException("the cursor, the prefix or the name is far too long");
+        long began = Moment.uptime();
+        JSONObject body = ask();
+        if (Moment.uptime() - began < QUICK && body.optBoolean("more")) {
+            size = Math.min(2 * size, maxBytes);
         }
-        JSONObject body = transport.read("/v1/changes", request, new Patience(Monitor.NEVER));
+        if (Json.list(body, "stuck").length() > 0 && Moment.uptime() >= moveAt) {
+            moveAt = Moment.uptime() + STAY;
+            transport.moveOn();
+        }
         ChangePage page = new ChangePage(body);
         until = follows || until != 0 ? until : Json.number(body, "now") + 1;
         ended = !follows && page.through >= until;
@@ -86,5 +94,38 @@ public final class ChangeReader {
         waitMillis = WAIT_MILLIS;
         cursor = page.cursor;
         return page;
+    }
+
+    private JSONObject ask() throws WaybillException {
+        Patience patience = new Patience(Monitor.NEVER) {
+            @Override
+            boolean givesUp(Response last) {
+                return shrinks(last.cause);
+            }
+        };
+        while (true) {
+            try {
+                return transport.read("/v1/changes", request(), patience);
+            } catch (Unavailable e) {
+                if (!shrinks(e.code)) {
+                    throw e;
+                }
+                size = Math.max(size / 4, LEAST_SIZE);
+            }
+        }
+    }
+
+    private boolean shrinks(String cause) {
+        return cause.equals("UNREACHABLE") && size > LEAST_SIZE;
+    }
+
+    private String request() {
+        String request = "{\"cursor\":" + JSONObject.quote(cursor) + ",\"prefix\":" + JSONObject.quote(prefix) + ",\"name\":" + JSONObject.quote(name)
+                + ",\"from\":\"" + from + "\",\"part\":" + part + ",\"parts\":" + parts + ",\"maxBytes\":" + size
+                + ",\"waitMillis\":" + waitMillis + ",\"until\":\"" + until + "\",\"acceptLoss\":" + acceptsLoss + "}";
+        if (request.length() > MAX_REQUEST) {
+            throw new IllegalArgumentException("the cursor, the prefix or the name is far too long");
+        }
+        return request;
     }
 }

@@ -44,8 +44,9 @@ public final class Client implements Closeable {
     }
 
     /**
-     * Starts a write, and batches it with whatever else has gathered. Such writes to one key apply in the order of the calls,
-     * and in no order with those of {@link #write}. It waits while 10,000 have no outcome, or fewer large ones. It needs Android 7.
+     * Starts a write, and batches it with whatever else has gathered. Writes to a shard apply in the order of the calls,
+     * with those of {@link #write}. It waits while 10,000 have no outcome, or fewer large ones. It needs Android 7.
+     * An interrupt ends that wait, and the write goes on. On a thread that is interrupted already, the write is not sent.
      *
      * <p>There is no time-out: the write is retried until it has a final answer, or the client is closed. Cancelling the future
      * does not stop it. Futures are completed one at a time on a thread of the client's, so don't wait for one in another's callback.
@@ -56,7 +57,7 @@ public final class Client implements Closeable {
             if (closed) {
                 return CompletableFuture.completedFuture(Outcome.notSent("the client is closed"));
             }
-            its = async = async == null ? new AsyncWriter(this) : async;
+            its = async = async == null ? new AsyncWriter(this, writer) : async;
         }
         return its.write(write);
     }
@@ -219,10 +220,10 @@ public final class Client implements Closeable {
     @Override
     public synchronized void close() {
         closed = true;
+        transport.close(); // Else a plain write could pass the asynchronous ones that end as unknown.
         if (async != null) {
             async.close();
         }
-        transport.close();
     }
 
     private JSONObject page(String key, String field, String query, long deadline) throws WaybillException {

@@ -31,7 +31,9 @@ import javax.net.ssl.SSLSocketFactory;
 final class Connection {
     static final int PIECE = 8 << 10;
     private static final int CONNECT_TIMEOUT = 3000, LOOK_UP_TIMEOUT = 3000;
-    private static final int MAX_LINE = 16 << 10, MAX_HEADERS = 256, MAX_ANSWER = 16 << 20;
+    private static final int MAX_LINE = 16 << 10, MAX_HEADERS = 256;
+    /** A node's largest answer has 4 MiB as protobuf, and JSON takes six bytes for a control character. */
+    private static final int MAX_ANSWER = 64 << 20;
 
     static final class Reply {
         int status;
@@ -59,12 +61,13 @@ final class Connection {
     }
 
     /** Runs moved after each piece of the request. */
-    void send(String path, String token, String cluster, byte[] data, Runnable moved) throws IOException {
+    void send(String path, String token, String cluster, String tag, byte[] data, Runnable moved) throws IOException {
         if (in == null) {
             open();
         }
         String target = tls == null && proxy.type() == Proxy.Type.HTTP ? "http://" + node.getRawAuthority() + path : path;
         write((data.length == 0 ? "GET " : "POST ") + target + " HTTP/1.1\r\nHost: " + node.getRawAuthority() + "\r\nAccept-Encoding: identity\r\n"
+                + "Waybill-Request: " + tag + "\r\n"
                 + (token.isEmpty() ? "" : "Authorization: Bearer " + token + "\r\n")
                 + (cluster.isEmpty() ? "" : "Waybill-Cluster: " + cluster + "\r\n")
                 + (data.length == 0 ? "" : "Content-Type: application/json\r\nContent-Length: " + data.length + "\r\n") + "\r\n");

@@ -143,7 +143,7 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
 
     abstract boolean hasWrites();
 
-    private boolean post(Runnable news) {
+    final boolean post(Runnable news) {
         synchronized (inbox) {
             if (!closed) {
                 inbox.add(news);

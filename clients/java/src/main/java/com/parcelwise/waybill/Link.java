@@ -20,6 +20,8 @@ final class Link {
     private static final int SILENCE = 10_000;
     /** Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a millisecond. */
     private static final int SLOWEST = 2;
+    /** Once an answer was another request's, no connection is used twice for so long. */
+    private static final int WARY = 60_000;
     /** Enough for four batches and a claim. */
     private static final int MAX_IDLE_CONNECTIONS = 5;
     /** A distance is the least of so many round trips, which may take so long in all. */
@@ -36,6 +38,7 @@ final class Link {
     private final Monitor monitor;
     private final Deque<Connection> idle = new ArrayDeque<>();
     private volatile boolean slow;
+    private volatile long waryUntil = Long.MIN_VALUE;
     /** The cluster that requests are meant for, and the one that each address has last named. */
     private volatile String cluster = "";
     private final String[] named;
@@ -70,11 +73,12 @@ final class Link {
     Reply exchange(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
+        String tag = Writer.newTag();
         AtomicLong limit = new AtomicLong(began + SILENCE);
         Connection old = take(visit), connection = old != null ? old : new Connection(nodes.get(addressOf(visit)), tls);
         try {
             Task<Reply> task = new Task<>(monitor, () -> {
-                connection.send(path, token, cluster, data, () -> limit.set(Moment.uptime() + patience));
+                connection.send(path, token, cluster, tag, data, () -> limit.set(Moment.uptime() + patience));
                 return connection.receive(() -> limit.set(Moment.uptime() + SILENCE));
             });
             while (!monitor.await(() -> task.done, Math.min(limit.get(), deadline))) {
@@ -92,7 +96,12 @@ final class Link {
             if (large) {
                 slow = Moment.uptime() - began > SILENCE / 2;
             }
-            reusable = !task.result.last;
+            String echo = task.result.headers.get("waybill-request");
+            if (echo != null && !echo.equals(tag)) {
+                waryUntil = Moment.uptime() + WARY;
+                throw new IOException("the answer was that of another request");
+            }
+            reusable = echo != null && !task.result.last && Moment.uptime() > waryUntil;
             return task.result;
         } finally {
             giveBack(visit, connection, reusable);
@@ -164,7 +173,7 @@ final class Link {
             double least = Compass.UNKNOWN;
             for (int i = 0; i < PROBES; i++) {
                 long began = System.nanoTime();
-                connection.send("/readyz?traffic", token, cluster, new byte[0], () -> { });
+                connection.send("/readyz?traffic", token, cluster, Writer.newTag(), new byte[0], () -> { });
                 Reply reply = connection.receive(() -> { });
                 least = reply.status == 200 ? Math.min(least, (System.nanoTime() - began) / 1e6) : Compass.UNKNOWN;
                 if (reply.status != 200 || reply.last) {

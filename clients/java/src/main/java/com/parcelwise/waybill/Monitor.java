@@ -35,7 +35,7 @@ final class Monitor {
                 break;
             }
             try {
-                wait(Math.min(left, Integer.MAX_VALUE));
+                wait(deadline == NEVER ? 0 : Math.min(left, Integer.MAX_VALUE));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }

@@ -32,7 +32,9 @@ final class Transport {
     private final Line line = new Line(PLACES), holds = new Line(Integer.MAX_VALUE), polls = new Line(FEED_PLACES);
     /** The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer. */
     private final ConcurrentMap<Integer, Line> stuckShards = new ConcurrentHashMap<>();
-    private volatile boolean crowded, cutOff;
+    private volatile boolean crowded, cutOff, shardsTold;
+    /** Until a node has told their number, all keys count as one shard's. */
+    volatile long shards = 1;
 
     Transport(Config config) {
         link = new Link(config.nodes, config.tls, monitor);
@@ -186,6 +188,17 @@ final class Transport {
         }
     }
 
+    long learnShards(long deadline) throws Unavailable {
+        if (!shardsTold) {
+            call("/v1/time", "", new Patience(deadline));
+        }
+        return shards;
+    }
+
+    void moveOn() {
+        link.leave(link.visit);
+    }
+
     void close() {
         monitor.close();
         link.dropIdle();
@@ -244,6 +257,10 @@ final class Transport {
             Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
             Response response = Response.from(path, data, reply);
             link.hear(visit, reply.headers.get("waybill-cluster"), shown);
+            if (response.body.optInt("shards") > 0) {
+                shards = response.body.optInt("shards");
+                shardsTold = true;
+            }
             return response;
         } catch (IOException e) {
             return new Response("UNREACHABLE", e.toString());

@@ -1,40 +1,104 @@
 package com.parcelwise.waybill;
 
 import com.parcelwise.waybill.WaybillException.Unavailable;
+import com.parcelwise.waybill.internal.KeyHash;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
-/** Calls take turns, first come, first served. */
+/** Calls take turns, first come, first served. Only those of a shard that is stuck let other shards' pass. */
 final class Turns {
+    private static final int TICK = 1000;
+
+    /** The sender of the asynchronous writes sets these: what has it look at the line again, and whether some of them are in trouble. */
+    volatile Runnable wakeBatches = () -> { };
+    volatile boolean batchesTroubled;
+    private final Transport transport;
     private final Monitor monitor;
-    /** Guarded by the monitor. */
+    /** The monitor guards these. The second has the asynchronous writes that have no outcome, in order. */
     private final List<Place> line = new ArrayList<>();
+    private final Set<Ticket> batched = new LinkedHashSet<>();
+    private long last;
 
-    Turns(Monitor monitor) {
-        this.monitor = monitor;
-    }
+    /** Where a call stands among all of its client's, plain or asynchronous. */
+    static class Ticket {
+        final String key;
+        long number;
 
-    /** The key is that of a new write, or null for another call. */
-    Place join(String key) {
-        Place place = new Place(key);
-        monitor.change(() -> line.add(place));
-        return place;
-    }
-
-    final class Place implements AutoCloseable {
-        private final String key;
-        private volatile boolean dropped;
-
-        private Place(String key) {
+        Ticket(String key) {
             this.key = key;
         }
 
-        void await(long deadline) throws Unavailable {
-            if (!monitor.await(() -> dropped || line.get(0) == this, deadline)) {
-                throw new Unavailable("TIMED_OUT", "the call ended before its turn, or the client is closed");
+        final long shard(long shards) {
+            return KeyHash.shardOf(key, shards);
+        }
+    }
+
+    Turns(Transport transport) {
+        this.transport = transport;
+        monitor = transport.monitor;
+    }
+
+    Place join(String key, boolean isNewWrite) {
+        Place place = new Place(key, isNewWrite);
+        synchronized (monitor) {
+            place.number = ++last;
+            line.add(place);
+        }
+        return place;
+    }
+
+    List<Place> line() {
+        synchronized (monitor) {
+            return new ArrayList<>(line);
+        }
+    }
+
+    /** Returns what offer does, which is whether the write was taken. */
+    boolean joinBatched(Ticket ticket, Monitor.Condition offer) {
+        synchronized (monitor) {
+            ticket.number = ++last;
+            return offer.holds() && batched.add(ticket);
+        }
+    }
+
+    void endBatched(Ticket ticket) {
+        synchronized (monitor) {
+            if (batched.remove(ticket) && !line.isEmpty()) {
+                monitor.notifyAll();
             }
-            if (dropped) {
-                throw new Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it");
+        }
+    }
+
+    /** That of a plain call. */
+    final class Place extends Ticket implements AutoCloseable {
+        private final boolean isNewWrite;
+        private volatile boolean dropped, stuck;
+
+        private Place(String key, boolean isNewWrite) {
+            super(key);
+            this.isNewWrite = isNewWrite;
+        }
+
+        /** Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes. */
+        void await(long deadline) throws Unavailable {
+            check(monitor.await(() -> dropped || hasTurn(), deadline));
+            Ticket before = lastBatched(deadline); // A shard's end in order.
+            while (!monitor.await(() -> dropped || !batched.contains(before), Math.min(deadline, Moment.uptime() + TICK))) {
+                check(!monitor.stopped() && Moment.uptime() < deadline);
+                if (batchesTroubled) {
+                    letOthersPass(deadline);
+                }
+            }
+            check(true);
+        }
+
+        void letOthersPass(long deadline) throws Unavailable {
+            if (!stuck) {
+                transport.learnShards(deadline);
+                monitor.change(() -> stuck = true);
             }
         }
 
@@ -43,7 +107,7 @@ final class Turns {
             monitor.change(() -> {
                 if (!dropped) { // Else those that came since are issued again, in order.
                     for (Place later : line.subList(line.indexOf(this), line.size())) {
-                        later.dropped |= key.equals(later.key);
+                        later.dropped |= later.isNewWrite && key.equals(later.key);
                     }
                 }
             });
@@ -52,6 +116,49 @@ final class Turns {
         @Override
         public void close() {
             monitor.change(() -> line.remove(this));
+            wakeBatches.run();
+        }
+
+        private void check(boolean inTime) throws Unavailable {
+            if (!inTime) {
+                throw new Unavailable("TIMED_OUT", "the call ended before its turn, or the client is closed");
+            }
+            if (dropped) {
+                throw new Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it");
+            }
+        }
+
+        private boolean hasTurn() {
+            long shards = transport.shards;
+            Set<Long> stuckShards = new HashSet<>();
+            for (Place other : line) {
+                if (!stuckShards.isEmpty() && stuckShards.contains(other.shard(shards))) {
+                    continue;
+                }
+                if (other == this || !other.stuck) {
+                    return other == this;
+                }
+                stuckShards.add(other.shard(shards));
+            }
+            return false;
+        }
+
+        /** Returns null if there is none. */
+        private Ticket lastBatched(long deadline) throws Unavailable {
+            List<Ticket> all;
+            synchronized (monitor) {
+                all = new ArrayList<>(batched);
+            }
+            if (all.isEmpty()) {
+                return null;
+            }
+            long shards = transport.learnShards(deadline), own = shard(shards);
+            for (int i = all.size() - 1; i >= 0; i--) {
+                if (all.get(i).number < number && all.get(i).shard(shards) == own) {
+                    return all.get(i);
+                }
+            }
+            return null;
         }
     }
 }

@@ -14,7 +14,7 @@ public final class KeyHash {
     private KeyHash() {}
 
     /** The hash is unsigned, and older Androids lack Long.remainderUnsigned. */
-    static long shardOf(String key, long shards) {
+    public static long shardOf(String key, long shards) {
         long hash = of(key);
         return ((hash >>> 1) % shards * 2 + (hash & 1)) % shards;
     }
