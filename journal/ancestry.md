@@ -83,7 +83,7 @@ We had meant the code for trust to shrink. It has grown, as the guesses had no r
 
 ## What is left
 
-- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) is heeded, and not every case is kept from mixing. Marks are between disks, and those have none. The cure is in the log: a random id for each term, which every append names.
+- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) has no mark against them. An id for each term now shows that fork, but only for 32 terms, and votes and appends do not name it.
 - [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it. It is enough that the node is [outside one of them](bugs/old-disk-forks-from-a-fellow.md).
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300

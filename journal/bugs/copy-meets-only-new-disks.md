@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Open in part. A cure is known, and not built.
+**State.** Open in part. The case that showed it is fixed, unless the shard has had over 32 elections since the copy.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -24,25 +24,36 @@ A node that holds no replica and has rebooted counts as gone too, as it gives wa
   Of 21 stories with logs of other lengths and terms, 14 broke a promise without the rule, and none with it, if the snapshot is allowed.
 - A copy that had moved the shard too took n4 for a member of its own, or for one that it had removed. A member is now known by its disk, and one that seems removed is not heard.
 
+**Second fix.** Each term has an id, and each summary lists its last 32 terms, with their first indexes (`shard/past.go`). Two replicas of one generation whose lists differ where they overlap have applied different entries.
+Such a replica takes no snapshot from the other, does not believe that it was removed, and does not count its word. The two nodes ignore each other as in any fork, and `status` names them.
+
+The id is a digest of the term's first entry of writes, which has a time and clients' ids. A random one would need an entry of its own in each term, which every reader of logs would have to know.
+A term that began before format 6 is not listed, as its replicas had each applied another part of it by then.
+
+The first try left a real replica unready: the copy's heartbeats had told it of a commit index that it never reached. It now forgets that.
+
+**Cost.** Up to about 300 bytes in each summary, and so in each checkpoint of a shard, and about 30 in each question and word. A write pays two comparisons in each replica. We did not measure either.
+A copy's replica that a snapshot used to replace now waits for an operator.
+
 **Left.** In each case a real disk has not seen the original since the copy, and the shard has moved.
 
 | Besides | Then |
 |---|---|
-| The disks that ran in both histories are gone. | The snapshot replaces a history unasked. That is the real one's last replica, if the new members are the copy's. |
+| The disks that ran in both histories are gone. One history has had over 32 terms since the other's last entry, or that is from before format 6. | The snapshot replaces a history unasked. That is the real one's last replica, if the new members are the copy's. If the copy had done without a voter that stays, the histories can mix. |
 | Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
 | Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
-| The disks that ran in both have left the shard and are down or gone, and the copy had done without a voter that stays. | That voter is no stranger, so the histories can mix. |
-| A real replica has missed the move, and the disk that comes back [joined its shard in the copy](member-of-a-copy-wins-a-real-vote.md). | It may take that for one of the real new members, and be overwritten. |
 
-The last two are argued, and no seed has shown them.
+The seeds are those of 11942f21. We did not play the last two rows again, and take them to be open, as their replicas need exchange only votes and appends.
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 
-**Not built.** A random id for each term, which every vote, append and snapshot names, with a list of the earlier ones in each summary. The log itself would then show every fork.
-That changes the entries, the summaries and the fast path, and needs a rule for logs from before it.
+**Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
+A replica could instead compare lists with each member once after its start, before it hears it. That would close the last row, and cost every start a round trip.
+To look back further, a list could hold only the terms that began after an unproven start. But only the leader knows that, so it would take a new kind of entry.
 To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine.
 
 **Way out.** Wipe a copy's disks when it has done its work.
 
 **Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
-`test/known/copy-meets-only-new-disks` plays the first row, and is expected to fail.
+For the ids, `past_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-of-new-disks-*` and `fork-leaves-a-false-goal`.
+`test/known/copy-meets-only-new-disks` plays the first row of what is left, and is expected to fail.

@@ -25,6 +25,8 @@ That passed the scripts of both bugs, but not the seed above, in which shards ha
 
 It was not kept. It took about 190 lines, a new part of the packet and two lists on the disk, and one more way to heed a disk that fails a mark. Such a row [has joined two histories](copy-owns-up-to-a-laggard.md), and this bug only costs a wait.
 
+Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged. To heed it, they would need the rule by shards above.
+
 **Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/operators/disks.md#a-disk-has-forked).
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.

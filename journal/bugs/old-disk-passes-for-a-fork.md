@@ -12,6 +12,9 @@ Their shards serve, but none can be placed on both.
 **Tried.** A disk with no replica gives way in this case. One with replicas must not: n4 could be from a copy in which it had become their fellow.
 Not built: to give way if the two share no shard, which takes a list of shards in the packet.
 
+[The ids of terms](copy-meets-only-new-disks.md) do not end this. They can prove a fork, but never that there is none: they cover only what was applied, in shards that both nodes hold, for 32 terms.
+These two share no shard, and a lost run may also have voted, acknowledged or edited the catalog. The script still fails with them.
+
 **Way out.** `status` names the two. [Start either on an empty disk](../../docs/operators/disks.md#a-disk-has-forked).
 
 **Test.** `test/known/old-disk-passes-for-a-fork`, which is expected to fail.

@@ -34,6 +34,8 @@ type doubt struct {
 	relapses uint64
 	// waived are the nodes that an operator has said to do without.
 	waived []cluster.NodeID
+	// forks has the runs of other nodes that have applied other entries than a replica here.
+	forks map[cluster.NodeID]identity.Mark
 	// waiting describes the waits as of checked, and is nil if there are none.
 	waiting error
 	checked time.Duration
@@ -68,6 +70,7 @@ func (c *Core) beginRun(end uint64) error {
 	if config.Leads == nil {
 		config.Leads = make([]identity.Lead, c.layout.Shards)
 	}
+	c.doubt.forks = map[cluster.NodeID]identity.Mark{}
 	c.forgetLeads()
 	c.keep(kept, config.Nonce)
 	if err := config.SaveIdentity(*id); err != nil {
@@ -97,6 +100,9 @@ func (c *Core) amend(change func(*identity.Identity), then func()) {
 
 // judge weighs our disk against a peer's mark. A verdict that must be saved first leaves the peer unheeded until then.
 func (c *Core) judge(from cluster.NodeID, h *liveness.Heartbeat) identity.Verdict {
+	if c.doubt.forks[from].SameBoot(h.Mark) {
+		return identity.Forked
+	}
 	id, evidence := c.config.Identity, c.peers.Evidence(from, h)
 	evidence.Empty = !c.peers.InContact(from) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.replica != nil || s.replacing })
 	verdict := id.Judge(evidence)
@@ -159,7 +165,10 @@ func (c *Core) tendDoubt() {
 	unnoted, skipping := false, []cluster.DiskID(nil)
 	for _, l := range c.lanes {
 		unnoted, skipping = unnoted || l.shards.Unnoted, append(skipping, l.shards.Skipping...)
-		l.shards.Unnoted, l.shards.Skipping = false, nil
+		for _, fork := range l.shards.Forks {
+			d.forks[fork.Node] = fork.Run
+		}
+		l.shards.Unnoted, l.shards.Skipping, l.shards.Forks = false, nil, nil
 	}
 	if unnoted && !d.saving {
 		c.amend(func(id *identity.Identity) { id.TakePart(skipping...) }, c.peers.Rely)

@@ -99,6 +99,9 @@ func (c *Core) accept(r *replacement) bool {
 		// It may be from a rehearsal on a copy. If it is real, our map will have it, and the owner tries again.
 		c.decline(*r, false)
 		return false
+	case s.replica != nil && s.replica.Withstands(r.summary.Past(), r.summary.Group.Nodes()...):
+		c.decline(*r, false)
+		return false
 	case ours && exists:
 		r.log, r.doubt, r.relapses = s.replica.Log(), s.replica.Doubt(), c.doubt.relapses
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {

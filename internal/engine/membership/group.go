@@ -116,6 +116,14 @@ func (g *Group) On(node cluster.NodeID, disk cluster.DiskID) (Member, bool) {
 	return Member{}, false
 }
 
+// Nodes returns those of the members.
+func (g *Group) Nodes() (nodes []cluster.NodeID) {
+	for _, m := range g.Members {
+		nodes = append(nodes, m.ID.Node())
+	}
+	return nodes
+}
+
 // Removed reports whether id was a member once and is none now.
 func (g *Group) Removed(id ReplicaID) bool {
 	_, member := g.Member(id)

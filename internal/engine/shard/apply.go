@@ -14,6 +14,9 @@ func (h host) Apply(entries []raftlog.Entry) {
 }
 
 func (h host) apply(e *raftlog.Entry) {
+	if e.Term != h.state.Applied.Term {
+		h.state.terms, h.unnamedTerm = h.state.terms.begin(e.Term, e.Index), true
+	}
 	h.state.Applied = e.EntryID
 	if h.raft.Leads() && e.Term == h.raft.Term() {
 		h.roster.env.Leads[h.state.Shard].Note(e.Term, e.Index)
@@ -39,6 +42,9 @@ func (h host) applyWrites(data []byte) error {
 	env, state := h.roster.env, &h.state
 	if err := state.Take(data, &env.write); err != nil {
 		return err
+	}
+	if h.unnamedTerm {
+		state.terms, h.unnamedTerm = state.terms.name(data), false
 	}
 	env.Time = max(env.Time, state.Times.Time)
 	env.Store.Apply(state.Shard, data)

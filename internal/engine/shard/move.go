@@ -161,7 +161,7 @@ func (m *move) tellDeparted() {
 	case m.state.Applied.Index >= m.settledAt:
 		for _, id := range m.departed {
 			if id.Node() != m.state.Replica.Node() {
-				m.tell(id.Node(), wire.Message{Kind: wire.Removed, ID: uint64(id)})
+				m.tell(id.Node(), wire.Message{Kind: wire.Removed, ID: uint64(id), Body: m.state.Past().append(nil)})
 			}
 		}
 		m.departed, m.unannounced = nil, false

@@ -20,6 +20,8 @@ import (
 type strangers struct {
 	calledAt raftlog.EntryID
 	movedOn  bool
+	// misled is set when one may have proved to be of another history.
+	misled bool
 }
 
 func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id) }
@@ -61,7 +63,7 @@ func (r *Replica) askReferees() bool {
 	r.strangers.calledAt = r.state.Applied
 	referees := r.referees()
 	for _, node := range referees {
-		r.roster.tell(node, wire.Message{Kind: wire.HowFar, ID: r.roster.env.Nonce})
+		r.roster.askHowFar(node)
 	}
 	return len(referees) > 0
 }

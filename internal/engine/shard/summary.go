@@ -30,6 +30,7 @@ type Summary struct {
 	// Parent is the lineage that this generation was founded from, or 0 if that is not known.
 	Parent uint64
 	Group  membership.Group
+	terms  pastTerms
 }
 
 // Founding returns the state that a founding member of a shard starts from.
@@ -61,10 +62,10 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 
 // Encode returns the summary as the store keeps it.
 func (s *Summary) Encode() state.Summary {
-	buf := append(make([]byte, 0, 144), summaryVersion)
+	buf := append(make([]byte, 0, 144+10*len(s.terms)), summaryVersion)
 	buf = codec.AppendUints(buf, uint64(s.Shard), uint64(s.Replica), s.Applied.Index, s.Applied.Term, s.Highest, s.Parent)
 	buf = codec.AppendBool(codec.AppendBool(buf, s.Expiring), s.Private)
-	buf = s.Group.Append(entry.AppendTimes(buf, s.Times))
+	buf = s.terms.append(s.Group.Append(entry.AppendTimes(buf, s.Times)))
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
@@ -86,6 +87,9 @@ func DecodeSummary(data []byte) (Summary, error) {
 	}
 	s.Times.Read(&r)
 	s.Group = membership.ReadGroup(&r)
+	if r.More() { // Format 5 has no terms.
+		s.terms = readTerms(&r)
+	}
 	return s, r.Err()
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // Marks are between disks, so a member that is newer than a copy of the cluster can't tell that copy's replicas from the
@@ -40,4 +41,46 @@ func (d *doubt) unweighed() (nodes []cluster.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// Fork is a run of a node that is of another history.
+type Fork struct {
+	Node cluster.NodeID
+	Run  identity.Mark
+}
+
+// MeetsFork reports whether a node's replica has applied other entries than this one, and if so has that node ignored.
+func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
+	forked := r.forksFrom(theirs)
+	if env := r.roster.env; forked {
+		env.Forks = append(env.Forks, Fork{node, env.Peers.Mark(node)})
+	}
+	return forked
+}
+
+// Withstands reports whether a snapshot, or the news of the replica's removal, is of another history. It then asks
+// those who may have sent it for their words, so that both sides learn of the fork.
+func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
+	if !r.forksFrom(theirs) {
+		return false
+	}
+	for _, node := range senders {
+		if node != r.state.Replica.Node() && r.roster.listed(node) {
+			r.roster.askHowFar(node)
+		}
+	}
+	return true
+}
+
+func (r *Replica) forksFrom(theirs Past) bool {
+	forked := r.state.Past().forksFrom(theirs)
+	r.strangers.misled = r.strangers.misled || forked
+	return forked
+}
+
+// forgetFalseGoal drops the commit index that a leader of another history has told of, once that is heard no more. The replica would never reach it.
+func (r *Replica) forgetFalseGoal() {
+	if r.strangers.misled && !r.HearsStranger() {
+		r.strangers.misled, r.goal, r.told, r.commits = false, 0, 0, commits{}
+	}
 }

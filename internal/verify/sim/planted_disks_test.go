@@ -159,17 +159,17 @@ var plantedDiskBugs = []plantedBug{
 		old:  "e.Passed && !skipped &&", new: "false &&",
 	},
 	{
-		name: "fork-skipped-node-heeded", breaks: RightResults, script: "TestCopyThatDidWithoutOverrulesNobody",
+		name: "fork-skipped-node-heeded", breaks: RightResults, script: "TestCopyThatDidWithoutOverrulesNobody", maskedByPast: true,
 		file: "storage/identity/judge.go",
 		old:  "case !lacks && !skipped:", new: "case !lacks:",
 	},
 	{
-		name: "fork-given-up-witness-heeded", breaks: SameEntries, script: "TestOperatorChoosesTheOriginalsThatHadNotServed",
+		name: "fork-given-up-witness-heeded", breaks: SameEntries, script: "TestOperatorChoosesTheOriginalsThatHadNotServed", maskedByPast: true,
 		file: "storage/identity/judge.go",
 		old:  "case slices.Contains(id.GivenUp, e.From):", new: "case false:",
 	},
 	{
-		name: "fork-of-an-empty-original-unseen", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
+		name: "fork-of-an-empty-original-unseen", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer", maskedByPast: true,
 		file: "storage/identity/judge.go",
 		old:  " && !id.provenSince(e.marks())", new: "",
 	},
@@ -184,12 +184,12 @@ var plantedDiskBugs = []plantedBug{
 		old:  "case len(early) > 0:", new: "case false:",
 	},
 	{
-		name: "fork-follows-a-new-member", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
+		name: "fork-follows-a-new-member", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer", maskedByPast: true,
 		file: "engine/shard/vouch.go",
 		old:  "d.vouched || d.active ||", new: "true ||",
 	},
 	{
-		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk",
+		name: "fork-vouched-for-by-an-empty-disk", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewerAndAnEmptyDisk", maskedByPast: true,
 		file: "engine/shard/vouch.go",
 		old:  " && d.env.Peers.Mark(m.ID.Node()).Disk == m.Disk", new: "",
 	},
@@ -204,12 +204,12 @@ var plantedDiskBugs = []plantedBug{
 		old:  "off := n.Draining &&", new: "off := false &&",
 	},
 	{
-		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer",
+		name: "fork-overwritten-by-a-snapshot", breaks: SameEntries, script: "TestCopyMeetsAMemberThatIsNewer", maskedByPast: true,
 		file: "engine/core/replace.go",
 		old:  "case s.replica != nil && s.replica.MayHaveForked(id), id", new: "case id",
 	},
 	{
-		name: "fork-overwritten-by-a-new-replica", breaks: SameEntries, script: "TestCopiesThatHadAnEmptyDiskLeaveTheRealOneAlone",
+		name: "fork-overwritten-by-a-new-replica", breaks: SameEntries, script: "TestCopiesThatHadAnEmptyDiskLeaveTheRealOneAlone", maskedByPast: true,
 		file: "engine/shard/vouch.go",
 		old:  " || next != r.state.Replica", new: "",
 	},
@@ -219,7 +219,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "slices.ContainsFunc(c.standing.watched, away)", new: "away == nil",
 	},
 	{
-		name: "fork-cleared-before-a-skipped-node", breaks: SameEntries, script: "TestCopyOwnsUpToNoNodeThatItDidWithout",
+		name: "fork-cleared-before-a-skipped-node", breaks: SameEntries, script: "TestCopyOwnsUpToNoNodeThatItDidWithout", maskedByPast: true,
 		file: "engine/liveness/table.go",
 		old:  "t.identity.Owes(h.Mark.Disk, h.Witnessed)", new: "t.identity.Lacks(h.Witnessed)",
 	},
@@ -239,7 +239,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "if !r.isStranger(from) {", new: "if !r.isStranger(from) || r.state.Group.Removed(from) {",
 	},
 	{
-		name: "fork-of-a-stranger-overwrites-a-real-replica", breaks: SameEntries, script: "TestMemberThatACopyAddedOverrulesNobody",
+		name: "fork-of-a-stranger-overwrites-a-real-replica", breaks: SameEntries, script: "TestMemberThatACopyAddedOverrulesNobody", maskedByPast: true,
 		file: "engine/shard/stranger.go",
 		old:  "r.askReferees() ||", new: "",
 	},
@@ -249,7 +249,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "m.From == uint64(r.raft.Leader()) ||", new: "true ||",
 	},
 	{
-		name: "fork-forgotten-with-its-witness", breaks: SameEntries, script: "TestCopyWaitsForAWitnessThatHasLeftItsShard",
+		name: "fork-forgotten-with-its-witness", breaks: SameEntries, script: "TestCopyWaitsForAWitnessThatHasLeftItsShard", maskedByPast: true,
 		file: "engine/shard/inquiry.go",
 		old:  "q.asking && q.estranged(m)", new: "false",
 	},
@@ -257,5 +257,20 @@ var plantedDiskBugs = []plantedBug{
 		name: "leave-outlasts-the-absence", breaks: Liveness, script: "TestLeaveToDoWithoutANodeEndsWithItsReturn",
 		file: "engine/core/doubt.go",
 		old:  "if slices.ContainsFunc(d.waived, c.peers.Live)", new: "if false",
+	},
+	{
+		name: "fork-of-new-disks-overwrites", breaks: SameEntries, script: "TestLastRealReplicaWithstandsACopysNewMembers",
+		file: "engine/core/replace.go",
+		old:  "s.replica != nil && s.replica.Withstands(", new: "false && s.replica.Withstands(",
+	},
+	{
+		name: "fork-of-new-disks-deletes", breaks: SameEntries, script: "TestCopyThatMeetsOnlyNewDisksKeepsItsHistory",
+		file: "engine/core/receive.go",
+		old:  "!s.replica.Withstands(owner, from)", new: "(true || !s.replica.Withstands(owner, from))",
+	},
+	{
+		name: "fork-leaves-a-false-goal", breaks: Liveness, script: "TestLastRealReplicaWithstandsACopysNewMembers",
+		file: "engine/shard/replica.go",
+		old:  "r.forgetFalseGoal()", new: "",
 	},
 }

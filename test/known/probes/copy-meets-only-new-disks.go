@@ -16,8 +16,11 @@ func TestKnownCopyMeetsOnlyNewDisks(t *testing.T) {
 		s.place(0, 4, 5, 3)
 		s.until("both have left", func() bool { return n1.process.core.Replica(0) == nil && n2.process.core.Replica(0) == nil })
 		s.giveUp(n1)
-		if os.Getenv("CONTROL") == "" {
-			s.giveUp(n2)
+		s.giveUp(n2)
+		for i := 0; i < 32 && os.Getenv("CONTROL") == ""; i++ {
+			s.awaitOwner()
+			s.owner(0).restart(killed, 0)
+			s.runFor(timeout.Longest)
 		}
 		s.bringBack(n3, copied, true)
 		n3.start()

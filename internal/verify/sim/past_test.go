@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// In these stories no disk is left that has run in both histories, so only the ids of the terms show the fork.
+
+// moveAndWipe has the original serve, and then moves its shard. The disks that it leaves are emptied.
+func (s script) moveAndWipe(to ...cluster.NodeID) {
+	s.serve()
+	s.place(0, to...)
+	for _, m := range s.machines[:2] {
+		if m.id != to[0] {
+			s.until("it has left", func() bool { return m.process.core.Replica(0) == nil })
+			s.giveUp(m)
+		}
+	}
+}
+
+// keepsItsHistory lets the others meet a node, whose replica must stay as it is. Both sides must then tell of the fork.
+func (s script) keepsItsHistory(m *machine) {
+	last := m.process.core.Replica(0).Log().Last()
+	s.runFor(4 * timeout.Longest)
+	if r := m.process.core.Replica(0); r == nil || r.Log().Last() != last {
+		s.violate(SameEntries, "%v has given up its history unasked", m)
+	}
+	s.NotZero(m.accuser())
+	s.NotZero(s.machine(m.accuser()).accuser())
+}
+
+func TestCopyThatMeetsOnlyNewDisksKeepsItsHistory(t *testing.T) {
+	for name, story := range map[string]struct {
+		nodes  int
+		copies []int
+		to     []cluster.NodeID
+	}{
+		"as a member":                        {5, []int{1, 2, 3}, []cluster.NodeID{4, 5, 3}},
+		"as one that was removed":            {6, []int{1, 2, 3}, []cluster.NodeID{4, 5, 6}},
+		"beside a voter that it did without": {4, []int{2, 3}, []cluster.NodeID{1, 4, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellFork(t, story.nodes, stopN3, rehearseOn(story.copies...), func(s script, copied *world) {
+				n3 := s.machine(3)
+				s.moveAndWipe(story.to...)
+				wr := s.serve()
+				s.bringBack(n3, copied, true)
+				n3.start()
+				s.keepsItsHistory(n3)
+				s.insist(s.keys[0])
+				s.replays(s.owner(0), wr)
+				s.giveUp(n3)
+			})
+		})
+	}
+}
+
+// The copy has moved the shard to n4 and n5, without n3. That has the last replica of the original.
+func TestLastRealReplicaWithstandsACopysNewMembers(t *testing.T) {
+	before := func(s script) {
+		s.machine(4).stop(killed)
+		s.machine(5).stop(killed)
+	}
+	elsewhere := func(s script) {
+		rehearseOn(1, 2, 4, 5)(s)
+		s.moveAndWipe(4, 5, 3)
+		s.serve()
+	}
+	tellFork(t, 5, before, elsewhere, func(s script, copied *world) {
+		n1, n2, n3 := s.cast()
+		wr := s.serve()
+		s.divided = true
+		for _, m := range []*machine{n1, n2} {
+			m.stop(powerCut)
+		}
+		for _, m := range s.machines[3:] {
+			s.bringBack(m, copied, true)
+			m.start()
+		}
+		s.awaitThat("n3 does without both", func() bool { return s.doWithout(func(m *machine) bool { return m == n1 || m == n2 }) })
+		s.keepsItsHistory(n3)
+		for _, m := range s.machines[3:] {
+			s.giveUp(m)
+		}
+		s.divided = false
+		s.startAll()
+		s.rest()
+		s.replays(n3, wr)
+	})
+}
