@@ -106,11 +106,7 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 		c.verb(n1, "node", "do-without", "n1", "n2", "--accept-loss")
 		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss"), "Give --anyway only if")
 	}, patience, 100*time.Millisecond)
-	require.Eventually(t, func() bool {
-		c.verb(n1, "node", "do-without", "n1", "n2", "n3", "--accept-loss", "--anyway")
-		// A node names no wait for a moment between its wait for a word and that for entries, and leave given then is not kept.
-		return !strings.Contains(readiness(n1)+readiness(n2), "do-without") && try(n1, "/v1/route?key="+parcel, nil).Status == http.StatusOK
-	}, patience, 100*time.Millisecond)
+	begin(t, nil, "node", "do-without", "n1", "n2", "n3", "--accept-loss", "--anyway", "--addr", n1.Listen).succeeds()
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
 
 	// They go on beside the copy. Nothing shows that its packets were ignored, so they are given the time to read some.
@@ -180,10 +176,11 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 	c.awaitLogged(sound[0], "this node has halted") // And not that the cluster is retired.
 	// The rehearsal needed their addresses, and after so long a stop they wait for the real n3.
 	n3.Kill()
-	require.Eventually(t, func() bool {
-		c.verb(sound[0], "node", "do-without", "n3", "--accept-loss", "--anyway")
-		return try(sound[0], "/v1/record?key="+parcel, nil).Status == http.StatusOK
-	}, patience, 100*time.Millisecond)
+	for _, node := range sound {
+		require.Eventually(t, func() bool { return strings.Contains(readiness(node), "do-without n3") }, patience, 100*time.Millisecond)
+	}
+	begin(t, nil, "node", "do-without", "n3", "--accept-loss", "--anyway", "--addr", sound[0].Listen).succeeds()
+	c.record(sound[0], parcel)
 	require.NoError(t, n3.Restart())
 	c.awaitAnswering(n3)
 	c.collect(sound[0], parcel)
