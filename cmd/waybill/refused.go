@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,8 +55,8 @@ func (r refusedRow) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"shard": r.shard, "refused": json.RawMessage(refused)})
 }
 
-// listRefused leaves out the shards that have no owner, once a failover would have ended.
-func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, lost []int, _ error) {
+// findOwnerless returns the shards that have no owner once a failover would have ended, and how many there are in all.
+func findOwnerless(ctx context.Context, client *admin.Client) (lost []int, count int, _ error) {
 	ownerless := func(s admin.Shard) bool { return s.Owner == "" }
 	shards, err := client.Shards(ctx)
 	for end := time.Now().Add(timeout.Longest); err == nil && slices.ContainsFunc(shards, ownerless) && time.Now().Before(end); {
@@ -64,14 +65,45 @@ func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, 
 		}
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, 0, err
 	}
 	for number, s := range shards {
 		if ownerless(s) {
 			lost = append(lost, number)
 		}
 	}
-	lists, _, err := client.AllRefused(ctx, len(shards), lost...)
+	return lost, len(shards), nil
+}
+
+// askOwned asks all shards but the lost. If others turn out to have no owner meanwhile, it gives up and names them.
+func askOwned(ctx context.Context, client *admin.Client, count int, lost []int) (lists [][]*api.RefusedFollowUp, more []int, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watcher := *client
+	watching.Go(func() {
+		defer stop()
+		for len(more) == 0 && sleep.For(ctx, timeout.Contact) == nil {
+			found, _, _ := findOwnerless(ctx, &watcher) // The shards' own calls meet any error that lasts.
+			more = slices.DeleteFunc(found, func(shard int) bool { return slices.Contains(lost, shard) })
+		}
+	})
+	lists, _, err = client.AllRefused(ctx, count, lost...)
+	stop()
+	watching.Wait()
+	return lists, more, err
+}
+
+// listRefused leaves out the shards that have no owner.
+func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, lost []int, _ error) {
+	more, count, err := findOwnerless(ctx, client)
+	if err != nil {
+		return nil, nil, err
+	}
+	var lists [][]*api.RefusedFollowUp
+	for again := true; again; again = len(more) > 0 {
+		lost = slices.Sorted(slices.Values(append(lost, more...)))
+		lists, more, err = askOwned(ctx, client, count, lost)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

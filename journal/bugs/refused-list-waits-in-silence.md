@@ -10,4 +10,7 @@
 
 **Fix.** It gives a failover 4 s, prints the lists of the shards that have owners, and fails with the numbers of the others.
 
-**Test.** `TestTheListOfRefusedFollowUpsPassesOverADeadShard` in `test`.
+**What that missed.** It looked only once, so a shard that lost its owner just before or after that look still cost a minute and all the lists. A node reuses its last survey for a moment, which showed the dead node as an owner.
+The test of real nodes met that once it also checked the other shards' lists. The verb now goes on looking while it asks, and begins again without any shard that it finds so.
+
+**Test.** `TestTheListOfRefusedFollowUpsPassesOverADeadShard` in `test`, and `TestTheRefusedListPassesOverAShardThatDiesAfterItsLook` in `cmd/waybill`.
