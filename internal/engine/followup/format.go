@@ -82,7 +82,7 @@ type State struct {
 	Spill uint64
 	// Orphaned is the highest number of a follow-up that was done, and whose write a recovery has lost.
 	Orphaned uint64
-	// OrphanedIn has the targets that have done any such.
+	// OrphanedIn has the targets that have done any such. Format 5 did not note them.
 	OrphanedIn []uint32
 	// OrphansBelow is what the shard's times had as Lost when all targets last agreed with it. Until the next recovery, no more can turn up.
 	OrphansBelow uint64
@@ -116,7 +116,10 @@ func ReadState(head []byte) (State, error) {
 		s.Spill = r.Uint()
 	}
 	if r.More() {
-		s.Orphaned, s.OrphansBelow = r.Uint(), r.Uint()
+		s.Orphaned = r.Uint()
+	}
+	if r.More() { // Format 5 ends here.
+		s.OrphansBelow = r.Uint()
 	}
 	for r.More() {
 		s.OrphanedIn = append(s.OrphanedIn, uint32(r.Uint()))

@@ -43,6 +43,12 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 		o.answer(t, answer)
 		return
 	}
+	if len(s.orphanedIn) == 0 {
+		// The recovery was under format 5, which left no signs.
+		answer.KeptFrom = max(answer.KeptFrom, s.orphaned+1)
+		o.answer(t, answer)
+		return
+	}
 	if s.inquiries == nil {
 		s.inquiries = map[*api.WriteID]*inquiry{}
 	}

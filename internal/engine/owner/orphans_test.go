@@ -8,7 +8,11 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/owner"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 func TestASearchFindsTheFollowUpOfALostWrite(t *testing.T) {
@@ -74,4 +78,30 @@ func TestASearchFindsTheFollowUpOfALostWrite(t *testing.T) {
 	forgotten := search("van/a", api.MinSeq)
 	require.Zero(t, forgotten.Position)
 	require.Greater(t, forgotten.KeptFrom, uint64(start))
+}
+
+func TestASearchIsAnsweredAfterARecoveryUnderFormat5(t *testing.T) {
+	const orphaned = start - 5
+	r := newRig(t)
+	sent := r.catchDeliveries(1)
+	r.settled(r.write(start-100, 0))
+	key := followup.StateKey()
+	// That format has no list of targets: Last, then Slots, Cleared, Refused, Spill and Orphaned.
+	head := codec.AppendUints(codec.AppendFixed([]byte{record.OpaqueMark}, orphaned), 0, 0, 0, 0, orphaned)
+	r.store.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, r.applied.Times), &entry.Write{Key: key[:], Head: head}))
+	r.applied.Private, r.applied.Times.Fence, r.applied.Times.Lost = true, start+1, start+1
+	r.failOver(0)
+
+	var asked *attempt
+	for range 3 { // The first searches have the targets agree.
+		r.wait(time.Second)
+		asked = r.submit(&api.Request{Request: &api.Request_Outcome{Outcome: &api.WriteID{Client: "van/a", Seq: api.MinSeq, Key: "hub", Trace: true}}})
+		for r.settle(); len(*sent) > 0; r.settle() {
+			d := (*sent)[0]
+			*sent = (*sent)[1:]
+			r.owner.Delivered(d, r.settled(r.submit(&api.Request{Request: &api.Request_Delivery{Delivery: d}})).response)
+		}
+	}
+	require.Equal(t, api.Outcome_EXPIRED, asked.answer().Outcome)
+	require.Greater(t, asked.answer().KeptFrom, uint64(orphaned), "it could have found no sign of those follow-ups")
 }
