@@ -14,3 +14,7 @@ After an outage such a record showed a later deadline than it ever had: by 1.3 s
 **Cost.** The consumer may get the `EXPIRY` of a key that it never had, as one that starts from `NOW` does. To hold that back would take an odometer for each shard in the cursor.
 
 **Test.** `TestAStartFromTheRecordsLeavesOutThoseThatHaveExpired`. The simulator's consumers now refuse an expired record, and excuse only such a one. The planted bug `record-with-a-deadline-is-not-copied` checks the latter.
+
+**A false alarm.** With the fix, about 1 seed in 400 said that a consumer had missed a record. The record had expired by a committed entry, and its erasure was its next change, so the system was right.
+The checker had sought the times at the index before that erasure, and found none where this was an entry of Raft's own, as after an election. It now takes the last entry that has times, also when it refuses an expired record, which it had skipped in the same case.
+The test's other write was a random one, whose condition could fail. It is now a plain one.

@@ -75,14 +75,19 @@ func TestOnlyANewProofMakesATipCurrent(t *testing.T) {
 func TestAStartFromTheRecordsLeavesOutThoseThatHaveExpired(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, _, _ := s.cast()
+		writeOther := func() {
+			wr := s.stamped(owner)
+			wr.request.Key = s.keys[1]
+			s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
+		}
 		s.applyFor(owner, time.Second)
 		s.runFor(3 * time.Second)
-		s.probe(s.keys[1]) // The log's time is now past the deadline.
+		writeOther() // The log's time is now past the deadline.
 		s.cutPower()
 		s.runFor(3 * time.Second)
 		s.startAll()
 		s.rest()
-		s.probe(s.keys[1])
+		writeOther()
 		var keys []string
 		for _, change := range s.pageAt(owner, &api.ChangesRequest{From: api.ChangesRequest_RECORDS}).Changes {
 			keys = append(keys, change.Key)

@@ -89,10 +89,26 @@ func expiredAt(happened []happening, e *loggedEntry) bool {
 	return e != nil && due != 0 && due <= e.times.Odometer()
 }
 
+// lastBefore returns the entry whose times a replica has just before an index, or nil. Raft's own entries have none, and are not in the ledger.
+func (l *ledger) lastBefore(index uint64) *loggedEntry {
+	if index == 0 {
+		return nil // No replica of this generation was before an inherited entry.
+	}
+	for i := index - 1; i > 0; i-- {
+		if e := l.entries[i]; e != nil {
+			return e
+		}
+	}
+	if len(l.inherited) == 0 {
+		return nil
+	}
+	return l.inherited[len(l.inherited)-1]
+}
+
 // hasLapsed reports whether such a record had expired before the entry with its next change, so that a copy could find it so.
 func (l *ledger) hasLapsed(happened []happening, count int) bool {
 	if count < len(happened) {
-		return expiredAt(happened[:count], l.entries[happened[count].entry.index-1])
+		return expiredAt(happened[:count], l.lastBefore(happened[count].entry.index))
 	}
 	return expiredAt(happened, l.last)
 }
@@ -195,7 +211,7 @@ func (w *world) takeChange(s *subscriber, change *api.Change) {
 		if want := recordAfter(happened[:count]); sh.known[key] || s.request.From != api.ChangesRequest_RECORDS || !want.EqualVT(change.Record) {
 			w.violate(ChangesOnce, "a consumer gets %v. It should be %v, and the first of its key", change, want)
 		}
-		if expiredAt(happened[:count], sh.ledger.entries[index]) {
+		if expiredAt(happened[:count], sh.ledger.lastBefore(index+1)) {
 			w.violate(ChangesOnce, "a consumer gets %v, which has expired", change)
 		}
 		if w.reach(RecordGiven); sh.changed {
