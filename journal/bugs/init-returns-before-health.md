@@ -11,7 +11,7 @@ In both failures it made rounds so late that some 300 shards changed owners just
 Nor did `init` wait for two other things that `status` calls degraded: a member of the catalog that is not up after 10 s, and a node's first search for damage.
 
 **Fix.** It waits for those too, and until all has been well at every look for 2 s (`admin/await.go`).
-A cluster that is starved later is unhealthy, and `status` is right to say so. So `TestOperatorsPage` no longer runs beside other clusters. Its commands and checks are the page's, as ever.
+A cluster that is starved later is unhealthy, and `status` is right to say so: it still did in 1 of 12 starts, beside seven other raced clusters on five cores. So `TestOperatorsPage` no longer runs beside other clusters. Its commands and checks are the page's, as ever.
 
 **Cost.** `init` takes 2 s longer.
 
