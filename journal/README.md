@@ -70,6 +70,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [When all disks are slow](slow-disks.md) | Slow was taken for dead |
 | [The fleet](fleet.md) | What only scale showed |
 | [Times abreast](clocks-abreast.md) | Writes waited for as long as the nodes' clocks differed |
+| [No sidelining](no-sidelining.md) | Why a reboot waits for every peer again |
 | [The release that was never published](unpublished-release.md) | Which of its work was kept, and the bugs that it found |
 
 | The cluster | |

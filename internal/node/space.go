@@ -61,22 +61,19 @@ const roomInterval = 100 * time.Millisecond
 
 func (n *Node) followRoom() {
 	for {
-		n.room.Store(measureRoom(n.config.Dir))
+		n.room.Store(measureRoom(vfs.Default, n.config.Dir))
 		if sleep.For(n.failed, roomInterval) != nil {
 			return
 		}
 	}
 }
 
-func measureRoom(dir string) *core.DiskSpace {
-	usage, err := vfs.Default.GetDiskUsage(dir)
+func measureRoom(disk vfs.FS, dir string) *core.DiskSpace {
+	usage, err := disk.GetDiskUsage(dir)
 	if err != nil || usage.TotalBytes == 0 {
 		return nil
 	}
-	free := usage.AvailBytes
-	if os.Geteuid() == 0 {
-		free = usage.TotalBytes - usage.UsedBytes // That includes the blocks that are kept for root.
-	}
+	// Root too goes by what any user may have, as the rest includes blocks that the file system keeps for itself.
 	// Some network file systems call themselves endless.
-	return &core.DiskSpace{Size: usage.TotalBytes, Free: min(free, math.MaxInt64)}
+	return &core.DiskSpace{Size: usage.TotalBytes, Free: min(usage.AvailBytes, math.MaxInt64)}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,10 @@ func standBy(config Config, listen Listen, forClients *http.Server, forPeers htt
 	if err != nil {
 		return nil, err
 	}
+	standing, stopStanding := context.WithCancel(context.Background())
+	var following sync.WaitGroup
 	if c := config.Credentials; c != nil {
+		following.Go(func() { c.Follow(standing, config.Logger) })
 		clients = handshake.New(clients, handshake.Config{TLS: server.WithProtocols(c.ForClients()), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
 		peers = handshake.New(peers, handshake.Config{TLS: c.ForNodes(), Size: maxStrangers, HandshakesPerSecond: handshakesPerSecond})
 	}
@@ -76,6 +80,8 @@ func standBy(config Config, listen Listen, forClients *http.Server, forPeers htt
 	return func() {
 		stopPeers()
 		stopClients()
+		stopStanding()
+		following.Wait()
 	}, nil
 }
 

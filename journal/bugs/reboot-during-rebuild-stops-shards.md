@@ -13,3 +13,5 @@
 **Cost.** Every shard that the rebooted node shares with the dead one waits, and not only those that are changing. That is the rule of 1.1.0. `waybill node do-without` ends the wait, and loses nothing if the disks are sound.
 
 **Test.** `TestRebootWaitsForAVoterThatIsLongAway` in `internal/verify/sim`.
+
+**Also.** An independent test found that a plain restart of one node began the minute before sidelining again, so that a later reboot stopped shards as well. That went with sidelining, and the wait is now the same as here.
