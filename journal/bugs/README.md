@@ -5,79 +5,79 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
+- [batch-reads-stop-writes](batch-reads-stop-writes.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
+- [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
-- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
-- [expired-record-in-a-start](expired-record-in-a-start.md)
+- [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
-- [left-out-disk-vouches](left-out-disk-vouches.md)
 - [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
-- [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md)
-- [old-outbox-backup](old-outbox-backup.md)
 - [one-leap-ends-tokens-early](one-leap-ends-tokens-early.md)
+- [one-start-past-2200-ends-writes](one-start-past-2200-ends-writes.md)
+- [one-token-stops-changes](one-token-stops-changes.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
+- [paced-median-is-late](paced-median-is-late.md)
+- [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
-- [returned-node-makes-no-majority](returned-node-makes-no-majority.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
-- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
-- [paced-median-is-late](paced-median-is-late.md)
-- [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
-- [write-takes-more-bytes](write-takes-more-bytes.md)
-- [through-passes-a-change](through-passes-a-change.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
+- [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
+- [write-takes-more-bytes](write-takes-more-bytes.md)
 
 ## Fixed in part
 
-- [catalog-forgets-an-edit](catalog-forgets-an-edit.md). Fixed, unless the member that has the edit is given up. 1.0.0 has it.
-- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md). Fixed, but for a remnant.
-- [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md). Fixed, unless the copy has moved the shard.
-- [cut-after-a-small-leap](cut-after-a-small-leap.md). Fixed, but for a remnant.
-- [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md). Fixed, where anything shows that the node is there or has more.
-- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md). Fixed for the shards that serve. For one that is gone, nothing is left to compare with.
-- [long-history-keeps-its-room](long-history-keeps-its-room.md). Fixed, but for a remnant. No release has it.
-- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md). Fixed, for as long as outcomes are kept.
-- [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md). Fixed, but for writes whose claims are on a dead shard.
-- [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md). Fixed if the old peers were drained. No release has it.
-- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md). Fixed, but for a remnant.
-- [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md). Fixed, unless the real replica has missed a move.
-- [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md). Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
-- [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md). Fixed, but for the case under Left. 1.0.0 has it.
-- [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md). Fixed if another node has seen a later run of the disk.
-- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md). Fixed, but for old machines that are half of the nodes, of which one has run on, and that reach no survivor: there no fix is possible.
-- [one-token-stops-follow-ups](one-token-stops-follow-ups.md). Fixed, but for a remnant.
-- [outbox-goes-back-in-time](outbox-goes-back-in-time.md). Fixed, but for [writes that no claim lists](old-outbox-backup.md).
-- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md). Fixed in part. What is left needs clients that keep over about 6 s of work in flight when a node has asked for less.
-- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md). Fixed, but for a remnant.
-- [recovery-on-mended-clocks](recovery-on-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
-- [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md). Fixed as far as the loss goes. The sound nodes still stop, until an operator decides: they can't know better. 1.0.0 has it.
-- [restore-of-mended-clocks](restore-of-mended-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
-- [restore-on-slow-clocks](restore-on-slow-clocks.md). Fixed for ids that carry a lineage. For the others no fix is possible where nothing shows the error: the operator must then give `--was-ahead`.
-- [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md). Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
-- [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md). Fixed for syncs of up to 1.2 s, from format 4 on. Open for syncs of 1.5 s, and for a stalled disk beside a slow one.
-- [snapshots-depose-their-sender](snapshots-depose-their-sender.md). Fixed, but for a remnant, which has no test.
-- [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md). Fixed, but for a remnant.
-- [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md). Fixed for a token that expires. One that is revoked is [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md).
-- [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
-- [unread-answers](unread-answers.md). Fixed, but for a remnant.
-- [unreadable-data-folder](unreadable-data-folder.md). Fixed for the inodes of the log, the store and the identity. For the folder `data` and all above it, the node says why it waits, but can't mend itself.
-- [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md). Fixed if any machine stayed up.
+- [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
+- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
+- [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
+- [cut-after-a-small-leap](cut-after-a-small-leap.md)
+- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
+- [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
+- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
+- [long-history-keeps-its-room](long-history-keeps-its-room.md)
+- [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
+- [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
+- [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
+- [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md)
+- [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md)
+- [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
+- [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md)
+- [old-outbox-backup](old-outbox-backup.md)
+- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
+- [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
+- [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
+- [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
+- [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [restore-of-mended-clocks](restore-of-mended-clocks.md)
+- [restore-on-slow-clocks](restore-on-slow-clocks.md)
+- [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
+- [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
+- [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
+- [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
+- [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
+- [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
+- [unread-answers](unread-answers.md)
+- [unreadable-data-folder](unreadable-data-folder.md)
 
 ## Fixed
 
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
+- [accepted-loss-starts-later](accepted-loss-starts-later.md)
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [adopted-image-skips-the-log](adopted-image-skips-the-log.md)
@@ -93,10 +93,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [beside-old-drops-the-fence](beside-old-drops-the-fence.md)
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
+- [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
+- [changes-print-terminal-controls](changes-print-terminal-controls.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
@@ -106,19 +108,24 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
 - [cold-copies-crawl](cold-copies-crawl.md)
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
-- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md). [A write that has its id already](future-id-holds-up-its-shard.md) has its own page.
+- [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
+- [consumer-outlives-its-nodes](consumer-outlives-its-nodes.md)
+- [consumer-outlives-its-token](consumer-outlives-its-token.md)
 - [consumer-slow-link](consumer-slow-link.md)
+- [consumer-stays-behind-a-cut-link](consumer-stays-behind-a-cut-link.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-owns-up-to-a-laggard](copy-owns-up-to-a-laggard.md)
 - [copy-restored-in-place](copy-restored-in-place.md)
 - [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
+- [copy-test-counts-on-one-owner](copy-test-counts-on-one-owner.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
+- [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
@@ -131,12 +138,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
+- [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
+- [drill-loses-its-room](drill-loses-its-room.md)
+- [drill-misses-a-leap-of-the-clock](drill-misses-a-leap-of-the-clock.md)
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
@@ -147,12 +157,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [empty-start-erases-witness](empty-start-erases-witness.md)
 - [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [end-of-a-tie-erases-records-early](end-of-a-tie-erases-records-early.md)
+- [escaped-page-stops-libraries](escaped-page-stops-libraries.md)
+- [expired-hides-its-original](expired-hides-its-original.md)
 - [expired-node-passes-for-dead](expired-node-passes-for-dead.md)
 - [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
+- [expired-record-in-a-start](expired-record-in-a-start.md)
 - [expiry-of-long-histories](expiry-of-long-histories.md)
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
+- [export-omits-put-off-records](export-omits-put-off-records.md)
 - [failed-put-applies](failed-put-applies.md)
 - [failures-seen-once](failures-seen-once.md)
 - [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
@@ -162,6 +176,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [fewer-replicas-leave-shards-closed](fewer-replicas-leave-shards-closed.md)
+- [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
@@ -191,10 +206,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
+- [go-list-stays-on-refusing-node](go-list-stays-on-refusing-node.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
+- [go-pages-pass-the-gateway-by](go-pages-pass-the-gateway-by.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [grown-route-is-not-braided](grown-route-is-not-braided.md)
-- [heavy-loss-is-not-braided](heavy-loss-is-not-braided.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
@@ -202,11 +218,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [halted-node-says-retired](halted-node-says-retired.md)
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
+- [heavy-loss-is-not-braided](heavy-loss-is-not-braided.md)
 - [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
+- [init-returns-before-health](init-returns-before-health.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
@@ -215,11 +233,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [issued-until-spares-tokens-on-old-nodes](issued-until-spares-tokens-on-old-nodes.md)
 - [issued-until-through-an-old-node](issued-until-through-an-old-node.md)
 - [java-changes-broken-text](java-changes-broken-text.md)
+- [java-error-stops-an-outbox](java-error-stops-an-outbox.md)
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
+- [kinds-of-write-pass-each-other](kinds-of-write-pass-each-other.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
@@ -243,7 +263,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
 - [leaving-voter-ready-while-behind](leaving-voter-ready-while-behind.md)
+- [left-out-disk-vouches](left-out-disk-vouches.md)
 - [link-to-a-cluster-stops-restore](link-to-a-cluster-stops-restore.md)
+- [linked-cursor-file-is-left-behind](linked-cursor-file-is-left-behind.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
 - [linked-series-is-passed-over](linked-series-is-passed-over.md)
 - [list-shows-an-early-deadline](list-shows-an-early-deadline.md)
@@ -257,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
@@ -277,22 +300,25 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-reads-hold-their-places](moved-reads-hold-their-places.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [named-link-hides-backups](named-link-hides-backups.md)
+- [narrow-token-cannot-follow-to-a-sink](narrow-token-cannot-follow-to-a-sink.md)
+- [narrow-token-hides-a-dead-consumer](narrow-token-hides-a-dead-consumer.md)
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
+- [next-build-refuses-todays-data](next-build-refuses-todays-data.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
 - [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-applies-replaced-entries](old-disk-applies-replaced-entries.md)
-- [sidelining-splits-the-map](sidelining-splits-the-map.md)
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
 - [old-disks-refuse-recovered-map](old-disks-refuse-recovered-map.md)
+- [old-disks-spare-the-survivor](old-disks-spare-the-survivor.md)
 - [old-follow-spoils-its-series](old-follow-spoils-its-series.md)
 - [old-ids-shut-out-new-writes](old-ids-shut-out-new-writes.md)
 - [old-lookup-starves-writes](old-lookup-starves-writes.md)
@@ -315,6 +341,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
+- [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
@@ -348,9 +375,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
+- [postgres-garbles-text](postgres-garbles-text.md)
+- [postgres-ignores-revoked-certificate](postgres-ignores-revoked-certificate.md)
+- [python-callback-ends-all-futures](python-callback-ends-all-futures.md)
 - [python-enum-reads-another-name](python-enum-reads-another-name.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
+- [python-full-queue-reorders](python-full-queue-reorders.md)
+- [query-of-a-post-is-dropped](query-of-a-post-is-dropped.md)
 - [raise-counts-a-second-gap](raise-counts-a-second-gap.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
 - [readiness-flickers](readiness-flickers.md)
@@ -386,6 +418,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
+- [refused-run-bars-the-table](refused-run-bars-the-table.md)
 - [refused-write-waits-for-its-followers](refused-write-waits-for-its-followers.md)
 - [refused-writes-hold-up-an-outbox](refused-writes-hold-up-an-outbox.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
@@ -397,27 +430,30 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
+- [removal-spares-a-certificate](removal-spares-a-certificate.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
-- [removal-spares-a-certificate](removal-spares-a-certificate.md)
 - [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
+- [repeated-answer-goes-to-the-next-write](repeated-answer-goes-to-the-next-write.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [reprinted-records-hide-a-delete](reprinted-records-hide-a-delete.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
+- [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
-- [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
+- [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
@@ -436,12 +472,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
 - [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
+- [returned-node-makes-no-majority](returned-node-makes-no-majority.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-cuts-a-silent-node-off](revocation-cuts-a-silent-node-off.md)
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
+- [root-overruns-ext4](root-overruns-ext4.md)
 - [s3-hangs-and-goes-anonymous](s3-hangs-and-goes-anonymous.md)
 - [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
@@ -449,10 +487,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
+- [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)
+- [second-shortening-drops-outcomes-early](second-shortening-drops-outcomes-early.md)
 - [second-start-in-a-tie-erases-records](second-start-in-a-tie-erases-records.md)
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)
 - [set-aside-disk-vouches](set-aside-disk-vouches.md)
@@ -462,6 +502,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [settled-with-a-seat-too-few](settled-with-a-seat-too-few.md)
 - [settled-with-an-empty-seat-after-a-long-wait](settled-with-an-empty-seat-after-a-long-wait.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
+- [shorter-keep-outcomes-waits-for-an-old-outage](shorter-keep-outcomes-waits-for-an-old-outage.md)
+- [sidelining-splits-the-map](sidelining-splits-the-map.md)
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
 - [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
 - [simulator-gives-a-recovery-no-calm](simulator-gives-a-recovery-no-calm.md)
@@ -475,10 +517,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-link](slow-link.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
+- [slow-link-stops-consumers](slow-link-stops-consumers.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
 - [slow-stream-closed-for-others](slow-stream-closed-for-others.md)
+- [slow-table-stops-changes](slow-table-stops-changes.md)
 - [small-leaps-add-up](small-leaps-add-up.md)
 - [small-node-never-restores](small-node-never-restores.md)
 - [snapshot-outlasts-a-cut](snapshot-outlasts-a-cut.md)
@@ -487,6 +531,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-room-still-leaks](sqlite-outbox-room-still-leaks.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
+- [stale-name-ends-backup](stale-name-ends-backup.md)
 - [stale-name-sticks-to-another-node](stale-name-sticks-to-another-node.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
 - [stale-reads-idle-an-overloaded-node](stale-reads-idle-an-overloaded-node.md)
@@ -500,10 +545,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
+- [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
 - [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
+- [through-passes-a-change](through-passes-a-change.md)
 - [time-entry-starves-the-sweep](time-entry-starves-the-sweep.md)
 - [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
@@ -535,6 +582,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unseated-node-is-ready-without-a-vote](unseated-node-is-ready-without-a-vote.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
 - [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
+- [upgrade-after-a-recovery](upgrade-after-a-recovery.md)
+- [upgrade-wait-ignores-a-new-certificate](upgrade-wait-ignores-a-new-certificate.md)
 - [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
 - [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md)
