@@ -37,7 +37,7 @@ func New(config Config) (*Client, error) {
 }
 
 // Dial is New for a program that has no use for a client without a cluster. It
-// waits until a node answers, or refuses the token, or ctx ends. Later, ctx has no effect.
+// waits until a node answers, or the nodes refuse the token, or ctx ends. Later, ctx has no effect.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	config, err := config.complete()
 	if err != nil {
@@ -112,6 +112,8 @@ type driver struct {
 	session *session.Session
 	timer   *time.Timer
 	ended   *request // callbacks to run once mu is released
+	// refusers are the addresses that have refused the token since a stream was last opened.
+	refusers []string
 }
 
 func newDriver(config Config) *driver {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -51,6 +52,7 @@ func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 		}
 		c.driver = d
 		c.link = d.session.Dialled(d.lock(), dial, c, c.roundTrip)
+		d.refusers = nil
 		d.unlock()
 		if c.link != nil {
 			c.read()
@@ -62,10 +64,21 @@ func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 func (d *driver) dialFailed(dial *session.Dial, err error) {
 	now := d.lock()
 	defer d.unlock()
-	if refusal, ok := errors.AsType[*RefusedError](err); ok && !d.session.Connected() {
+	if refusal, ok := errors.AsType[*RefusedError](err); ok && !d.session.Connected() && d.isFinal(dial.Addr, refusal) {
 		d.refuseAll(refusal)
 	}
 	d.session.DialFailed(now, dial, err)
+}
+
+// isFinal notes a refusal, and reports whether to take it for the cluster's. The dials go round the addresses,
+// so one that refuses again has found no other that will answer.
+func (d *driver) isFinal(addr string, refusal *RefusedError) bool {
+	if refusal.Cause != api.Cause_UNAUTHENTICATED || slices.Contains(d.refusers, addr) {
+		return true
+	}
+	_, addrs := d.session.Addrs()
+	d.refusers = append(d.refusers, addr)
+	return len(d.refusers) > min(len(addrs)-1, secondOpinions)
 }
 
 // dialer opens streams, and holds the client's current token.

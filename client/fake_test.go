@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -79,6 +80,8 @@ type fakeNode struct {
 	handshake time.Duration
 	// cluster is what it says that it is of.
 	cluster string
+	// token is what it wants instead of the cluster's.
+	token string
 
 	dials, pings, maps, writes, forwards int
 }
@@ -230,7 +233,7 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 		return false
 	}
 	f.mu.Lock()
-	health, token, handshake, cluster := n.health, f.token, n.handshake, n.cluster
+	health, token, handshake, cluster := n.health, cmp.Or(n.token, f.token), n.handshake, n.cluster
 	f.mu.Unlock()
 	time.Sleep(handshake)
 	for health == paused {

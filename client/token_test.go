@@ -50,6 +50,31 @@ func TestARenewedTokenThatIsRefusedLeavesTheOutcomeUnknown(t *testing.T) {
 	})
 }
 
+func TestADialEndsOnlyOnceNoOtherNodeTakesTheToken(t *testing.T) {
+	for _, tt := range []struct{ refusing, dead int }{{1, 0}, {2, 0}, {1, 1}, {3, 0}, {1, 2}} {
+		onFake(t, func(t *testing.T, f *fakeCluster) {
+			config := Config{Token: "new"}
+			for i, n := range f.nodes {
+				if config.Addrs = append(config.Addrs, n.addr); i < tt.refusing {
+					n.token = "old"
+				} else if i < tt.refusing+tt.dead {
+					f.fail(i, killed, 0)
+				}
+			}
+			for range 30 {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				c, err := Dial(ctx, f.complete(config))
+				if cancel(); tt.refusing+tt.dead < len(f.nodes) {
+					require.NoError(t, err, "%+v", tt)
+					c.Close()
+				} else {
+					requireCause(t, err, api.Cause_UNAUTHENTICATED)
+				}
+			}
+		})
+	}
+}
+
 func TestALapsedTokenSaysNothingAboutAnID(t *testing.T) {
 	for _, kind := range []session.Kind{session.Write, session.Retry, session.Cancel, session.Outcome} {
 		w := newRequest(kind, SavedWrite{ID: ID{Seq: 1}})
