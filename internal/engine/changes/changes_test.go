@@ -232,6 +232,25 @@ func TestShardsWithoutAnOwnerHoldUpNoCopy(t *testing.T) {
 	}
 }
 
+// overdue has a record whose deadline is before the time of the shard's last entry.
+type overdue struct {
+	halfDead
+	unmetered bool
+}
+
+func (o overdue) Pin(_ uint32, use func(Records) error) error {
+	return use(Records{Index: 2, Times: entry.Times{Time: 10, Unmetered: o.unmetered}, Scan: func(_ string, visit func(key, head []byte) error) error {
+		return visit([]byte("k"), record.AppendExpiry(nil, 0, 5))
+	}})
+}
+
+func TestACopyHasARecordWhoseDeadlineAnUpgradeMayPutOff(t *testing.T) {
+	for unmetered, records := range map[bool]int{true: 1, false: 0} {
+		page, _ := askAmong(t, []Source{overdue{unmetered: unmetered}}, oneShard(), 20, &api.ChangesRequest{From: api.ChangesRequest_RECORDS})
+		require.Len(t, page.Changes, records)
+	}
+}
+
 func TestANodeWithALateMapDoesNotRewindACursor(t *testing.T) {
 	log := expiries{10}
 	page, _ := log.ask(t, oneShard(cluster.Recovery{ID: 7}), 20, &api.ChangesRequest{})

@@ -289,7 +289,7 @@ func (s *serving) copyPiece(i int, records *Records) error {
 			return errFull
 		}
 		// One that has expired reads as gone, and its deadline can't be told any more. Its erasure is its next change.
-		if s.out.wants(key) && !record.Expired(head, records.Times.Odometer()) {
+		if s.out.wants(key) && !record.Lapsed(head, &records.Times) {
 			s.out.addRecord(shard, records.Index, &records.Times, key, head)
 			r.count++
 		}

@@ -41,6 +41,7 @@ type world struct {
 	// fails says whether a node does not answer or is busy, a proof does not come, or a replica leaves.
 	fails          func() bool
 	left           bool
+	unmetered      bool
 	skipped        []uint32
 	taken, queries int
 }
@@ -68,7 +69,7 @@ func (w *world) Prove(shards []uint32) (map[uint32]entry.Times, uint64, error) {
 	times := map[uint32]entry.Times{}
 	for _, shard := range shards {
 		if !w.fails() {
-			times[shard] = entry.Times{Time: logged}
+			times[shard] = entry.Times{Time: logged, Unmetered: w.unmetered}
 		}
 	}
 	return times, now, nil
@@ -214,4 +215,12 @@ func TestARecordThatMayHaveExpiredIsLeftToItsOwner(t *testing.T) {
 		found[r.Key] = r.Found
 	}
 	require.Equal(t, map[string]bool{"perhaps": false, "not": true}, found)
+}
+
+func TestARecordWhoseDeadlineAnUpgradeMayPutOffIsLeftToItsOwner(t *testing.T) {
+	w := newWorld(t, 1, map[string][]byte{"k": append(record.AppendExpiry(nil, 0, logged), headOf(1)...)})
+	w.unmetered = true
+	records := w.page(new(api.ListRequest)).Records
+	require.Len(t, records, 1)
+	require.False(t, records[0].Found)
 }

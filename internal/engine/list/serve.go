@@ -86,7 +86,7 @@ func (c *collector) Through() string { return c.through }
 func (c *collector) Take(shard uint32, key, head []byte) {
 	switch times := c.times[shard]; {
 	case entry.IsPrivate(key):
-	case len(head) == 0 || api.IsClaim(key) || record.Expired(head, times.Odometer()):
+	case len(head) == 0 || api.IsClaim(key) || record.Lapsed(head, &times):
 		c.pass(shard, key)
 	case record.Expired(head, max(times.Time, c.now)-times.Skipped):
 		c.add(item{key: string(key)})

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // The head of a record with a time to live starts with expiryMark and the
@@ -44,6 +46,12 @@ func ExpiresAt(head []byte) uint64 {
 func Expired(head []byte, now uint64) bool {
 	at := ExpiresAt(head)
 	return at != 0 && at <= now
+}
+
+// Lapsed reports whether a record's next change can only be its erasure, after an entry with these times.
+// Those from below format 5 prove nothing: the next entry may start the odometer further back.
+func Lapsed(head []byte, times *entry.Times) bool {
+	return !times.Unmetered && Expired(head, times.Odometer())
 }
 
 // AppendExpiry starts a head that replaces one with the deadline was.

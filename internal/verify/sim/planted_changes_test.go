@@ -36,7 +36,7 @@ var plantedChangeBugs = []plantedBug{
 	{
 		name: "record-with-a-deadline-is-not-copied", breaks: ChangesOnce, seeds: ChangeSeeds,
 		file: "engine/changes/serve.go",
-		old:  "record.Expired(head, records.Times.Odometer())", new: "record.Expired(head, 1<<63)",
+		old:  "record.Lapsed(head, &records.Times)", new: "record.Expired(head, 1<<63)",
 	},
 	{
 		name: "oldest-ages-past-the-start", breaks: ChangesOnce, seeds: ChangeSeeds,
