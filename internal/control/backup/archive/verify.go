@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -132,9 +133,11 @@ func (v *verifier) checkAll(ctx context.Context) error {
 }
 
 // ancestry returns a manifest after those of its ancestors that are kept, less any that it has returned before.
+// Of those it returns only the log, as far back as the line's images need it: an image may be begun many cuts before the one that lists it.
 func (v *verifier) ancestry(ctx context.Context, name string) (line []Manifest, err error) {
-	for stampOf(name) > v.keptFrom.Load() {
-		if _, seen := v.begins[name]; seen {
+	for needs := uint64(math.MaxUint64); stampOf(name) > v.keptFrom.Load(); {
+		_, seen := v.begins[name]
+		if seen && stampOf(name) <= needs {
 			break
 		}
 		m, err := v.chain.get(ctx, name)
@@ -143,10 +146,14 @@ func (v *verifier) ancestry(ctx context.Context, name string) (line []Manifest, 
 		} else if err != nil {
 			return nil, err
 		}
+		if seen {
+			line, name = append(line, Manifest{Cut: m.Cut, Log: m.Log}), m.Parent
+			continue
+		}
 		line = append(line, Manifest{Cut: m.Cut, Images: m.Images, Log: m.Log}) // A week's cursors would not fit in memory.
 		v.begins[name] = 0
 		for _, image := range m.Images {
-			if image.First {
+			if needs = min(needs, image.Stamp); image.First {
 				v.begins[name] = max(v.begins[name], image.Time)
 			}
 		}

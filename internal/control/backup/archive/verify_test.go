@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
 // A busy bucket has something happen just before the first read from one of its folders.
@@ -87,4 +88,34 @@ func TestADamagedSeriesHidesNoOther(t *testing.T) {
 	p, err := Choose(t.Context(), []Series{damaged.Series, sound.Series}, 7)
 	require.NoError(t, err)
 	require.Equal(t, sound.Series, p.Series)
+}
+
+func TestVerifyFollowsASideLineFromWhereItsImagesBegin(t *testing.T) {
+	for _, breaksOff := range []bool{false, true} {
+		s := newScribe(t)
+		s.image(0, 4, 5, true)
+		s.run(0, 5, 10)
+		s.cut(9)
+		renewed := &Image{ImageHead: feed.ImageHead{Index: 5, Time: 10}, Stamp: s.stamp}
+		s.run(0, 6, 20)
+		s.cut(19)
+
+		// Its commit seems to fail, so the next manifest has the same parent.
+		side := *s
+		side.next.Images = []*Image{renewed}
+		if !breaksOff {
+			side.run(0, 7, 30)
+		}
+		side.cut(29)
+		s.image(0, 6, 20, false)
+		s.run(0, 7, 30, 40)
+		s.run(1, s.idle, 30)
+		s.idle++
+		s.cut(39)
+
+		_, err := s.restore(29)
+		require.Equal(t, breaksOff, err != nil, err)
+		err = s.verify()
+		require.Equal(t, breaksOff, err != nil, err)
+	}
 }
