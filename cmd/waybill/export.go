@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +40,7 @@ func newExportCommand() *cobra.Command {
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
 		}
-		return backup.ExportCut(cmd.Context(), config, cmd.OutOrStdout())
+		return runTidily(cmd, func(ctx context.Context, out io.Writer) error { return backup.ExportCut(ctx, config, out) })
 	}
 	return cmd
 }
