@@ -119,7 +119,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	t.recap.Add(&m)
 	t.cuts++
 	t.renewImagesIfDue()
-	sound := !t.unchecked && t.spoilt == nil && t.damaged == nil && t.isCurrent(m.Cut)
+	sound := !t.unchecked && !t.stuck && t.spoilt == nil && t.damaged == nil && t.isCurrent(m.Cut)
 	if sound {
 		t.saved = m.Cut
 	}

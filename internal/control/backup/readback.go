@@ -37,6 +37,9 @@ func (t *taker) readBack(ctx context.Context, latest *archive.Plan) (needs uint6
 		kept, keptAt = *bookmark, time.Now()
 	}
 	moved := func() {
+		t.mu.Lock()
+		t.stuck = false
+		t.mu.Unlock()
 		if time.Since(keptAt) >= bookmarkEvery || !slices.Equal(bookmark.Damaged, kept.Damaged) {
 			keep()
 		}

@@ -97,6 +97,8 @@ type taker struct {
 
 	// unchecked is set while a start looks over what earlier runs saved (readback.go). Cuts rest on it, but none is called saved.
 	unchecked bool
+	// stuck is set from when a reading fails until one gets further. What it could not read may be lost, so no cut is called saved either.
+	stuck bool
 	// saved is the last cut that was.
 	saved uint64
 	// spoilt is why no more cuts may rest on the series, and starts counts the times that it has started again.

@@ -60,6 +60,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stuck = t.stuck && !reads
 	switch {
 	case t.starts != starts:
 	case err == nil:
@@ -69,6 +70,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	case errors.Is(err, archive.ErrBroken):
 		t.spoilt = err
 	default:
+		t.stuck = t.stuck || reads
 		return err
 	}
 	return nil
@@ -109,7 +111,7 @@ func (t *taker) startAgainIfSpoilt() {
 	if cause != nil {
 		t.starts++
 		t.spoilt, t.unchecked, t.last, t.next.Log = nil, false, archive.Cut{}, nil
-		t.next.LogBytes, t.stamps, t.mark = 0, nil, ""
+		t.next.LogBytes, t.stamps, t.mark, t.stuck = 0, nil, "", false
 		for i := range t.shards {
 			t.shards[i].breakOff()
 		}

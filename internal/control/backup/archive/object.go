@@ -125,10 +125,10 @@ func (s Series) fetch(ctx context.Context, folder, name string) ([]byte, error) 
 		return nil, err
 	}
 	full := s.path(folder, name)
-	stored, err := s.Bucket.Get(ctx, full)
+	stored, err := s.read(ctx, full)
 	switch {
 	case err != nil:
-		return nil, brokenIfMissing(full, err)
+		return nil, err
 	case !strings.HasSuffix(name, "-"+hash(stored)):
 		return nil, damaged(full)
 	}

@@ -5,10 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"slices"
 
-	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 )
 
 // A Bookmark is how far the reading back of one cut has got. That can take a day, so it must outlast the reader.
@@ -46,8 +45,11 @@ func (s Series) PutBookmark(ctx context.Context, b *Bookmark) error {
 
 // Bookmark returns the series' bookmark, which is empty if it is missing, damaged, or of a key that has been given up.
 func (s Series) Bookmark(ctx context.Context) (*Bookmark, error) {
-	stored, err := s.Bucket.Get(ctx, s.path("", bookmarkName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.BadSector(err) {
+	full := s.path("", bookmarkName)
+	stored, err := s.read(ctx, full)
+	if errors.Is(err, ErrBroken) && bucket.MayBeDamage(err) {
+		_ = s.Bucket.Delete(ctx, full) // If it stays, each reading waits for it again.
+	} else if err != nil && !errors.Is(err, ErrBroken) {
 		return nil, err
 	}
 	b, end := new(Bookmark), len(stored)-hashSize

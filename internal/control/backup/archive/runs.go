@@ -71,12 +71,12 @@ func (s Series) getSections(ctx context.Context, name string, from, to int) (run
 	full, whole := s.path(dataFolder, name), to-from == sections
 	var stored []byte
 	if whole {
-		stored, err = s.Bucket.Get(ctx, full)
+		stored, err = s.read(ctx, full)
 	} else {
-		stored, err = s.Bucket.GetRange(ctx, full, 0, tableSize)
+		stored, err = s.readRange(ctx, full, 0, tableSize)
 	}
 	if err != nil {
-		return nil, brokenIfMissing(full, err)
+		return nil, err
 	}
 	if len(stored) < tableSize || !strings.HasSuffix(name, "-"+hash(stored[:tableSize])) {
 		return nil, damaged(full)
@@ -88,8 +88,8 @@ func (s Series) getSections(ctx context.Context, name string, from, to int) (run
 	}
 	size := starts[to] - starts[from]
 	if !whole && size > 0 {
-		if rest, err = s.Bucket.GetRange(ctx, full, tableSize+starts[from], size); err != nil {
-			return nil, brokenIfMissing(full, err)
+		if rest, err = s.readRange(ctx, full, tableSize+starts[from], size); err != nil {
+			return nil, err
 		}
 	}
 	if int64(len(rest)) != size {

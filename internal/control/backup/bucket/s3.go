@@ -73,6 +73,7 @@ func (s *s3) explain(name string, err error) error {
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == "NoSuchKey":
 		err = fs.ErrNotExist
+	case MayBeDamage(err):
 	case refusal.StatusCode == http.StatusForbidden || refusal.StatusCode == http.StatusUnauthorized:
 		err = fmt.Errorf("the credentials were refused (%s): check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their rights: %w", refusal.Code, err)
 	}

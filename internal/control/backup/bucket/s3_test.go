@@ -56,3 +56,14 @@ func TestMissingCredentialsAreAnErrorThatSaysWhy(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "id", keys.AccessKeyID)
 }
+
+func TestOnlyARefusalOfTheObjectItselfMayBeDamage(t *testing.T) {
+	for code, want := range map[string]bool{"InvalidObjectState": true, "AccessDenied": false} {
+		b := served(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+		})
+		_, err := b.Get(t.Context(), "part")
+		require.Equal(t, want, MayBeDamage(err), err)
+	}
+}
