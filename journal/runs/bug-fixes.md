@@ -1,0 +1,13 @@
+# What the fixes since 11942f21 cost a write
+
+Those on a write's path are the ids of terms, the logged change of `keep-outcomes`, the dates of pages of changes, and the end of sidelining. They were timed together, and not one by one.
+The two builds ran in turn on an idle virtual machine of 32 cores (AMD EPYC), with no wrong answer:
+
+    waybill bench --rate 150000 --duration 20s --check-time 2s --server-cpus 0-11 --load-cpus 12-31
+
+| | µs of CPU a write | p99, ms |
+|---|---|---|
+| 11942f21 | 48.2, 45.2, 46.0 | 23.4, 15.6, 14.4 |
+| e36e16f4 | 45.7, 45.1, 45.7 | 15.0, 14.6, 15.8 |
+
+So no cost shows. That load uses the stream, so it says nothing of the header `Waybill-Request` over HTTP, nor of the other libraries' order within a shard. Those are not measured.
