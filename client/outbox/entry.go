@@ -66,7 +66,6 @@ type state struct {
 	Floor   int64  `json:"floor,omitempty"`
 	Former  int64  `json:"former,omitempty"`
 	Since   int64  `json:"since,omitempty"`
-	Older   bool   `json:"older,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
@@ -80,7 +79,7 @@ func (e entry) write() Write {
 }
 
 func stepOf(save machine.Save) step {
-	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since, Older: save.Older}
+	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since}
 	if save.Result != nil {
 		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
 	}
@@ -93,7 +92,7 @@ func (s step) decode() (e entry, st state, err error) {
 		return e, st, err
 	}
 	if s.State == nil {
-		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Older: e.Write.ID.Seq == 0, Answer: e.Answer}, nil
+		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Answer: e.Answer}, nil
 	}
 	err = json.Unmarshal(s.State, &st)
 	return e, st, err
@@ -104,7 +103,7 @@ func (s step) unsettled() (machine.Write, error) {
 	size, _ := e.write().check()
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
-		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since, Older: st.Older,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since,
 	}, err
 }
 

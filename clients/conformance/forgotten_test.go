@@ -31,8 +31,8 @@ func outboxLostClaim(t *testing.T, r *rig) {
 	r.requireStored(parcel, "later", "new")
 }
 
-// TestOlderFilesThatHaveLainTooLong has two writes that an older library may have sent, longer ago than outcomes are kept.
-func TestOlderFilesThatHaveLainTooLong(t *testing.T) {
+// TestOlderFilesThatHaveLainForLong has two writes that an older library queued, longer ago than outcomes are kept. They must be sent.
+func TestOlderFilesThatHaveLainForLong(t *testing.T) {
 	for language := range strings.SplitSeq(*languages, ",") {
 		if language == "go" {
 			continue // Its outbox has such a test of its own.
@@ -44,13 +44,10 @@ func TestOlderFilesThatHaveLainTooLong(t *testing.T) {
 			settings, path := withOutbox(t)
 			shell(t, ".", "cp testdata/1.0.0/"+language+".db "+path)
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
-			queueOffline(r, settings, 1) // That must not make the file look new.
-			r.network.setOnline(true)
 			d := r.start(settings)
-			require.Equal(t, "EXPIRED", d.wait(3).Outcome)
-			require.Equal(t, "EXPIRED", d.wait(4).Outcome)
-			requireApplied(t, d.wait(5), collected(1)...)
-			r.requireStored(parcel, "1")
+			requireApplied(t, d.wait(3), collected(1)...)
+			requireApplied(t, d.wait(4), collected(2)...)
+			r.requireStored(parcel, "3", "4")
 		})
 	}
 }

@@ -41,7 +41,7 @@ We had concluded that nothing could be done, which assumed that B's write must b
 | The write is older than both. | Its floor, or its age. A put without an id notes the wall clock. The first option above failed for want of that. |
 
 **Cost of that.** A sound backlog ends as `EXPIRED` if it is older than `--keep-outcomes` and its claims' shard was recovered meanwhile. Keeping the outcomes of the lost span for ever would spare it, but the store drops them by time alone.
-A wall clock that is set back by days between two openings makes a write look young, and it is then sent as before. A file of format 5 has no ages, and goes by its time of modification.
+A wall clock that is set back by days between two openings makes a write look young, and it is then sent as before. A file of format 5 has no ages, and goes by its floors: a write that was queued before any node had answered has none, and is sent as before. [The file's time](old-outbox-backup.md) was tried, and undone.
 
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`,
 and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `offline-for-long` and `queued-after-a-recovery`.

@@ -1,6 +1,6 @@
 # old-outbox-backup
 
-**State.** Fixed for writes that an outbox sends under [a claim](../outbox-claims.md). Those that no claim lists end as `EXPIRED` once the cluster may have forgotten them. It is open if the restore gives the file a new time of modification.
+**State.** Fixed for writes that an outbox sends under [a claim](../outbox-claims.md). It is open for those that no claim lists, once the cluster has forgotten them.
 
 **Found by** the design of the outbox, before 1.0.0.
 
@@ -24,18 +24,15 @@ The second was never sent, and ended as `EXPIRED`. That is a loss with no backup
 To tell the two apart, the owner would have to name all such ids, and the file to know all that it has used. One of 1.1.0 does not.
 The search does not read the log either, which by default is gone five days before the outcome.
 
-**The file's time.** We had thought that an outbox could not say "unknown" only where it is in doubt, as a row of 1.1.0 has no time. But its file has one, and no copy can have sent the write before that.
-The first opening saves it in each such row. If it is below the search's `keptFrom`, the write ends as `EXPIRED`. The same holds for 1.0.0's.
-The SQLite libraries take the file's age by the file system's own clock, from before and after their first commit. They first took the time as it was, which failed where the process had another clock.
+**What is left.** The write's outcome is gone. If it has left no event, or that is trimmed, there can be no fix:
 
-**Cost.** A sound file of 1.0.0 or 1.1.0 that has lain unchanged for longer than `--keep-outcomes` gives up its writes without an id, and says so. So does one whose device's clock has leapt that far since.
+1. The device was offline since the backup, and another made an equal write. It must send.
+2. The device sent the write, and its backup was put back. It must not.
 
-**What is left.** A restore that does not keep the file's time makes these the same, in the file and in the cluster:
+File and cluster are the same in both. Nor can the outbox say "unknown" only where it is in doubt: a row of 1.1.0 has no time, so it would give up every write that was queued at an upgrade.
 
-1. The device has just queued the write, and another made an equal one long ago. It must send.
-2. The device sent the write long ago, and its backup has just been copied back. It must not.
+**Built, and undone: the file's time.** No copy can have sent a write before its file was last changed. So the first opening saved the file's time of modification in each older row, and the write ended as `EXPIRED` if that was below the search's `keptFrom`.
+It mended the script, if the restore kept the file's time, which a plain `cp` does not. But the first history above has the same time. A sound file of 1.0.0 or 1.1.0 that had lain for longer than `--keep-outcomes`, 24 hours in an older cluster, gave up all its unsent writes:
+a scanner that was off over a weekend and then got the new library lost its "delivered". That is plain use, and stored outboxes must open whole, while this bug takes a restored backup. A review of the change had it taken out before any release.
 
-To say "unknown" in both would give up every write that is queued at an upgrade.
-
-**Test.** The conformance case `outbox-old-backup-forgotten`, `TestOlderFilesThatHaveLainTooLong` and Go's `TestAnOlderFileThatHasLainTooLongSendsNothingAgain`. The stories `sent-long-ago` and `sent-too-long-ago`,
-`TestAStreamsOwnFollowUpIsNoSignOfAnUnsentWrite`, and `signs_test.go` in `internal/engine/owner`. `test/known/old-outbox-backup` has what is left, and is expected to fail.
+**Test.** `TestOlderFilesThatHaveLainForLong` and Go's `TestAnOlderFileThatHasLainForLongSendsAllItsWrites` have the sound file. The conformance cases `outbox-old-backup-forgotten` and `outbox-two-copies`, the story `sent-long-ago`, `TestAStreamsOwnFollowUpIsNoSignOfAnUnsentWrite`, and `signs_test.go` in `internal/engine/owner`. `test/known/old-outbox-backup` has a write of 1.1.0, and is expected to fail.

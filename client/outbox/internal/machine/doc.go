@@ -18,7 +18,7 @@
 //     Any other final answer is the result. If that is EXPIRED, a claim first forbids all copies of the file another id (settle.go).
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
-//     So does its age, if a sign would be forgotten by now, and an older library queued it or its claims' shard has since been recovered.
+//     So does its age, if a sign would be forgotten by now, and its claims' shard has since been recovered.
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).
 //

@@ -20,7 +20,7 @@ func (m *Machine) outOfSight(s search, e *entry) bool {
 		// Only its age is taken from the device's clock.
 		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
 	}
-	return since != 0 && since < s.keptFrom && (e.Older || since < s.claimsLost)
+	return since != 0 && since < s.keptFrom && since < s.claimsLost
 }
 
 // cleared reports whether the record of claims is sure to list any id that e has had.

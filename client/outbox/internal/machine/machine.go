@@ -46,11 +46,8 @@ func New(config Config, writes []Write) *Machine {
 			streams[w.Stream] = &stream{name: w.Stream}
 		}
 		e := &entry{Write: w, stream: streams[w.Stream]}
-		undated := w.Seq == 0 && w.Since == 0
-		if e.Stream = e.stream.name; undated {
-			e.Since = config.Written
-		}
-		if w.Stream == "" || undated && w.Older {
+		if w.Stream == "" {
+			e.Stream = e.stream.name
 			m.changed[e.Number] = e
 		}
 		m.enqueue(e)

@@ -179,7 +179,6 @@ func (w *world) quiesce() {
 // queueOldWrites fills a file as 1.0.0 or 1.1.0 would have, and has some of its writes sent since it was saved.
 func (d *device) queueOldWrites(copied bool) {
 	used := map[*shard]bool{}
-	d.written = d.now + skew - 21*minute
 	for i := range 1 + d.rand.IntN(6) {
 		s, seq := d.randomScan(), d.now-pick[int64](d.world, second, 10*minute, 20*minute)
 		write := Write{Stream: fmt.Sprint("van/old", i)}
@@ -199,10 +198,10 @@ func (d *device) queueOldWrites(copied bool) {
 				d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 			}
 		case first && copied && d.chance(50) && !s.malformed:
-			s.everApplied = true
+			s.everApplied, s.mayDouble = true, d.keep < 7*day
 			d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 		}
-		used[d.shardOf(s.key)], s.old, write.Older = true, true, write.Seq == 0
+		used[d.shardOf(s.key)], s.old = true, true
 		d.queue(s, write)
 	}
 }

@@ -352,16 +352,6 @@ var stories = []story{
 		w.sleep(30 * day)
 		d.open()
 	}, "APPLIED"},
-	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. An opening while offline does not make the file look new.", func(w *world, d *device) {
-		sent := w.newScan(here)
-		d.queue(sent, Write{Stream: "van/a", Older: true})
-		d.written = w.now + skew
-		w.write(Item{Client: "van/a", Seq: w.now + second}, sent)
-		w.sleep(w.keep + minute)
-		w.offline = true
-		d.open().scanOffline(here)
-		d.open()
-	}, "EXPIRED APPLIED"},
 	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		w.sleep(hour)
@@ -537,9 +527,8 @@ var stories = []story{
 	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
 	{"sent-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is about to be forgotten. It is found all the same.", func(w *world, d *device) {
 		sent := w.newScan(here)
-		d.queue(sent, Write{Stream: "van/a", Older: true})
-		d.queue(w.newScan(here), Write{Stream: "van/b", Older: true})
-		d.written = w.now + skew
+		d.queue(sent, Write{Stream: "van/a"})
+		d.queue(w.newScan(here), Write{Stream: "van/b"})
 		w.write(Item{Client: "van/a", Seq: w.now}, sent)
 		w.sleep(w.keep - minute)
 		d.open()

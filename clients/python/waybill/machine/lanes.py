@@ -39,7 +39,7 @@ class Entry(Save):
     )
 
     def __init__(self, w: Write, record: Record) -> None:
-        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since, w.older)
+        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since)
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
@@ -74,7 +74,7 @@ class Entry(Save):
     def save(self) -> Save:
         return Save(
             self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
-            self.since, self.older, self.result,
+            self.since, self.result,
         )
 
 

@@ -13,7 +13,7 @@ def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     since = e.floor
     if e.since:  # Only its age is taken from the device's clock.
         since = max(since, m.earliest() - (m.epoch + m.now - e.since))
-    return 0 < since < s.kept_from and (e.older or since < s.claims_lost)
+    return 0 < since < min(s.kept_from, s.claims_lost)
 
 
 def cleared(m: State, lane: Lane, e: Entry) -> bool:

@@ -49,8 +49,6 @@ class Write:
     former: int = 0
     # If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
     since: int = 0
-    # 1.0.0 or 1.1.0 left it without an id. Those made no claims.
-    older: bool = False
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

@@ -11,7 +11,7 @@ const minSeq = 1_577_836_800_000_000;
 function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
   // Only its age is taken from the device's clock.
   const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
-  return since !== 0 && since < keptFrom && (state.older || since < claimsLost);
+  return since !== 0 && since < keptFrom && since < claimsLost;
 }
 
 /** Whether the record of claims is sure to list any id that e has had. */

@@ -56,11 +56,7 @@ export class Machine extends Contact {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
       streams.set(name, e.stream);
-      const undated = !write.state.seq && !write.state.since;
-      if (undated) {
-        e.state.since = config.written;
-      }
-      if (!name || (undated && write.state.older)) {
+      if (!name) {
         this.changed.add(e);
       }
       this.#enqueue(e);

@@ -13,8 +13,6 @@ export interface Config {
   jitter: number;
   /** What the device's wall clock read when `now` was 0. */
   epoch: number;
-  /** What it read at the file's last change before this opening. */
-  written?: number;
   /** Returns a new random text. */
   tag: () => string;
 }
@@ -36,8 +34,6 @@ export interface State {
   former?: number;
   /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
   since?: number;
-  /** 1.0.0 or 1.1.0 left it without an id. Those made no claims. */
-  older?: boolean;
 }
 
 export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };

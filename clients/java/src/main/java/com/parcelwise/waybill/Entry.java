@@ -49,7 +49,7 @@ final class Entry {
             json.put("seq", Long.toString(state.seq)).put("floor", Long.toString(state.floor));
             json.putOpt("client", state.client.isEmpty() ? null : state.client).putOpt("void", state.isVoid ? true : null);
             json.putOpt("former", state.former == 0 ? null : Long.toString(state.former));
-            json.putOpt("since", state.since == 0 ? null : Long.toString(state.since)).putOpt("older", state.older ? true : null);
+            json.putOpt("since", state.since == 0 ? null : Long.toString(state.since));
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
@@ -92,7 +92,6 @@ final class Entry {
         state.floor = Json.number(json, "floor");
         state.former = Json.number(json, "former");
         state.since = Json.number(json, "since");
-        state.older = json.optBoolean("older");
         return state;
     }
 
@@ -103,7 +102,6 @@ final class Entry {
         state.floor = Math.max(Json.number(json, "floor") - 1, 0);
         JSONObject id = json.optJSONObject("id");
         if (id == null) {
-            state.older = true;
             return state;
         }
         String client = id.optString("client");

@@ -28,7 +28,7 @@ final class Lookback {
     private boolean isOutOfSight(Search search, Pending write) {
         // Only its age is taken from the device's clock.
         long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
-        return since != 0 && since < search.keptFrom && (write.older || since < search.claimsLost);
+        return since != 0 && since < search.keptFrom && since < search.claimsLost;
     }
 
     /** Whether the record of claims is sure to list any id that the write has had. */

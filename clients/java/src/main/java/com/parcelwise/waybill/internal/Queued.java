@@ -22,8 +22,6 @@ public class Queued {
     public long former;
     /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
     public long since;
-    /** Release 1.0.0 or 1.1.0 left it without an id. Those made no claims. */
-    public boolean older;
     /** If set, it settles the write, and the machine has forgotten it. */
     public Answer result;
 
@@ -41,7 +39,6 @@ public class Queued {
         floor = other.floor;
         former = other.former;
         since = other.since;
-        older = other.older;
         result = other.result;
     }
 
