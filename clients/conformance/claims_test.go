@@ -186,6 +186,17 @@ func outboxGarbled(t *testing.T, r *rig) {
 	r.requireStored(parcel, events...)
 }
 
+// spreadCommits writes to every shard, as a follower hears of a commit with the next entry. Without one it waits for a
+// heartbeat, and a recovery before that has the write in doubt.
+func spreadCommits(t *testing.T, d *driver) {
+	for n, written := 0, map[uint32]bool{}; len(written) < shards; n++ {
+		if key := fmt.Sprint("later/", n); !written[api.ShardOf(key, shards)] {
+			requireApplied(t, d.write(key, collect("")...), collected(1)...)
+			written[api.ShardOf(key, shards)] = true
+		}
+	}
+}
+
 // outboxGarbledThenRecovered recovers all shards by force. The write that was unanswered then has left no trace and gets a new id, and one that had its result keeps it in a backup.
 func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	sent, path := withOutbox(t)
@@ -203,9 +214,9 @@ func outboxGarbledThenRecovered(t *testing.T, r *rig) {
 	d := r.start(sent)
 	original := d.wait(1)
 	requireApplied(t, original, collected(1)...)
-	d.wait(d.put(keyBeside(parcel), "shows that the survivor knows of those commits"))
+	d.wait(d.put(keyBeside(parcel), "is a later write of the stream"))
+	spreadCommits(t, d)
 	d.kill()
-	time.Sleep(time.Second)
 	r.recoverFromFirstNode()
 
 	again := r.start(backup).wait(1)

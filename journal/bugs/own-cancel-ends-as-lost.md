@@ -12,3 +12,6 @@
 If that is still unanswered at a forced recovery, it gets a new id once [it is known to have left no trace](../outbox-gaps.md#a-lost-id-may-have-left-no-trace).
 
 **Test.** `outbox-garbled-then-recovered` in `clients/conformance`.
+
+That case once failed for a fault of its own: the backup's write ended as `EXPIRED` with the cause `LOST`, which is right for a write in doubt. To let the survivor learn of the commit, it wrote to another shard, which shows nothing, and slept for a second.
+A follower learns of the last commit by a heartbeat, and those can be a second apart. Without the sleep it failed 6 times of 6. It now writes to every shard, as the next entry carries the news, and does not sleep.
