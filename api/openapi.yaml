@@ -8,6 +8,9 @@ info:
     Read the `outcome` of a write, whatever the HTTP status. Silence, a broken connection and a
     status that is not listed here all mean `UNKNOWN`: send the same `client` and `seq` again.
 
+    Any request may have the header `Waybill-Request`, with a random text. Its answer repeats that.
+    A proxy may repeat an answer, so take one with another text for silence.
+
     The JSON is that of protobuf. 64-bit integers come as strings, and may be sent as numbers
     too. Zero values may be left out. Limits on text are in bytes of UTF-8.
 servers:
@@ -20,6 +23,8 @@ paths:
     post:
       operationId: write
       summary: Apply operations to one record, all or none, at most once.
+      parameters:
+        - $ref: "#/components/parameters/Request"
       requestBody:
         required: true
         content:
@@ -294,6 +299,7 @@ components:
       description: Needed unless the cluster runs without TLS.
   parameters:
     Key: {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    Request: {name: Waybill-Request, in: header, description: "Any text. The answer repeats it in the same header, on every path.", schema: {type: string}}
     MaxStale:
       name: max_stale
       in: query
