@@ -30,6 +30,8 @@ _ADD_HEAD = [
 ]
 # Version 3 has claims, which an older library would not heed.
 _VERSION = 3
+# Java's and TypeScript's files have these tables too, and other rows. Those have no blank after a name.
+_OWN_ROW = """SELECT EXISTS (SELECT 1 FROM writes WHERE entry GLOB '*"note": *')"""
 # The room that is kept for a small commit's journal, and for each write's result.
 _COMMIT_ROOM, _WRITE_ROOM = 32 << 10, 512
 # A batch changes about so many bytes at most: the pages of 1,000 rows that lie apart.
@@ -274,6 +276,8 @@ class Queue:
         for statement in _TABLES if version == 0 else []:
             self._db.execute(statement)
         count, highest = self._db.execute("SELECT count(*), coalesce(max(number), 0) FROM writes").fetchone()
+        if count and not self._value(_OWN_ROW):
+            raise Damaged(f"{self._path} is damaged, or is from another language's library")
         if version in (2, _VERSION):
             text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
             if checksum != _checksum(text) or int(text.split()[1]) != count:

@@ -24,6 +24,8 @@ const addHead = `
 CREATE TABLE IF NOT EXISTS head (head TEXT NOT NULL, checksum INTEGER NOT NULL);
 DELETE FROM head;
 INSERT INTO head VALUES ('', 0);`;
+// Java's and Python's files have these tables too. One of 1.0.0 has no head whose checksum would show that, but its rows begin otherwise.
+const ownRow = `SELECT EXISTS (SELECT 1 FROM writes WHERE entry GLOB '{"number":*')`;
 // The room that is kept for a commit's journal, and for each write's growth.
 const commitRoom = 32 << 10;
 const writeRoom = 512;
@@ -305,6 +307,8 @@ export class Queue {
           throw new Locked(`process ${owner.split(":")[0]} has ${this.#path} open`);
         }
         last = Number(lastThen);
+      } else if (count > 0 && !this.#value(ownRow)) {
+        throw new Damaged(`${this.#path} is damaged, or is from another language's library`);
       } else {
         last = Math.max(highest, this.#value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
         this.#db.exec(addHead);

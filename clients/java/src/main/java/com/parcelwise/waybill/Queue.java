@@ -38,6 +38,8 @@ final class Queue {
     };
     /** Release 1.0.0 wrote version 1, and 1.1.0 version 2. Their rows stay as they are until they change. */
     private static final String VERSION = "3";
+    /** Python's and TypeScript's files have these tables too. Only Python puts a blank after a name, and TypeScript 1.0.0 began with the number. */
+    private static final String OWN_ROW = "SELECT EXISTS (SELECT 1 FROM writes WHERE entry NOT GLOB '*\"note\": *' AND entry NOT GLOB '{\"number\":*')";
     /** The room that is kept for a commit's journal, and for each write's row to grow. */
     private static final int COMMIT_ROOM = 32 << 10, WRITE_ROOM = 512;
     /** The journal is kept long enough for a commit that changes so many bytes of rows. */
@@ -250,6 +252,9 @@ final class Queue {
                 runAll(TABLES);
             }
             String[] rows = run("SELECT count(*), coalesce(max(number), 0) FROM writes").get(0);
+            if (!rows[0].equals("0") && number(OWN_ROW) == 0) {
+                throw new Damaged("the outbox is damaged, or is from another language's library");
+            }
             long last = version.matches("[23]") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
             head = new Head(last, Long.parseLong(rows[0]), Processes.name("self"));
             run("PRAGMA user_version = " + VERSION);
