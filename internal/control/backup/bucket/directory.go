@@ -18,9 +18,20 @@ func (d directory) path(name string) string {
 	return filepath.Join(string(d), filepath.FromSlash(name))
 }
 
-// Put may run twice at once for a name, so each has a temporary file of its own.
-func (d directory) Put(_ context.Context, name string, data []byte) error {
-	path := d.path(name)
+// Put begins again if its folder goes, as any worker's Delete removes one that is empty for a moment.
+func (d directory) Put(_ context.Context, name string, data []byte) (err error) {
+	// A link that leads nowhere fails so for ever.
+	const tries = 100
+	for range tries {
+		if err = putFile(d.path(name), data); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
+// putFile may run twice at once for a path, so each has a temporary file of its own.
+func putFile(path string, data []byte) error {
 	folder := filepath.Dir(path)
 	if err := makeFolder(folder); err != nil {
 		return err
