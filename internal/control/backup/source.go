@@ -20,19 +20,15 @@ func allSeries(ctx context.Context, in bucket.Bucket, key *archive.Key, say func
 	return all, err
 }
 
-// checkKey keeps a backup from going in the clear among encrypted ones, or under a key that reads no others.
-// It objects to nothing else: the destination may be one that can't be read from here.
 func checkKey(ctx context.Context, in bucket.Bucket, key *archive.Key, cluster string) error {
-	all, _ := allSeries(ctx, in, key, func(string) {})
-	for _, s := range all {
-		if s.Cluster != cluster {
-			continue
-		}
-		if _, err := s.Latest(ctx); errors.Is(err, archive.ErrKey) {
-			return fmt.Errorf("%w\nNothing was written", err)
-		}
+	err := archive.CheckKey(ctx, in, key, cluster)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if !errors.Is(err, archive.ErrKey) {
+		err = destination(fmt.Errorf("looking for earlier backups, whose key must fit: %w", err))
+	}
+	return fmt.Errorf("%w\nNothing was written", err)
 }
 
 // seriesOf returns the finished series of one cluster. It never guesses, as the newest may be a test's, or an empty replacement's.

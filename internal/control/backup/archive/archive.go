@@ -217,6 +217,10 @@ func (s Series) ClusterID(ctx context.Context) (string, error) {
 	return m.Cluster, nil
 }
 
+func namesASeries(name string) bool {
+	return name == Following || strings.HasPrefix(name, JobPrefix) || stampOf(name) != 0
+}
+
 func deadLink(name string) error {
 	return fmt.Errorf("the link %s leads to no folder that can be read: bring its volume back, or remove it", name)
 }
@@ -248,7 +252,7 @@ func AllSeries(ctx context.Context, b bucket.Bucket, say func(string)) (all []Se
 		}
 		for _, item := range items {
 			switch {
-			case item.Name != Following && !strings.HasPrefix(item.Name, JobPrefix) && stampOf(item.Name) == 0:
+			case !namesASeries(item.Name):
 				if item.Link || clusterID.MatchString(item.Name) {
 					say(fmt.Sprintf("passing over %s, which is not named as a series is", path.Join(c.Name, item.Name)))
 				}

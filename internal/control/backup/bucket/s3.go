@@ -75,7 +75,7 @@ func (s *s3) explain(name string, err error) error {
 		err = fs.ErrNotExist
 	case MayBeDamage(err):
 	case refusal.StatusCode == http.StatusForbidden || refusal.StatusCode == http.StatusUnauthorized:
-		err = fmt.Errorf("the credentials were refused (%s): check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their rights: %w", refusal.Code, err)
+		err = fmt.Errorf("%w: the credentials were refused (%s): check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their rights: %w", fs.ErrPermission, refusal.Code, err)
 	}
 	return fmt.Errorf("s3://%s: %w", path.Join(s.bucket, s.key(name)), err)
 }
