@@ -1,6 +1,10 @@
 package once
 
-import "github.com/parcelwise/waybill/internal/model/entry"
+import (
+	"cmp"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+)
 
 // keep moves KeptFrom on, after a step of which so much has counted. Its span is the one in force, until a shorter
 // one has been wanted for its own length. Nothing else changes before then, so that a slip can be undone without a trace.
@@ -13,15 +17,20 @@ func keep(t *entry.Times, step, counted, wanted uint64) {
 		t.LaterGaps = 0 // A new gap takes in all that has not counted.
 	}
 
-	switch {
-	case span == wanted:
+	if span == wanted {
 		*k = entry.Keeping{}
-	case k.Shorter != wanted:
-		*k = entry.Keeping{Shorter: wanted, Since: t.Time, Due: t.Odometer() + wanted}
-	case t.Odometer() >= k.Due:
-		from := max(t.KeptFrom, k.Since+t.Odometer()-k.Due)
-		span, *k, t.KeptGap, t.LaterGaps = wanted, entry.Keeping{}, entry.Gap{}, 0
-		t.KeptFrom = min(trail(from, &t.KeptGap, t.Time, 0, span), t.Horizon)
+	} else if k.Shorter.Span != wanted {
+		k.Sooner, k.Shorter = cmp.Or(k.Sooner, k.Shorter), entry.Shortening{Span: wanted, Since: t.Time, Due: t.Odometer() + wanted}
+		if k.Sooner.Span <= wanted || k.Sooner.Due >= k.Shorter.Due {
+			k.Sooner = entry.Shortening{}
+		}
+	}
+	for _, s := range [...]*entry.Shortening{&k.Sooner, &k.Shorter} {
+		if s.Span != 0 && t.Odometer() >= s.Due {
+			from := max(t.KeptFrom, s.Since+t.Odometer()-s.Due)
+			span, *s, t.KeptGap, t.LaterGaps = s.Span, entry.Shortening{}, entry.Gap{}, 0
+			t.KeptFrom = min(trail(from, &t.KeptGap, t.Time, 0, span), t.Horizon)
+		}
 	}
 	if k.Longer = 0; keptFor(t) < span {
 		k.Longer = span

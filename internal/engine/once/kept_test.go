@@ -62,3 +62,15 @@ func TestAShorteningWaitsForNoEarlierOutageOrShortening(t *testing.T) {
 	s.run(hour + 3*minute)
 	s.requireUsual(t)
 }
+
+func TestSmallStepsDownPutNoShorteningOff(t *testing.T) {
+	s := newTimed()
+	s.KeepOutcomes = 168 * time.Hour
+	s.run(7 * day)
+	id := s.Time
+	for minutes := 60; minutes > 57; minutes-- {
+		s.KeepOutcomes = time.Duration(minutes) * time.Minute
+		s.run(25 * minute)
+	}
+	require.Greater(t, s.KeptFrom, id)
+}

@@ -61,10 +61,16 @@ func (o *Owner) owesTime() bool {
 		return true
 	}
 	idle := time.Duration(now.Since(o.counted)) * time.Microsecond
-	if o.applied.Highest >= last.KeptFrom && idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) {
+	if o.applied.Highest >= last.KeptFrom && (idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) || o.keepsOtherwise()) {
 		return true
 	}
 	// Reads show deadlines by what the log has skipped.
 	return o.applied.Expiring && (idle >= min(max((now.Mono-o.deadlineSet)/idleParts, leastIdle), mostIdle) ||
 		o.times().Skipped >= last.Skipped+uint64(time.Second.Microseconds()))
+}
+
+// keepsOtherwise reports whether the log lacks a change of KeepOutcomes. The next change would be weighed as if that one had never been.
+func (o *Owner) keepsOtherwise() bool {
+	last, next := &o.applied.Times.Keeping, &o.times().Keeping
+	return next.Shorter.Span != last.Shorter.Span || next.Longer != last.Longer
 }

@@ -77,3 +77,12 @@ func TestAnIdleShardLogsOnlyAsOftenAsItMust(t *testing.T) {
 	r.idle(2 * time.Hour)
 	require.Equal(t, 12, r.idle(time.Hour))
 }
+
+func TestAnIdleShardLogsEachChangeOfKeepOutcomes(t *testing.T) {
+	r := newRig(t)
+	r.do(client.Add("bags", 1))
+	for _, kept := range []time.Duration{keep / 2, keep, 2 * keep} {
+		r.env.Policy.KeepOutcomes = kept
+		require.Equal(t, 1, r.idle(5*time.Second), "for %v", kept)
+	}
+}

@@ -43,9 +43,12 @@ type Gap struct{ From, To uint64 }
 type Keeping struct {
 	// Longer is one that KeptFrom has yet to fall back to.
 	Longer uint64
-	// Shorter is one that was first logged at the time Since. It takes effect when the odometer reads Due.
-	Shorter, Since, Due uint64
+	// Shorter is the latest shortening. Sooner is an earlier one that is due before it, so that small steps put nothing off.
+	Shorter, Sooner Shortening
 }
+
+// A Shortening was first logged at the time Since, and takes effect when the odometer reads Due.
+type Shortening struct{ Span, Since, Due uint64 }
 
 // Odometer runs only with time that surely passed. Records' deadlines are readings of it.
 func (t *Times) Odometer() uint64 { return t.Time - t.Skipped }
@@ -94,7 +97,7 @@ func AppendTimes(buf []byte, t Times) []byte {
 		buf = codec.AppendUint(buf, t.LaterGaps)
 	}
 	if k := &t.Keeping; parts&changing != 0 {
-		buf = codec.AppendUints(buf, k.Longer, k.Shorter, k.Since, k.Due)
+		buf = codec.AppendUints(buf, k.Longer, k.Shorter.Span, k.Shorter.Since, k.Shorter.Due, k.Sooner.Span, k.Sooner.Since, k.Sooner.Due)
 	}
 	return buf
 }
@@ -139,7 +142,8 @@ func (t *Times) Read(r *codec.Reader) {
 		t.LaterGaps = r.Uint()
 	}
 	if parts&changing != 0 {
-		r.Uints(n[:])
-		t.Keeping = Keeping{n[0], n[1], n[2], n[3]}
+		var k [7]uint64
+		r.Uints(k[:])
+		t.Keeping = Keeping{k[0], Shortening{k[1], k[2], k[3]}, Shortening{k[4], k[5], k[6]}}
 	}
 }
