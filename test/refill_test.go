@@ -15,12 +15,18 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// The shard has one replica, so that it can't change owners. One that stalls for a second gives way to another, which begins the copy again.
+// An owner that stalls for a second gives way to another, which begins the copy again. With one replica that can't happen.
 func TestCopyKeepsToItsRateAndOutlastsAPause(t *testing.T) {
+	t.Parallel()
+	t.Run("one replica", func(t *testing.T) { copyThroughAPause(t, 1, "n1", "n4", "n4") })
+	t.Run("three", func(t *testing.T) { copyThroughAPause(t, 3, "n1,n2,n3", "n1,n2,n4", "n4,n1,n2") })
+}
+
+func copyThroughAPause(t *testing.T, replicas int, from, to, last string) {
 	const events, eventSize, rate = 100, 45_000, 2_000_000
-	c := start(t, devcluster.Config{Nodes: 4, Shards: 1, Replicas: 1})
+	c := start(t, devcluster.Config{Nodes: 4, Shards: 1, Replicas: replicas})
 	n1, receiver := c.Node("n1"), c.Node("n4")
-	begin(t, nil, "shard", "move", "0", "--to", "n1", c.addr()).succeeds()
+	begin(t, nil, "shard", "move", "0", "--to", from, c.addr()).succeeds()
 	for i := range events {
 		noise := make([]byte, eventSize)
 		rand.Read(noise)
@@ -36,17 +42,21 @@ func TestCopyKeepsToItsRateAndOutlastsAPause(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return sent() == 0 }, patience, 20*time.Millisecond)
 
-	began, move := time.Now(), begin(t, nil, "shard", "move", "0", "--to", "n4", c.addr())
+	sender := c.whereabouts().Shards[0].Owner
+	gaveWay := func() bool { return replicas > 1 && c.whereabouts().Shards[0].Owner != sender }
+	began, move := time.Now(), begin(t, nil, "shard", "move", "0", "--to", to, c.addr())
 	require.Eventually(t, func() bool { return sent() > rate }, patience, 20*time.Millisecond)
 	before := sent()
-	require.Less(t, float64(before), rate*(time.Since(began).Seconds()+0.1))
+	allowed := rate * (time.Since(began).Seconds() + 0.1)
 	c.freeze(receiver)
+	require.True(t, float64(before) < allowed || gaveWay(), "it has sent %d bytes, and may send %.0f", before, allowed)
 	c.awaitStatus("to n4: 1 shards to go")
 	time.Sleep(4 * time.Second)
 	// A report may be late. No second copy could get so far, as its receiver is frozen.
-	require.Eventually(t, func() bool { return sent() >= before }, patience, 20*time.Millisecond, "the copy was given up")
+	require.Eventually(t, func() bool { return sent() >= before || gaveWay() }, patience, 20*time.Millisecond, "the copy was given up")
 	require.NoError(t, receiver.Resume())
 	move.succeeds()
 
+	begin(t, nil, "shard", "move", "0", "--to", last, c.addr()).succeeds()
 	require.Equal(t, fmt.Sprint(events), c.record(receiver, parcel).Histories["history"])
 }

@@ -12,9 +12,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
+- [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
+- [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
@@ -140,6 +142,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
@@ -176,10 +179,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [fewer-replicas-leave-shards-closed](fewer-replicas-leave-shards-closed.md)
-- [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
+- [follow-keeps-an-unreadable-image](follow-keeps-an-unreadable-image.md)
 - [follow-misses-a-tie-between-cuts](follow-misses-a-tie-between-cuts.md)
 - [follow-never-cuts-again](follow-never-cuts-again.md)
 - [follow-resumes-on-damage](follow-resumes-on-damage.md)
@@ -348,6 +351,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
 - [outage-shuffles-sqlite-outbox](outage-shuffles-sqlite-outbox.md)
+- [outage-skips-the-check-of-the-key](outage-skips-the-check-of-the-key.md)
 - [outage-spends-the-resends](outage-spends-the-resends.md)
 - [outage-stops-go-clients](outage-stops-go-clients.md)
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
@@ -356,6 +360,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)
+- [outbox-of-another-language](outbox-of-another-language.md)
 - [outbox-path-through-a-link](outbox-path-through-a-link.md)
 - [outbox-refuses-a-covered-name](outbox-refuses-a-covered-name.md)
 - [outbox-reissues-a-persons-cancel](outbox-reissues-a-persons-cancel.md)
@@ -372,6 +377,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
+- [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
@@ -581,6 +587,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
 - [unseated-node-is-ready-without-a-vote](unseated-node-is-ready-without-a-vote.md)
 - [unsynced-id-applies-twice](unsynced-id-applies-twice.md)
+- [untimed-shard-hides-a-record](untimed-shard-hides-a-record.md)
 - [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [upgrade-after-a-recovery](upgrade-after-a-recovery.md)
 - [upgrade-wait-ignores-a-new-certificate](upgrade-wait-ignores-a-new-certificate.md)
@@ -590,6 +597,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [upgraded-record-swallows-new-events](upgraded-record-swallows-new-events.md)
 - [url-path-dropped](url-path-dropped.md)
 - [verbs-mislead-on-a-retired-cluster](verbs-mislead-on-a-retired-cluster.md)
+- [verify-condemns-a-sound-backup](verify-condemns-a-sound-backup.md)
 - [verify-hides-a-hole](verify-hides-a-hole.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)

@@ -13,5 +13,6 @@ The failure itself did not come again: not in 40 raced runs on crowded cores, no
 
 **Fix.** The shard has one replica, so that there is only ever one sender. The sizes, the rate, the pause and the limits are as they were.
 The count of bytes may be read more than once while the receiver is frozen, as one late report gives none.
+An independent reading found that weaker, so the test also runs with three replicas. There the two counts are excused only if the owner has changed.
 
 **Test.** The same, in `test/refill_test.go`.

@@ -117,7 +117,7 @@ func TestCopyThatDidWithoutOverrulesNobody(t *testing.T) {
 		s.runFor(2 * timeout.Longest)
 		s.submitWrite(n1, s.stamped(n1))
 		s.staysOwnerless()
-		s.Error(n3.process.core.Ready())
+		s.ErrorContains(n3.process.core.Ready(), "has forked")
 		s.Contains(n3.process.core.Replica(0).WaitsFor(), n2.id)
 		n2.start()
 		s.awaitOwner()
