@@ -266,6 +266,23 @@ func TestPostgreSQLGetsTextAsItIsWhateverItsSessionsExpect(t *testing.T) {
 	require.ErrorIs(t, err, sink.ErrUnfit)
 }
 
+func TestATableWhoseNameWasGarbledIsNotLeftBehind(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	d.sql(`ALTER DATABASE postgres SET client_encoding = 'LATIN1'`)
+	garbled := d
+	garbled.url, d.url = d.url+"%C3%83%C2%A4", d.url+"%C3%A4" // Release 1.2.0 made the first of the second.
+	require.NoError(t, garbled.mustOpen(t, "", 1, 1).Put(t.Context(), pageOf("k", "next")))
+	require.Equal(t, "next", garbled.mustOpen(t, "", 1, 1).Cursor())
+	for _, ending := range []string{"", "_cursors"} {
+		_, err := d.open(t, "", 1, 1)
+		require.ErrorIs(t, err, sink.ErrUnfit)
+		require.ErrorContains(t, err, "table=public.Parcel+changes%C3%83%C2%A4 ")
+		d.sql(fmt.Sprintf(`SET client_encoding = 'UTF8'; ALTER TABLE "Parcel changesÃ¤%s" RENAME TO "Parcel changesä%[1]s"`, ending))
+	}
+	require.Equal(t, "next", d.mustOpen(t, "", 1, 1).Cursor())
+}
+
 func TestATableThatTakesOnlySmallPagesGetsEveryChange(t *testing.T) {
 	c, d := start(t, devcluster.Config{Nodes: 1, Shards: 1}), startPostgres(t)
 	d.mustOpen(t, "", 1, 1)

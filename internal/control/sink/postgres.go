@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,7 +47,7 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
-	if err := checkUnheeded(); err != nil {
+	if err := checkUnheeded(config); err != nil {
 		return nil, err
 	}
 	table := cmp.Or(config.RuntimeParams["table"], "waybill_changes")
@@ -54,7 +55,6 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	if len(table[strings.LastIndex(table, ".")+1:]) >= maxNameSize {
 		return nil, fmt.Errorf("%w: the table's name must be under %d bytes, or that of its cursors would be cut to the same", ErrUnfit, maxNameSize)
 	}
-	quote := func(name string) string { return pgx.Identifier(strings.Split(name, ".")).Sanitize() }
 	p := &postgres{pageTime: pageTime, changes: quote(table), cursors: quote(table + "_cursors"), share: share}
 	if p.conn, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	if encoding := p.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		err = fmt.Errorf("%w: the database's encoding is %s, which lacks some characters of UTF8", ErrUnfit, encoding)
 	} else {
-		err = p.prepare(ctx)
+		err = p.prepare(ctx, table)
 	}
 	if err != nil {
 		p.Close()
@@ -71,13 +71,18 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	return p, nil
 }
 
+func quote(table string) string { return pgx.Identifier(strings.Split(table, ".")).Sanitize() }
+
 // checkUnheeded refuses the settings by which psql would choose or refuse a server, and which pgx passes over in silence. In a URL, the server refuses them.
-func checkUnheeded() error {
+func checkUnheeded(config *pgx.ConnConfig) error {
 	for _, name := range []string{"PGSSLCRL", "PGSSLCRLDIR", "PGHOSTADDR", "PGREQUIREPEER", "PGREQUIRESSL", "PGSSLMINPROTOCOLVERSION", "PGGSSENCMODE"} {
 		// Go asks for TLS 1.2 anyway.
 		if value := os.Getenv(name); !slices.Contains([]string{"", "0", "disable", "prefer", "TLSv1", "TLSv1.1", "TLSv1.2"}, value) {
 			return fmt.Errorf("%w: %s is set, and unlike psql this program can't heed it", ErrUnfit, name)
 		}
+	}
+	if config.TLSConfig == nil && !slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.TLSConfig != nil }) {
+		return nil
 	}
 	home, _ := os.UserHomeDir()
 	list := filepath.Join(home, ".postgresql", "root.crl")
@@ -98,16 +103,17 @@ func (p *postgres) transact(ctx context.Context, work func(pgx.Tx) error) error 
 const lockShares = `SELECT pg_advisory_xact_lock(hashtext('waybill changes'))`
 
 // prepare makes the tables, and finds the share's cursor.
-func (p *postgres) prepare(ctx context.Context) error {
-	// Release 1.2.0 sent its prefix in the session's encoding. If that fails here, it failed then, and nothing was stored.
-	garbled := []byte(p.share.Prefix)
-	_ = p.conn.QueryRow(ctx, `SELECT convert_to($1, 'UTF8')`, p.share.Prefix).Scan(&garbled)
+func (p *postgres) prepare(ctx context.Context, table string) error {
+	garbled, garbledTable := p.garble(ctx, p.share.Prefix), p.garble(ctx, table)
 	return p.transact(ctx, func(tx pgx.Tx) error {
+		if err := checkGarbledTable(ctx, tx, table, garbledTable); err != nil {
+			return err
+		}
 		if err := p.makeTables(ctx, tx); err != nil {
 			return err
 		}
-		if string(garbled) != p.share.Prefix {
-			if _, err := tx.Exec(ctx, `UPDATE `+p.cursors+` SET prefix = $1 WHERE prefix = $2`, p.share.Prefix, string(garbled)); err != nil {
+		if garbled != p.share.Prefix {
+			if _, err := tx.Exec(ctx, `UPDATE `+p.cursors+` SET prefix = $1 WHERE prefix = $2`, p.share.Prefix, garbled); err != nil {
 				return err
 			}
 		}
@@ -115,6 +121,32 @@ func (p *postgres) prepare(ctx context.Context) error {
 		p.cursor, p.hasRow = found.Cursor, found.Share == p.share
 		return err
 	})
+}
+
+// garble returns text as release 1.2.0 stored it, which sent it in the session's encoding. If that fails here, it failed then, and nothing was stored.
+func (p *postgres) garble(ctx context.Context, text string) string {
+	garbled := []byte(text)
+	_ = p.conn.QueryRow(ctx, `SELECT convert_to($1, 'UTF8')`, text).Scan(&garbled)
+	return string(garbled)
+}
+
+// checkGarbledTable refuses to start afresh beside the tables that release 1.2.0 made for the same URL.
+func checkGarbledTable(ctx context.Context, tx pgx.Tx, table, garbled string) error {
+	if garbled == table {
+		return nil
+	}
+	for _, ending := range []string{"", "_cursors"} {
+		var left bool
+		err := tx.QueryRow(ctx, `SELECT to_regclass($1) IS NULL AND to_regclass($2) IS NOT NULL`, quote(table+ending), quote(garbled+ending)).Scan(&left)
+		if err != nil {
+			return err
+		}
+		if left {
+			return fmt.Errorf("%w: an earlier release garbled the name %q, and copied to %q. To go on from there, put table=%s in the URL, "+
+				"or use ALTER TABLE ... RENAME TO ... to name that table %[2]q, and the one that ends in _cursors %[5]q", ErrUnfit, table, garbled, url.QueryEscape(garbled), table+"_cursors")
+		}
+	}
+	return nil
 }
 
 func (p *postgres) makeTables(ctx context.Context, tx pgx.Tx) error {
