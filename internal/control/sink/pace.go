@@ -13,14 +13,18 @@ const (
 	leastTime, mostTime = time.Minute, 14 * time.Minute
 	// firstSize is about a thousand small changes.
 	firstSize, leastSize = 64 << 10, 256
+	// mostGrowth is how many times as large as one that was put a page may be.
+	mostGrowth = 4
 )
 
 // A Pace fits pages to a destination. One that commits whole pages would never get past a page that is too much for it.
-// So pages start small and grow while they are quick. The smallest still has a whole entry of a log, so its time must give as well.
+// So pages start small and grow while they leave time to spare. The smallest still has a whole entry of a log, so its time must give as well.
 type Pace struct {
 	mu   sync.Mutex
 	size int
 	time time.Duration
+	// measured is set once a full page has been put, since the start or the last error.
+	measured bool
 }
 
 // Size returns the bytes that the next page should have.
@@ -38,12 +42,18 @@ func (p *Pace) Note(page *api.ChangePage, took time.Duration, err error) (moreTi
 	size := p.Size()
 	switch {
 	case err != nil:
-		size = max(min(size/4, firstSize), leastSize)
+		size, p.measured = max(min(size/4, firstSize), leastSize), false
 		if moreTime = took >= p.Time() && p.Time() < mostTime; moreTime {
 			p.time = min(2*p.Time(), mostTime)
 		}
-	case took < leastTime/3 && page.More:
-		size = min(size+size/4, api.MaxChangesSize) // The steps are small, as three pages are asked for before the first is put.
+	case page.More:
+		if !p.measured {
+			// What a small page takes may be the cost of any page, as with a trigger for each statement. It must leave room to grow.
+			p.time, p.measured = min(max(p.Time(), 4*took), mostTime), true
+		}
+		// Even if all the time goes on rows, a third is left. This goes by the page that was put, as three are asked for before the first is.
+		growth := min(p.Time().Seconds()*2/3/max(took, time.Millisecond).Seconds(), mostGrowth)
+		size = max(size, min(int(growth*float64(page.SizeVT())), api.MaxChangesSize))
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,15 +12,19 @@ import (
 )
 
 func TestPagesComeToFitAnyDestination(t *testing.T) {
+	filling := strings.Repeat("x", api.MaxChangesSize)
 	for name, d := range map[string]struct {
-		perByte time.Duration
+		perByte, perPage time.Duration
 		// entry is the size of the smallest page that nodes can make.
 		entry, mostFailures int
 	}{
-		"quick":              {perByte: time.Microsecond},
-		"slow":               {perByte: 100 * time.Microsecond},
-		"very slow":          {perByte: 10 * time.Millisecond, mostFailures: 2},
-		"with large entries": {perByte: time.Millisecond, entry: 300_000, mostFailures: 3},
+		"quick":                         {perByte: time.Microsecond},
+		"slow":                          {perByte: 100 * time.Microsecond},
+		"very slow":                     {perByte: 10 * time.Millisecond, mostFailures: 2},
+		"slow for each page":            {perPage: 21 * time.Second},
+		"nearly too slow for each page": {perPage: 55 * time.Second},
+		"too slow for each page":        {perPage: 110 * time.Second, mostFailures: 1},
+		"with large entries":            {perByte: time.Millisecond, entry: 300_000, mostFailures: 3},
 	} {
 		var pace Pace
 		var asked []int
@@ -28,13 +33,14 @@ func TestPagesComeToFitAnyDestination(t *testing.T) {
 			for len(asked) < 3 {
 				asked = append(asked, max(pace.Size(), d.entry))
 			}
-			took, err := time.Duration(asked[0])*d.perByte, error(nil)
+			took, err := d.perPage+time.Duration(asked[0])*d.perByte, error(nil)
+			page := &api.ChangePage{More: true, Cursor: filling[:asked[0]]}
 			if asked = asked[1:]; took >= pace.Time() {
 				took, err, asked, failures = pace.Time(), context.DeadlineExceeded, nil, failures+1
 			}
-			require.Equal(t, err != nil, pace.Note(&api.ChangePage{More: true}, took, err), name)
+			require.Equal(t, err != nil, pace.Note(page, took, err), name)
 		}
 		require.LessOrEqual(t, failures, d.mostFailures, name)
-		require.Equal(t, name == "quick", pace.Size() == api.MaxChangesSize, name)
+		require.Equal(t, d.perByte <= time.Microsecond, pace.Size() == api.MaxChangesSize, name)
 	}
 }
