@@ -20,7 +20,7 @@ import (
 // consumerCases are for libraries that read changes as JSON.
 var consumerCases = []testCase{
 	{"changes-over-a-slow-link", time.Hour, changesOverASlowLink},
-	{"changes-behind-a-cut-link", time.Hour, changesBehindACutLink},
+	{"changes-beside-a-dead-shard", time.Hour, changesBesideADeadShard},
 }
 
 // A change is as drivers show one. Event is that of its second operation, and Counters counts those of its record.
@@ -104,17 +104,21 @@ func changesOverASlowLink(t *testing.T, r *rig) {
 	require.Len(t, d.do("changes", changesWith(nil)).Changes, 1)
 }
 
-// changesBehindACutLink has the first node that the consumer asks call a shard stuck in each page, though the others reach it.
-func changesBehindACutLink(t *testing.T, r *rig) {
-	d := r.start(nil)
+// changesBesideADeadShard has a page call a shard stuck. No other node could do better, and one may be silent, so the client must stay.
+func changesBesideADeadShard(t *testing.T, r *rig) {
+	d := r.start(object{"nodes": r.network.urls()[:1]})
 	cursor := d.do("changes", changesWith(object{"start": "now"})).Cursor
 	written := d.write(parcel, collect("first")...)
-	page := fmt.Sprintf(`{"changes":[],"cursor":%q,"stuck":[%d],"now":%q}`, cursor, api.ShardOf(parcel, shards), written.ID.Seq)
-	var cutOff atomic.Value
+	page := fmt.Sprintf(`{"changes":[],"cursor":%q,"stuck":[%d],"now":%q}`, cursor, api.ShardOf(keyBeside(parcel), shards), written.ID.Seq)
+	var first, next atomic.Value
 	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(w http.ResponseWriter, request *http.Request) bool {
-		cutOff.CompareAndSwap(nil, request.Host)
-		time.Sleep(apart / 10)
-		return cutOff.Load() == request.Host && answerWith(http.StatusOK, page)(w, request)
+		if !first.CompareAndSwap(nil, request.RemoteAddr) {
+			next.CompareAndSwap(nil, request.RemoteAddr)
+			return false
+		}
+		w.Header().Set(api.RequestHeader, request.Header.Get(api.RequestHeader))
+		return answerWith(http.StatusOK, page)(w, request)
 	})
 	require.Len(t, d.do("changes", changesWith(object{"cursor": cursor, "follow": true})).Changes, 1)
+	require.Equal(t, first.Load(), next.Load(), "it left its connection")
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 func filesBeside(t *testing.T, path string) []string {
@@ -357,8 +359,19 @@ func TestPythonWritesFromAsyncio(t *testing.T) {
 	t.Parallel()
 	dir, _ := install(t, "python")
 	r := newRig(t, "", patience, 1)
-	for _, program := range []string{"tasks.py", "futures.py"} {
-		shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/"+program,
+	dead := keyBeside(parcel)
+	for _, program := range []string{"tasks.py", "futures.py", "full_queue.py"} {
+		if program == "full_queue.py" {
+			r.network.decideFates(func(i item) fate {
+				if i.isWrite() && i.Key == dead {
+					stuck := api.Refusal(api.Cause_NO_OWNER, "its shard is dead")
+					stuck.Stuck = true
+					return fate{refusal: stuck}
+				}
+				return fate{}
+			})
+		}
+		shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/"+program, "DEAD="+dead, "LIVE="+keyWith(parcel),
 			"PYTHONPATH=site", "NODE="+r.network.urls()[0], "CA="+r.network.caFile, "TOKEN="+r.token)
 	}
 }

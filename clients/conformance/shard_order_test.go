@@ -71,3 +71,28 @@ func unknownKeepsShardOrder(later string) func(*testing.T, *rig) {
 		require.NotEqual(t, "UNKNOWN", r.start(nil).do("outcome", object{"id": id}).Outcome, "it could still apply, after the later write")
 	}
 }
+
+// reissueCases are for libraries whose asynchronous writes go in chains.
+var reissueCases = []testCase{{"shard-order-reissued-then-plain", time.Hour, reissuedKeepsShardOrder}}
+
+// reissuedKeepsShardOrder has a sound write between two invalid ones, so that it needs a new id and ends last. A plain one must wait for it.
+func reissuedKeepsShardOrder(t *testing.T, r *rig) {
+	d, van := r.start(nil), keyWith(parcel)
+	requireApplied(t, d.beginAny("write_async", van, "first")(), collected(1)...)
+	var attempts atomic.Int64
+	r.network.decideFates(func(i item) fate {
+		if i.isWrite() && i.Key == parcel {
+			if n := attempts.Add(1); n > 1 && n < 5 {
+				return fate{refusal: api.Refusal(api.Cause_OVERLOADED, "not now")}
+			}
+		}
+		return fate{}
+	})
+	r.network.setOnline(false)
+	d.writeAsync(van, appendEvent("", "no field"))
+	d.writeAsync(parcel, collect("sound")...)
+	d.writeAsync(van, appendEvent("", "no field"))
+	r.network.comeBack()
+	requireApplied(t, d.write(van, collect("second")...), collected(2)...)
+	r.requireStored(parcel, "sound")
+}

@@ -9,8 +9,8 @@ Those that asked a node which could not reach some owners got nothing of their s
 
 **Cause.** A node ends a page after 30 s, and the libraries asked for one of the same size again. A page that lists shards as `stuck` is an answer, so they never left its node.
 
-**Fix.** Each attempt without an answer quarters the size, down to 16 KiB, and each quick page with more behind it doubles it again. After a page with `stuck`, the client goes on to another node, at most once in 5 s.
+**Fix.** Each attempt without an answer quarters the size, down to 16 KiB, and each quick page with more behind it doubles it again. Nodes [go round a cut link](consumer-stays-behind-a-cut-link.md) themselves: to leave one [did harm](consumer-drags-client-to-silent-nodes.md).
 
-**Cost.** The first few pages after any outage are small. While a shard is dead, a consumer's client makes new connections every 5 s.
+**Cost.** The first few pages after any outage are small.
 
-**Test.** The conformance cases `changes-over-a-slow-link` and `changes-behind-a-cut-link`.
+**Test.** The conformance case `changes-over-a-slow-link`.

@@ -121,13 +121,23 @@ class Batcher(Dispatcher[_Promise]):
             return
         is_behind = self._writer.gate()
         while self._waiting and self._held < _PLACES and not self._must_wait(machine, self._waiting[0]):
-            if is_behind((put := self._waiting.popleft()).ticket):
-                self._behind.append(put)
-                continue
-            self._last += 1
-            self._unsettled[self._last] = put
-            self._held += put.places
-            machine.put(self._now, self._last, put.write.key, put.write.size)
+            self._take(machine, self._waiting.popleft(), is_behind)
+        # A dead shard's writes may hold all places, and must not keep a plain call to another waiting.
+        if self._held >= _PLACES and (awaited := self._turns.awaited(put.ticket for put in self._waiting)):
+            for _ in range(len(self._waiting)):
+                if (put := self._waiting.popleft()).ticket in awaited:
+                    self._take(machine, put, is_behind)
+                else:
+                    self._waiting.append(put)
+
+    def _take(self, machine: Machine, put: _Promise, is_behind: Callable[[Ticket], bool]) -> None:
+        if is_behind(put.ticket):
+            self._behind.append(put)
+            return
+        self._last += 1
+        self._unsettled[self._last] = put
+        self._held += put.places
+        machine.put(self._now, self._last, put.write.key, put.write.size)
 
     def _refuse(self, puts: list[_Promise]) -> None:
         for put in puts:

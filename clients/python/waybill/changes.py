@@ -14,8 +14,6 @@ from .transport import Patience, Transport
 _WAIT_MILLIS = 2000
 # A node gives a page 30 s to arrive. So after one that did not, pages are smaller, down to the least. They grow again while they take under _QUICK seconds.
 _DEFAULT_SIZE, _LEAST_SIZE, _QUICK = 1 << 20, 16 << 10, 3
-# Another node may reach the shards that one calls stuck. One is tried at most once in so many seconds.
-_STAY = 5
 
 
 @dataclass(frozen=True)
@@ -49,7 +47,6 @@ class ChangePage:
 
 def pages(transport: Callable[[], Transport], request: dict[str, Any], follow: bool) -> Iterator[ChangePage]:
     size = wanted = request["maxBytes"] or _DEFAULT_SIZE
-    move_at = 0.0
     while True:
         began, patience = uptime(), Patience(gives_up=lambda last: last.cause == "UNREACHABLE" and size > _LEAST_SIZE)
         try:
@@ -61,9 +58,6 @@ def pages(transport: Callable[[], Transport], request: dict[str, Any], follow: b
             continue
         if uptime() - began < _QUICK and body.get("more"):
             size = min(2 * size, wanted)
-        if body.get("stuck") and uptime() >= move_at:
-            move_at = uptime() + _STAY
-            transport().move_on()
         page = ChangePage([_change_of(change) for change in body["changes"]], body["cursor"], int(body.get("through", 0)), body.get("lost", []))
         yield page
         if not follow and page.through >= request.setdefault("until", int(body["now"]) + 1):

@@ -155,9 +155,6 @@ class Transport:
             self.call("/v1/time", "", Patience(deadline))
         return self.shards
 
-    def move_on(self) -> None:
-        self._link.leave(self._link.visit)
-
     def close(self) -> None:
         self.monitor.close()
         self._link.close()

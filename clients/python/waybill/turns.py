@@ -64,6 +64,12 @@ class Turns:
     def line(self) -> list[Place]:
         return [place for place in self._line if place.running.locked()]
 
+    def awaited(self, tickets: Iterable[Ticket]) -> set[Ticket]:
+        """Returns those that a later plain call to their shard must wait for."""
+        shards = self._transport.shards
+        lasts = {place.hash % shards: place.number for place in self.line()}
+        return {t for t in tickets if t.number < lasts.get(t.hash % shards, 0)} if lasts else set()
+
     def join_batched(self, ticket: Ticket, offer: Callable[[], None]) -> None:
         """The offer comes first, so that a signal's handler can leave no ticket that never ends."""
         with self._monitor:
@@ -84,9 +90,16 @@ class Turns:
         if not (batched := list(self._batched)) or batched[0].number > place.number:
             return
         shards = self._transport.learn_shards(deadline)
-        # A shard's end in order.
-        last = next((t for t in reversed(batched) if t.number < place.number and t.hash % shards == place.hash % shards), None)
-        self._wait_until(place, lambda: last not in self._batched, deadline, behind_batches=True)
+        earlier = [t for t in batched if t.number < place.number and t.hash % shards == place.hash % shards]
+
+        def all_ended() -> bool:
+            """An invalid one may end before an earlier one that needs a new id."""
+            while earlier and earlier[-1] not in self._batched:
+                earlier.pop()
+            return not earlier
+
+        self.wake_batches()
+        self._wait_until(place, all_ended, deadline, behind_batches=True)
 
     def let_others_pass(self, place: Place, deadline: float) -> None:
         if not place.stuck:

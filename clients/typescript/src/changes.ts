@@ -61,8 +61,6 @@ const waitMillis = 2000;
 const defaultSize = 1 << 20;
 const leastSize = 16 << 10;
 const quick = 3000;
-/** Another node may reach the shards that one calls stuck. One is tried at most once in so many milliseconds. */
-const stay = 5000;
 const maxCursor = 1_000_000;
 
 const count = (n = 0): number => Number(integer(n, 0n, 2n ** 32n - 1n));
@@ -80,7 +78,7 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
     cursor, from: text(from).toUpperCase(), prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts),
   };
   const wanted = count(options.maxBytes) || defaultSize;
-  let [size, moveAt] = [wanted, 0];
+  let size = wanted;
   const shrinks = (cause: unknown): boolean => cause === "UNREACHABLE" && size > leastSize;
   for (;;) {
     const began = uptime();
@@ -96,10 +94,6 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
     }
     if (uptime() - began < quick && body.more) {
       size = Math.min(2 * size, wanted);
-    }
-    if (body.stuck?.length && uptime() >= moveAt) {
-      moveAt = uptime() + stay;
-      transport.moveOn();
     }
     const through = BigInt(body.through ?? 0);
     yield { changes: body.changes.map(changeOf), cursor: body.cursor, through, lost: body.lost ?? [] };

@@ -133,10 +133,6 @@ export class Transport {
     return this.shards;
   }
 
-  moveOn(): void {
-    this.#link.leave(this.#link.visit);
-  }
-
   close(): void {
     this.#closing.abort();
     this.#link.close();

@@ -135,10 +135,10 @@ export class Turns {
   async #waitForBatched(call: Call): Promise<void> {
     const { ticket, stop } = call;
     const shards = await this.transport.learnShards(stop.signal);
-    // A shard's end in order.
-    const last = [...this.#batched].reverse().find(([other]) => other.number < ticket.number && other.shard(shards) === ticket.shard(shards));
+    // An invalid one may end before an earlier one that needs a new id.
+    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && other.shard(shards) === ticket.shard(shards));
     const looks = setInterval(() => this.batches?.trouble && this.#markStuck(call), 1000);
-    await until(last?.[1] ?? Promise.resolve(), stop.signal);
+    await until(Promise.all(earlier.map(([, outcome]) => outcome)), stop.signal);
     clearInterval(looks);
   }
 

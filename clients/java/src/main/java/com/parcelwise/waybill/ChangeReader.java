@@ -15,13 +15,11 @@ public final class ChangeReader {
     private static final int MAX_REQUEST = 1_000_000;
     /** A node gives a page 30 s to arrive. So after one that did not, pages are smaller, down to the least. They grow again while they take under QUICK ms. */
     private static final int DEFAULT_SIZE = 1 << 20, LEAST_SIZE = 16 << 10, QUICK = 3000;
-    /** Another node may reach the shards that one calls stuck. One is tried at most once in so many milliseconds. */
-    private static final int STAY = 5000;
 
     private final Transport transport;
     private String cursor, prefix = "", name = "";
     private From from = From.OLDEST;
-    private long part, parts, maxBytes = DEFAULT_SIZE, size = DEFAULT_SIZE, waitMillis, until, moveAt = Long.MIN_VALUE;
+    private long part, parts, maxBytes = DEFAULT_SIZE, size = DEFAULT_SIZE, waitMillis, until;
     private boolean follows, acceptsLoss, ended;
 
     ChangeReader(Transport transport, String cursor) {
@@ -82,10 +80,6 @@ public final class ChangeReader {
         JSONObject body = ask();
         if (Moment.uptime() - began < QUICK && body.optBoolean("more")) {
             size = Math.min(2 * size, maxBytes);
-        }
-        if (Json.list(body, "stuck").length() > 0 && Moment.uptime() >= moveAt) {
-            moveAt = Moment.uptime() + STAY;
-            transport.moveOn();
         }
         ChangePage page = new ChangePage(body);
         until = follows || until != 0 ? until : Json.number(body, "now") + 1;

@@ -195,10 +195,6 @@ final class Transport {
         return shards;
     }
 
-    void moveOn() {
-        link.leave(link.visit);
-    }
-
     void close() {
         monitor.close();
         link.dropIdle();

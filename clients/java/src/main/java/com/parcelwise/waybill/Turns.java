@@ -85,14 +85,20 @@ final class Turns {
         /** Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes. */
         void await(long deadline) throws Unavailable {
             check(monitor.await(() -> dropped || hasTurn(), deadline));
-            Ticket before = lastBatched(deadline); // A shard's end in order.
+            // An invalid one may end before an earlier one that needs a new id.
+            for (Ticket before; !dropped && (before = lastBatched(deadline)) != null; ) {
+                awaitEnd(before, deadline);
+            }
+            check(true);
+        }
+
+        private void awaitEnd(Ticket before, long deadline) throws Unavailable {
             while (!monitor.await(() -> dropped || !batched.contains(before), Math.min(deadline, Moment.uptime() + TICK))) {
                 check(!monitor.stopped() && Moment.uptime() < deadline);
                 if (batchesTroubled) {
                     letOthersPass(deadline);
                 }
             }
-            check(true);
         }
 
         void letOthersPass(long deadline) throws Unavailable {
