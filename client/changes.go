@@ -105,6 +105,11 @@ func (c *Client) watchNodes(ctx context.Context) {
 func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func([]byte)) error {
 	source := newPageSource(c, options.OnTrouble)
 	defer source.http.CloseIdleConnections()
+	var leaving sync.WaitGroup
+	defer leaving.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaveHome := sync.OnceFunc(func() { leaving.Go(func() { source.leaveHome(ctx) }) })
 	request := &api.ChangesRequest{
 		Cursor: options.Cursor, From: options.From, Prefix: options.Prefix, Part: options.Part, Parts: options.Parts,
 		Name: options.Name, AcceptLoss: options.AcceptLoss,
@@ -117,6 +122,9 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 		var page *api.ChangePage
 		var body []byte
 		err := source.retry(ctx, func(token string) (err error) {
+			if options.Follow {
+				leaveHome()
+			}
 			size := carried
 			if options.PageSize != nil {
 				size = min(size, max(options.PageSize(), 1))

@@ -36,6 +36,8 @@ type pageSource struct {
 	onTrouble func(error)
 	// turn picks the address. It is -1 before the first request.
 	turn atomic.Int64
+	// sent is the turn of the last request.
+	sent atomic.Int64
 }
 
 func newPageSource(c *Client, onTrouble func(error)) *pageSource {
@@ -72,10 +74,14 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 			renewed = false // An outage may outlast the new token too.
 		case refusal.Cause != api.Cause_UNAUTHENTICATED:
 			return err
-		case dialer.config.RenewToken == nil || renewed:
+		case dialer.config.RenewToken == nil:
 			distrust = err
 		default:
-			if _, err = dialer.renew(ctx, token); err == nil {
+			if _, failure := dialer.renew(ctx, token); failure != nil {
+				err, distrust, opinions, renewed = failure, nil, 0, false // A better token may yet come.
+			} else if renewed {
+				distrust = err
+			} else {
 				renewed = true
 				continue
 			}
@@ -106,6 +112,22 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 	}
 }
 
+// leaveHome gives the turn to some other node, if that can be reached. A token may have only a few connections to each,
+// and consumers that were given one address all have their streams there.
+func (s *pageSource) leaveHome(ctx context.Context) {
+	home, _ := s.home()
+	_, urls, _ := s.nodes()
+	if home < 0 || len(urls) < 2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pagePatience)
+	defer cancel()
+	count := int64(len(urls))
+	if other := (home + 1 + rand.Int64N(count-1)) % count; s.probe(ctx, urls[other]) == http.StatusOK {
+		s.turn.CompareAndSwap(home, other)
+	}
+}
+
 // home returns the turn of the address that the client's stream goes to, or -1, and the number of addresses.
 func (s *pageSource) home() (turn, count int64) {
 	d := s.client.driver
@@ -122,6 +144,9 @@ func (s *pageSource) send(ctx context.Context, method, target string, body []byt
 		return nil, nil, err
 	}
 	turn, heard := s.turn.Load(), new(atomic.Bool)
+	if s.sent.Swap(turn) != turn {
+		s.http.CloseIdleConnections() // They count at the node that was left.
+	}
 	request, err := http.NewRequest(method, urls[turn%int64(len(urls))]+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err

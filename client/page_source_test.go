@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -132,4 +133,50 @@ func TestAConsumerOutlastsAllTheNodesThatItStartedWith(t *testing.T) {
 		})
 		require.NoError(t, follow(t, c, 10*time.Second, time.Minute))
 	})
+}
+
+func TestAFollowerTakesItsPagesAwayFromItsStream(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		asked := map[int]int{}
+		c := f.dialForPages(Config{}, func(n *fakeNode) int {
+			asked[n.id]++
+			return http.StatusOK
+		})
+		require.NoError(t, follow(t, c, 3*time.Second, time.Second))
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		require.Len(t, asked, 2)
+		require.Less(t, asked[0], 5)
+	})
+}
+
+func TestAConsumerWaitsForATokenForAsLongAsRenewalFails(t *testing.T) {
+	none := errors.New("no new token yet")
+	for name, test := range map[string]struct {
+		// The first renewal gives a bad token, and so many after it fail. The next gives a good one, if there is any.
+		failures int
+		good     bool
+		check    func(*testing.T, error)
+	}{
+		"a good one comes": {5, true, func(t *testing.T, err error) { require.NoError(t, err) }},
+		"none comes":       {1000, true, func(t *testing.T, err error) { require.ErrorContains(t, err, none.Error()) }},
+		"all are bad":      {0, false, func(t *testing.T, err error) { requireCause(t, err, api.Cause_UNAUTHENTICATED) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFake(t, func(t *testing.T, f *fakeCluster) {
+				renewals, status := 0, http.StatusUnauthorized
+				c := f.dialForPages(Config{RenewToken: func(context.Context) (string, error) {
+					f.mu.Lock()
+					defer f.mu.Unlock()
+					if renewals++; renewals > 1 && renewals <= 1+test.failures {
+						return "", none
+					} else if renewals > 1 && test.good {
+						status = http.StatusOK
+					}
+					return fmt.Sprint("token", renewals), nil
+				}}, func(*fakeNode) int { return status })
+				test.check(t, follow(t, c, 0, 30*time.Second))
+			})
+		})
+	}
 }
