@@ -88,6 +88,8 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 type Error struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
+	// Foreign is set if the answer is not in a node's form.
+	Foreign bool `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }

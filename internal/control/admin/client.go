@@ -141,6 +141,7 @@ func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Re
 	// The client port refuses a token in its own form, with a reason.
 	var said struct{ Error, Reason string }
 	_ = json.Unmarshal(text, &said)
+	refusal.Foreign = said.Error == "" && said.Reason == ""
 	refusal.Message = cmp.Or(said.Error, said.Reason,
 		fmt.Sprintf("%s answered %s, with %.100q. Is that a node's client port, and the right one of http and https?",
 			base, resp.Status, bytes.TrimSpace(text)))

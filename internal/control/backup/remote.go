@@ -198,7 +198,7 @@ func (f final) Unwrap() error { return f.error }
 // isFinal goes by what the cluster has said. A wrong certificate, or a gateway's 502, is only the word of one address, which a stale name may have led to.
 func isFinal(err error) bool {
 	refusal, refused := errors.AsType[*admin.Error](err)
-	return refused && refusal.Status < http.StatusInternalServerError || errors.As(err, new(final)) || errors.Is(err, archive.ErrKey)
+	return refused && !refusal.Foreign && refusal.Status < http.StatusInternalServerError || errors.As(err, new(final)) || errors.Is(err, archive.ErrKey)
 }
 
 // retryPause is about the time between two tries of the cluster.

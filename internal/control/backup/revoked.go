@@ -34,7 +34,7 @@ func (r *remote) tokenKeys(ctx context.Context) (keys []string, _ error) {
 
 func refusedWith(err error, status int) bool {
 	refusal, ok := errors.AsType[*admin.Error](err)
-	return ok && refusal.Status == status
+	return ok && !refusal.Foreign && refusal.Status == status
 }
 
 func union(a, b []string) []string {

@@ -39,7 +39,7 @@ func twoAddresses(t *testing.T) (r *remote, answer func(first, second http.Handl
 }
 
 func TestOneAddressThatLeadsElsewhereEndsNothing(t *testing.T) {
-	for _, stranger := range []http.HandlerFunc{nodeOf("theirs"), badGateway} {
+	for _, stranger := range []http.HandlerFunc{nodeOf("theirs"), badGateway, http.NotFound} {
 		r, answer := twoAddresses(t)
 		answer(stranger, nodeOf("ours"))
 		require.NoError(t, r.look(t.Context()))
