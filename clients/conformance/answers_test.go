@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,21 @@ func escapedAnswers(t *testing.T, r *rig) {
 	for _, record := range records {
 		require.True(t, texts(record)[0] == label)
 	}
+}
+
+// unnamedAnswersFreePorts requires that the gateway is asked to close each connection. Else the device would, and its port would stay taken for a minute.
+func unnamedAnswersFreePorts(t *testing.T, r *rig) {
+	var closes atomic.Bool
+	r.network.meddleWith(math.MaxInt64, "", func(_ http.ResponseWriter, request *http.Request) bool {
+		request.Header.Del(api.RequestHeader)
+		if request.Method == http.MethodPost {
+			closes.Store(request.Close)
+		}
+		return false
+	})
+	d := r.start(nil)
+	for n := 1; n <= 2; n++ {
+		requireApplied(t, d.write(parcel, collect("")...), collected(n)...)
+	}
+	require.True(t, closes.Load())
 }

@@ -116,6 +116,9 @@ func runCases(t *testing.T, language, driver string) {
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
 		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases, reissueCases)
 	}
+	if language == "typescript" { // Node can't reset a connection with TLS, as Java and Python do.
+		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})
+	}
 	for i, c := range all {
 		t.Run(c.name, func(t *testing.T) {
 			if i >= len(cases) && *languages == "go" && *another == "" {

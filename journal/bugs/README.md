@@ -113,6 +113,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
+- [consumer-drags-client-to-silent-nodes](consumer-drags-client-to-silent-nodes.md)
 - [consumer-keeps-small-pages](consumer-keeps-small-pages.md)
 - [consumer-outlives-its-nodes](consumer-outlives-its-nodes.md)
 - [consumer-outlives-its-token](consumer-outlives-its-token.md)
@@ -218,6 +219,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
+- [half-written-token-ends-follower](half-written-token-ends-follower.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
@@ -310,6 +312,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [next-build-refuses-todays-data](next-build-refuses-todays-data.md)
+- [ninth-part-cannot-start](ninth-part-cannot-start.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
@@ -374,10 +377,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
+- [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
+- [plain-write-passes-a-reissued-one](plain-write-passes-a-reissued-one.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
@@ -388,6 +393,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [python-full-queue-reorders](python-full-queue-reorders.md)
+- [python-full-queue-stops-plain-writes](python-full-queue-stops-plain-writes.md)
 - [query-of-a-post-is-dropped](query-of-a-post-is-dropped.md)
 - [raise-counts-a-second-gap](raise-counts-a-second-gap.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
@@ -483,6 +489,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-cuts-a-silent-node-off](revocation-cuts-a-silent-node-off.md)
 - [revocation-lapses-before-its-token](revocation-lapses-before-its-token.md)
+- [revocation-list-bars-plain-postgres](revocation-list-bars-plain-postgres.md)
 - [rewound-without-a-position](rewound-without-a-position.md)
 - [rolled-back-volume](rolled-back-volume.md)
 - [root-overruns-ext4](root-overruns-ext4.md)
@@ -549,6 +556,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
 - [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
+- [stranger-404-ends-backup](stranger-404-ends-backup.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
@@ -578,6 +586,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-drops-then](typescript-drops-then.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
+- [typescript-runs-out-of-ports](typescript-runs-out-of-ports.md)
 - [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
 - [unchecked-input](unchecked-input.md)
 - [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
@@ -590,6 +599,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [untimed-shard-hides-a-record](untimed-shard-hides-a-record.md)
 - [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [upgrade-after-a-recovery](upgrade-after-a-recovery.md)
+- [upgrade-leaves-accented-table](upgrade-leaves-accented-table.md)
 - [upgrade-wait-ignores-a-new-certificate](upgrade-wait-ignores-a-new-certificate.md)
 - [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)

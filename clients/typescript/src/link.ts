@@ -38,6 +38,8 @@ export class Link {
   #agent: http.Agent;
   #slow = false;
   #waryUntil = -Infinity;
+  /** The last answer's connection could not be used again. Whoever closes first keeps a port taken for a minute, so the other end is asked to. */
+  #singleUse = false;
   // The cluster that requests are meant for, and the one that each address has last named.
   #cluster = "";
   readonly #named: string[] = [];
@@ -65,6 +67,7 @@ export class Link {
     const tag = randomUUID();
     const headers = {
       "Waybill-Request": tag,
+      ...(this.#singleUse && !probe && { Connection: "close" }),
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
@@ -102,7 +105,8 @@ export class Link {
       const head = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("error", reject).on("response", (response) => {
           const echo = response.headers["waybill-request"];
-          request.shouldKeepAlive &&= echo === tag && performance.now() > this.#waryUntil;
+          this.#singleUse = echo !== tag || performance.now() <= this.#waryUntil;
+          request.shouldKeepAlive &&= !this.#singleUse;
           if (echo && echo !== tag) {
             this.#waryUntil = performance.now() + wary;
             request.destroy();
@@ -115,6 +119,9 @@ export class Link {
       });
       sending = false;
       allow(silence);
+      if (headers.Connection && head.headers.connection === "close" && head.complete) { // Node closes as soon as the answer is read.
+        await closing(head.socket);
+      }
       const pieces: Buffer[] = [];
       let received = 0;
       for await (const more of head) {
@@ -212,6 +219,17 @@ export class Link {
     const pooling = { keepAlive: true, maxFreeSockets: 4, autoSelectFamily: true, lookup: this.#lookup };
     return this.#secure ? new https.Agent({ ...pooling, ...this.#tls }) : new http.Agent(pooling);
   }
+}
+
+/** Gives the other end a moment to close first. */
+function closing(socket: Socket): Promise<void> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, 100);
+    socket.once("close", () => {
+      clearTimeout(timer);
+      resolve();
+    });
+  });
 }
 
 /** What was given up must not go on filling a slow link. Node can reset only a plain connection. */
