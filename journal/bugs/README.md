@@ -46,10 +46,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
-- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
+- [init-returns-before-health](init-returns-before-health.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
@@ -62,6 +63,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
@@ -137,6 +139,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
+- [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
@@ -229,7 +232,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
-- [init-returns-before-health](init-returns-before-health.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
@@ -284,7 +286,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
-- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
@@ -377,7 +378,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
-- [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)

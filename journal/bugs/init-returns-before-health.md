@@ -1,6 +1,6 @@
 # init-returns-before-health
 
-**State.** Fixed.
+**State.** Fixed, but on starved processors `status` can still be degraded just afterwards.
 
 **Found by** `TestOperatorsPage`, on slow machines.
 

@@ -1,6 +1,6 @@
 # pages-never-grow-for-a-slow-statement
 
-**State.** Fixed.
+**State.** Fixed in part. The case that showed it takes 169 s, where 11942f21 took 22, as pages still start small.
 
 **Found by** an independent test of the fixes of changes and backups.
 
