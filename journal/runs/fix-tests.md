@@ -1,0 +1,37 @@
+# Independent tests of the fixes since 11942f21
+
+Each find has its page in [the bugs](../bugs). None of these tests lost or doubled an acknowledged write in a cluster. This page has what held, and the leads that nobody has followed.
+
+| Part | What held |
+|---|---|
+| The core, at f855dcaf | Wrong clocks on 3, 4 and 11 nodes. Filters over their memory, with 28 million keys. 279 of 280 single bad sectors. 55,258 expiries. |
+| The record of requests, at f855dcaf | 13 of 19 runs were clean. Two met `through-passes-a-change`, and two a start from the present that got earlier writes. Both are fixed since. One had a late deadline that the manual allows, and one an empty page of a history, which is probably allowed. |
+| The same, with the ids of terms | Seven runs named no fork. All seven were faulted for an `EXPIRY` without its record, which [is now allowed](../bugs/expired-record-in-a-start.md), and for nothing else. |
+| Clients and connectors | About 112,000 changes in four libraries, and 135,000 mixed writes, under kills, pauses and closes. 81,420 writes went to PostgreSQL, a fake Kafka and files through a live upgrade. No real Kafka was to be had. |
+| The operator's tools | Upgrades from formats 2, 4 and 5 under load and kills, also with sidelined voters. About 60 rounds of `do-without`. S3 with killed workers. |
+
+## Tests that are weaker than before
+
+- No case checks that plain writes keep their order across sound shards. The one that did so beside a dead shard [went with that promise](../bugs/dead-shard-holds-up-calls.md).
+- The ids of terms now hide ten planted bugs of forks. Those are tried with that check masked, and only when they are drawn.
+- No sample has sidelined voters, or a recovery under format 5. Both were upgraded only by hand, and the second has a unit test.
+- The simulator takes a start's current tips from its oracle, so it does not try the real proofs.
+- No test on real nodes has a lost claim, a follow-up and forgotten outcomes together.
+
+## Leads
+
+All are from reading, unless they say otherwise.
+
+- A store of over about 1,000 tables may need more files than the 2,048 that are kept from clients.
+- `longlog.Export` takes a passing read error for a gap, so a move could drop the old log.
+- A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
+- A fork that only the ids of terms show has `status` call the sound node's disk forked too. That was seen.
+- `restore --cluster A` ignores what A's successor has revoked.
+- A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
+- An outbox on a device whose clock was behind at a put may give up unsent writes after an old recovery.
+- An invalid write in Python's outbox ended as `CANCELLED`. That was seen once.
+- Printed changes have no lineage, so to skip repeats by position may drop some after a recovery.
+- One entry with many adds to a long field may grow a page past gRPC's 4 MiB.
+- A stuck plain write may move its client's link onto silent nodes.
+- Go's pages wait for a hung renewal of the token without their context. Python raises `UnicodeError` for a long host name of one label.
+- `init` waits without limit for a catalog member that never starts.
