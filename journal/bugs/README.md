@@ -26,6 +26,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-changes](one-token-stops-changes.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [paced-median-is-late](paced-median-is-late.md)
+- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
@@ -33,6 +34,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
+- [stopped-export-leaves-plain-text](stopped-export-leaves-plain-text.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
@@ -90,6 +92,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [all-suspended-then-restarted](all-suspended-then-restarted.md)
 - [applied-write-exits-1](applied-write-exits-1.md)
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
+- [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)

@@ -17,6 +17,8 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 - No sample has sidelined voters, or a recovery under format 5. Both were upgraded only by hand, and the second has a unit test.
 - The simulator takes a start's current tips from its oracle, so it does not try the real proofs.
 - No test on real nodes has a lost claim, a follow-up and forgotten outcomes together.
+- With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
+- No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 
 ## Leads
 
@@ -35,3 +37,5 @@ All are from reading, unless they say otherwise.
 - A stuck plain write may move its client's link onto silent nodes.
 - Go's pages wait for a hung renewal of the token without their context. Python raises `UnicodeError` for a long host name of one label.
 - `init` waits without limit for a catalog member that never starts.
+- A second recovery, after one under format 5, can make a search overstate how far back it could see.
+- Any 403 from S3 skips the check of a backup's key.

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
@@ -33,6 +35,8 @@ func TestNoFaultLetsABackupPastTheCheckOfItsKey(t *testing.T) {
 	require.ErrorIs(t, checkKey(t.Context(), unlistable{to}, nil, "c"), syscall.ETIMEDOUT)
 	require.ErrorIs(t, checkKey(t.Context(), &unreadable{to, "", syscall.ETIMEDOUT}, nil, "c"), syscall.ETIMEDOUT)
 	require.NoError(t, checkKey(t.Context(), &unreadable{to, "", syscall.EACCES}, nil, "c"), "a worker needs no right to read")
+	archived := minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
+	require.NoError(t, checkKey(t.Context(), &unreadable{to, "", archived}, key, "c"), "an archived backup bars no new one")
 
 	require.NoError(t, os.Symlink("gone", filepath.Join(dir, "c", archive.JobPrefix+"away")))
 	require.ErrorIs(t, checkKey(t.Context(), to, nil, "c"), archive.ErrKey)

@@ -21,7 +21,7 @@ func CheckKey(ctx context.Context, in bucket.Bucket, key *Key, cluster string) e
 			continue
 		}
 		s := Series{Bucket: in, Cluster: cluster, Name: item.Name, Key: key}
-		if err := s.checkKey(ctx); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := s.checkKey(ctx); err != nil && !errors.Is(err, fs.ErrPermission) && !bucket.IsArchived(err) {
 			return err
 		}
 	}

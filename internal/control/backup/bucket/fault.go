@@ -18,3 +18,9 @@ func MayBeDamage(err error) bool {
 	// A file system gives EBADMSG if a checksum of its own fails.
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
+
+// IsArchived reports whether a read failed because the object has been moved to an archive.
+func IsArchived(err error) bool {
+	refusal, ok := errors.AsType[minio.ErrorResponse](err)
+	return ok && refusal.Code == "InvalidObjectState"
+}
