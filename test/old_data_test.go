@@ -89,7 +89,7 @@ func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 				}
 				c.awaitFormat(basics.BaseFormat)
 				c.requireWhole(writes)
-				if format == basics.Format(5) && ending != backedUp {
+				if number, _ := format.(basics.Format); number >= 5 && ending != backedUp {
 					c.requireCursorsGoOn(dir, writes)
 				}
 

@@ -256,7 +256,7 @@ func TestPostgreSQLGetsTextAsItIsWhateverItsSessionsExpect(t *testing.T) {
 	d.requireChanges(t, page.Changes)
 	require.Equal(t, "next", d.mustOpen(t, "Zürich/", 1, 1).Cursor())
 
-	d.sql(`UPDATE "Parcel changes_cursors" SET prefix = 'ZÃ¼rich/'`) // As release 1.2.0 stored it.
+	d.sql(`UPDATE "Parcel changes_cursors" SET prefix = 'ZÃ¼rich/'`) // As the program of format 5 stored it.
 	out := d.mustOpen(t, "Zürich/", 1, 1)
 	require.Equal(t, "next", out.Cursor())
 	require.NoError(t, out.Put(t.Context(), page))
@@ -271,7 +271,7 @@ func TestATableWhoseNameWasGarbledIsNotLeftBehind(t *testing.T) {
 	d := startPostgres(t)
 	d.sql(`ALTER DATABASE postgres SET client_encoding = 'LATIN1'`)
 	garbled := d
-	garbled.url, d.url = d.url+"%C3%83%C2%A4", d.url+"%C3%A4" // Release 1.2.0 made the first of the second.
+	garbled.url, d.url = d.url+"%C3%83%C2%A4", d.url+"%C3%A4" // The program of format 5 made the first of the second.
 	require.NoError(t, garbled.mustOpen(t, "", 1, 1).Put(t.Context(), pageOf("k", "next")))
 	require.Equal(t, "next", garbled.mustOpen(t, "", 1, 1).Cursor())
 	for _, ending := range []string{"", "_cursors"} {
@@ -321,7 +321,7 @@ func TestAShareThatBringsNoPageBarsNoOther(t *testing.T) {
 			d := startDestination(t)
 			mistaken := d.mustOpen(t, "", 1, 22)
 			if d.sql != nil {
-				d.sql(`INSERT INTO "Parcel changes_cursors" VALUES ('', 1, 1, '')`) // Release 1.2.0 left such rows.
+				d.sql(`INSERT INTO "Parcel changes_cursors" VALUES ('', 1, 1, '')`) // The program of format 5 left such rows.
 			}
 			right, first, second := d.mustOpen(t, "a/", 1, 2), pageOf("a/1", "first"), pageOf("a/2", "second")
 			require.NoError(t, right.Put(t.Context(), first))

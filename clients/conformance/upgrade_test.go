@@ -14,6 +14,7 @@ var releases = []struct{ name, commit, languages string }{
 	{"1.0.0", "cf9abb2", "java python typescript"},
 	{"1.1.0", "50b458a6", "java python typescript"},
 	{"format-5", "11942f21", "go java python typescript"},
+	{"format-6", "1f5343d6", "go java python typescript"},
 }
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.

@@ -123,14 +123,14 @@ func (p *postgres) prepare(ctx context.Context, table string) error {
 	})
 }
 
-// garble returns text as release 1.2.0 stored it, which sent it in the session's encoding. If that fails here, it failed then, and nothing was stored.
+// garble returns text as the program of format 5 stored it, which sent it in the session's encoding. If that fails here, it failed then, and nothing was stored.
 func (p *postgres) garble(ctx context.Context, text string) string {
 	garbled := []byte(text)
 	_ = p.conn.QueryRow(ctx, `SELECT convert_to($1, 'UTF8')`, text).Scan(&garbled)
 	return string(garbled)
 }
 
-// checkGarbledTable refuses to start afresh beside the tables that release 1.2.0 made for the same URL.
+// checkGarbledTable refuses to start afresh beside the tables that the program of format 5 made for the same URL.
 func checkGarbledTable(ctx context.Context, tx pgx.Tx, table, garbled string) error {
 	if garbled == table {
 		return nil
