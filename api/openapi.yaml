@@ -7,6 +7,7 @@ info:
 
     Read the `outcome` of a write, whatever the HTTP status. Silence, a broken connection and a
     status that is not listed here all mean `UNKNOWN`: send the same `client` and `seq` again.
+    `APPLIED` and `NOT_APPLIED` are final, unless an operator accepts a loss by a restore or a forced recovery.
 
     Any request may have the header `Waybill-Request`, with a random text. Its answer repeats that.
     A proxy may repeat an answer, so take one with another text for silence.
@@ -80,6 +81,7 @@ paths:
         "409": {$ref: "#/components/responses/NotApplied"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/outcome:
     get:
@@ -98,6 +100,7 @@ paths:
         "409": {$ref: "#/components/responses/NotApplied"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/outcomes:
     post:
@@ -124,6 +127,7 @@ paths:
               schema: {$ref: "#/components/schemas/Record"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
@@ -171,6 +175,7 @@ paths:
               schema: {$ref: "#/components/schemas/RecordBatch"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/changes:
@@ -190,6 +195,7 @@ paths:
               schema: {$ref: "#/components/schemas/ChangePage"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/history:
@@ -228,6 +234,7 @@ paths:
               schema: {$ref: "#/components/schemas/HistoryPage"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
@@ -245,6 +252,7 @@ paths:
               schema: {$ref: "#/components/schemas/Route"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Invalid"}
+        "403": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unknown"}
   /v1/time:
@@ -272,7 +280,7 @@ paths:
       parameters:
         - name: traffic
           in: query
-          description: For a load balancer. Do not wait for votes in the catalog, nor for the search for damage if most nodes are at it.
+          description: For a load balancer. Do not wait for votes in the catalog, nor for the search for damage.
           schema: {type: string}
       responses:
         "200":
@@ -289,6 +297,9 @@ paths:
       responses:
         "200":
           description: It does.
+          content: {text/plain: {schema: {type: string}}}
+        "503":
+          description: It can't open its directory, and says why.
           content: {text/plain: {schema: {type: string}}}
 
 components:

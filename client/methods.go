@@ -46,8 +46,8 @@ func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, sa
 	return c.submitWrite(ctx, r, done)
 }
 
-// WriteThen is Write with follow-ups. If the write applies, each of them applies
-// exactly once, a little later, however long its shard is away. If not, none does.
+// WriteThen is Write with follow-ups. If the write applies, each of them is delivered
+// exactly once, a little later, however long its shard is away. Its record may refuse it. If the write does not apply, none is sent.
 func (c *Client) WriteThen(ctx context.Context, key string, ops []Op, then ...FollowUp) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, Then: then}))
 }
