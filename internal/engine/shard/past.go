@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
 // A copy of the cluster gives out the same terms and indexes as the original, and marks tell the two apart only on disks
@@ -19,7 +20,7 @@ const (
 	toldTerms = 3
 )
 
-// pastTerm is a term whose first entry has been applied. Its id is 0 while it has no writes.
+// pastTerm is a term whose first entry is at hand. Its id is 0 while it has no writes.
 type pastTerm struct {
 	number, first uint64
 	id            uint32
@@ -68,42 +69,96 @@ func readTerms(r *codec.Reader) (t pastTerms) {
 	return t
 }
 
-// Past is some of what a replica has applied: its latest terms as of the index through.
+// Past is some of a replica's log: its latest terms as of the index through. What follows the index applied may never commit.
 type Past struct {
-	generation, through uint64
-	terms               pastTerms
+	generation, applied, through uint64
+	terms                        pastTerms
 }
 
 // Past returns all that the summary remembers.
-func (s *Summary) Past() Past { return Past{s.Replica.Generation(), s.Applied.Index, s.terms} }
-
-// told returns what a replica that has applied up to an index needs of it.
-func (p Past) told(index uint64) Past {
-	return Past{p.generation, min(p.through, index), p.terms.upTo(index).last(toldTerms)}
+func (s *Summary) Past() Past {
+	return Past{s.Replica.Generation(), s.Applied.Index, s.Applied.Index, s.terms}
 }
 
-// forksFrom reports whether two replicas have surely applied different entries. It can't tell once one
+// pastWith adds the entries that are not applied. After a restart, those may be all that the replica has acknowledged in a copy.
+func (s *Summary) pastWith(tail []raftlog.Entry) Past {
+	p, term := s.Past(), s.Applied.Term
+	for _, e := range tail {
+		if e.Term != term {
+			p.terms = p.terms.begin(e.Term, e.Index)
+		}
+		if term, p.through = e.Term, e.Index; hasWrites(e) && p.terms.unnamed() {
+			p.terms = p.terms.name(e.Data)
+		}
+	}
+	return p
+}
+
+// end returns the last index of a term, or 0 if that is not listed.
+func (p Past) end(number uint64) uint64 {
+	switch i := slices.IndexFunc(p.terms, func(t pastTerm) bool { return t.number == number }); {
+	case i < 0:
+		return 0
+	case i+1 < len(p.terms):
+		return p.terms[i+1].first - 1
+	}
+	return p.through
+}
+
+// told returns what another replica needs of it.
+func (p Past) told(to Past) Past {
+	for _, t := range slices.Backward(p.terms) {
+		if t.first <= to.through || to.end(t.number) != 0 {
+			break
+		}
+		p.terms, p.through = p.terms[:len(p.terms)-1], t.first-1
+	}
+	p.applied = min(p.applied, p.through)
+	unsure := len(p.terms) - len(p.terms.upTo(min(p.applied, to.applied)))
+	p.terms = p.terms.last(toldTerms + unsure)
+	return p
+}
+
+// shared returns how far two logs of one history are surely the same. A term has one leader,
+// so that takes in all that both have of any term, whether or not it has committed.
+func (p Past) shared(other Past) uint64 {
+	index := min(p.applied, other.applied)
+	for _, t := range p.terms {
+		index = max(index, min(p.end(t.number), other.end(t.number)))
+	}
+	return index
+}
+
+// forksFrom reports whether two replicas' logs are surely of different histories. It can't tell once one
 // has been through more than keptTerms since it was where the other is.
 func (p Past) forksFrom(other Past) bool {
-	index := min(p.through, other.through)
-	ours, theirs := p.terms.upTo(index), other.terms.upTo(index)
-	n := min(len(ours), len(theirs))
-	if p.generation != other.generation || n == 0 {
+	if p.generation != other.generation {
 		return false
 	}
-	ours, theirs = ours.last(n), theirs.last(n)
-	a, b := ours[n-1], theirs[n-1]
-	if a.id == 0 || b.id == 0 {
-		a.id, b.id = 0, 0 // One of them may have yet to apply this term's first writes.
+	index := p.shared(other)
+	ours, theirs := p.terms.upTo(index), other.terms.upTo(index)
+	n := min(len(ours), len(theirs))
+	sameNumber := func(a, b pastTerm) bool { return a.number == b.number }
+	return !slices.EqualFunc(ours.last(n), theirs.last(n), sameNumber) || p.contradicts(other) || other.contradicts(p)
+}
+
+// contradicts reports whether a term began or is named otherwise in another log that has no more of it. That may have yet to get its first writes.
+func (p Past) contradicts(other Past) bool {
+	for _, a := range p.terms {
+		for _, b := range other.terms {
+			if a.number == b.number && other.end(b.number) <= p.end(a.number) && (a.first != b.first || b.id != 0 && a.id != b.id) {
+				return true
+			}
+		}
 	}
-	return a != b || !slices.Equal(ours[:n-1], theirs[:n-1])
+	return false
 }
 
 func (p Past) append(buf []byte) []byte {
-	return p.terms.append(codec.AppendUints(buf, p.generation, p.through))
+	return p.terms.append(codec.AppendUints(buf, p.generation, p.applied, p.through))
 }
 
-func readPast(r *codec.Reader) Past { return Past{r.Uint(), r.Uint(), readTerms(r)} }
+func readPast(r *codec.Reader) Past { return Past{r.Uint(), r.Uint(), r.Uint(), readTerms(r)} }
 
 // ReadPast reads the body of a wire.HowFar or a wire.Removed, and reports whether it is whole.
 func ReadPast(body []byte) (Past, bool) {

@@ -63,7 +63,7 @@ func (r *Replica) askReferees() bool {
 	r.strangers.calledAt = r.state.Applied
 	referees := r.referees()
 	for _, node := range referees {
-		r.roster.askHowFar(node)
+		r.doubt.askHowFar(node)
 	}
 	return len(referees) > 0
 }

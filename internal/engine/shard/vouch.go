@@ -49,7 +49,7 @@ type Fork struct {
 	Run  identity.Mark
 }
 
-// MeetsFork reports whether a node's replica has applied other entries than this one, and if so has that node ignored.
+// MeetsFork reports whether a node's replica is of another history, and if so has that node ignored.
 func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
 	forked := r.forksFrom(theirs)
 	if env := r.roster.env; forked {
@@ -66,14 +66,14 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 	}
 	for _, node := range senders {
 		if node != r.state.Replica.Node() && r.roster.listed(node) {
-			r.roster.askHowFar(node)
+			r.doubt.askHowFar(node)
 		}
 	}
 	return true
 }
 
 func (r *Replica) forksFrom(theirs Past) bool {
-	forked := r.state.Past().forksFrom(theirs)
+	forked := r.doubt.past().forksFrom(theirs)
 	r.strangers.misled = r.strangers.misled || forked
 	return forked
 }

@@ -91,3 +91,32 @@ func TestLastRealReplicaWithstandsACopysNewMembers(t *testing.T) {
 		s.replays(n3, wr)
 	})
 }
+
+// The copy's only write is not applied after the restart, so no summary has its term's id.
+func TestCopyWithOneWriteKeepsItsHistory(t *testing.T) {
+	writeOnce := func(s script) {
+		s.leave(true, s.machines[:3]...)
+		s.startAll()
+		s.runFor(timeout.Longest)
+		s.apply(s.owner(0))
+		n3 := s.machine(3).process.core.Replica(0)
+		s.until("n3 has it", func() bool { return n3.Log().Last() == s.owner(0).process.core.Replica(0).Log().Last() })
+		s.runFor(timeout.Heartbeat)
+	}
+	tellFork(t, 6, stopAll, writeOnce, func(s script, copied *world) {
+		n3 := s.machine(3)
+		for _, m := range s.machines[:3] {
+			m.start()
+		}
+		s.serve()
+		n3.stop(killed)
+		for _, m := range s.machines[3:] {
+			m.start()
+		}
+		s.moveAndWipe(4, 5, 6)
+		s.bringBack(n3, copied, true)
+		n3.start()
+		s.keepsItsHistory(n3)
+		s.giveUp(n3)
+	})
+}
