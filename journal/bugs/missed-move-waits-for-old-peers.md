@@ -1,6 +1,6 @@
 # missed-move-waits-for-old-peers
 
-**State.** Fixed if the old peers were drained. No release has it.
+**State.** Fixed if the shard serves when the node returns, or the old peers were drained. No release has it.
 
 **Found by** [an independent test](../runs/time-and-strangers.md), by reading and then on real processes.
 
@@ -14,8 +14,25 @@ It waited for that word as long as the map listed their nodes.
 
 **Cost.** Such a node no longer keeps a copy's disk from following new members. It did not keep a rebooted one either.
 
-**Left.** The replica still waits for an old peer that is down and not drained, though a majority of the present members may be up. If its node was restarted and both old peers are down, `status` does not say so.
-Start one of them, or drain or remove those that the shard has left. If `status` names one, `do-without` ends the wait too.
+**Second fix.** The replica also asks the new owner. That one's word does for the old peers' if three things hold (`isHeir` in `shard/stranger.go`):
 
-**Test.** `TestReplicaThatMissedAMoveWaitsForNoDrainedNode` in `internal/verify/sim`, and the planted bug `missed-move-waits-for-a-drained-node`.
+- [The ids of its terms](copy-meets-only-new-disks.md) list the replica's last one, and show no fork.
+- A majority of its members are live without the replica. Were they a copy's, they would serve anyway.
+- No old peer runs and objects.
+
+So the node catches up and gets ready while its old peers are down. The same word lets it delete a replica that was removed meanwhile.
+
+We first left out the second test. An owner's lease counts nodes, so it rested on the very replica that asked, and three stories of such waits failed.
+
+**Cost.** Most of a copy's members can take over a real replica that has done nothing since the copy, while its peers are down. It loses no entry that it has applied.
+
+**Left.** The old peers are down and not drained, and a new member fails **before** the node returns. The shard then waits, with two of its three members up. These histories are the same to n3 and n4:
+
+1. While n3 is down, the shard moves from n1 and n2 to n4 and n5. Then n1, n2 and n5 go down.
+2. While n3 is down, the cluster is copied. The copy makes that move, and n1 and n2 acknowledge more writes in the original. They go down, and the copy's n4 is started.
+
+To vote for n4 in the second gives reads that lack acknowledged writes. So it waits in both: a fault may cost time, but never an answer.
+Start one of the three, or drain or remove the old peers. If `status` names one, `do-without` ends the wait too.
+
+**Test.** `drained_peers_test.go` in `internal/verify/sim`, and the planted bug `missed-move-waits-for-a-drained-node`.
 `test/known/missed-move-waits-for-old-peers` shows what is left, and is expected to fail.

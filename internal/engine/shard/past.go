@@ -154,6 +154,16 @@ func (p Past) contradicts(other Past) bool {
 	return false
 }
 
+// reaches reports whether the last term of another log is listed. If the two have not forked, all that the other has applied is then of this history.
+func (p Past) reaches(other Past) bool {
+	return len(other.terms) > 0 && p.end(other.terms[len(other.terms)-1].number) != 0
+}
+
+// outruns reports whether all the listed terms come after another log, so that nothing shows whether the two are of one history.
+func (p Past) outruns(other Past) bool {
+	return p.generation == other.generation && len(p.terms) == keptTerms && p.terms[0].first > p.shared(other)
+}
+
 func (p Past) append(buf []byte) []byte {
 	return p.terms.append(codec.AppendUints(buf, p.generation, p.applied, p.through))
 }

@@ -15,6 +15,7 @@ import (
 // A stranger is a member that a replica's own log does not list, on that disk. It may have joined while the replica was away,
 // or in a copy of the cluster, and no mark tells which. So it is heard only once a referee, which is one of the replica's own
 // members, has said that the shard has moved on, or too few of those are left. Even then only a snapshot can follow.
+// Referees may be down for good, so an owner that serves anyway may speak for them, if the ids of terms bear it out.
 
 // strangers has what the replica had applied when one last called, and whether a referee has told of later members than its present ones.
 type strangers struct {
@@ -55,17 +56,20 @@ func (r *Replica) shuns(m *wire.RaftMessage) bool {
 		// Raft only answers an older term's heartbeat with its own term. An owner that missed its removal learns of it so.
 		return taken || m.Type != pb.MsgHeartbeat || m.Term >= r.raft.Term()
 	}
-	return r.askReferees() || r.seemsToFit(m)
+	return r.askReferees(from) || r.seemsToFit(m)
 }
 
-// askReferees reports whether it had to.
-func (r *Replica) askReferees() bool {
+// askReferees reports whether it had to. It asks the stranger too, which may be the owner.
+func (r *Replica) askReferees(stranger membership.ReplicaID) bool {
 	r.strangers.calledAt = r.state.Applied
 	referees := r.referees()
-	for _, node := range referees {
+	if len(referees) == 0 {
+		return false
+	}
+	for _, node := range append(referees, stranger.Node()) {
 		r.doubt.askHowFar(node)
 	}
-	return len(referees) > 0
+	return true
 }
 
 // seemsToFit reports whether Raft would take a stranger's append to fit the log. A member's log begins after the entry
@@ -80,6 +84,15 @@ func (r *Replica) hearReferee(from cluster.NodeID, w *Word) {
 	if own && moved {
 		r.strangers.movedOn = true
 	}
+	if moved && r.isHeir(w) {
+		r.strangers.movedOn, r.doubt.vouched = true, true
+	}
+}
+
+// isHeir reports whether a word is of an owner whose log continues this replica's, and that has a majority without it. No referee that runs may object.
+func (r *Replica) isHeir(w *Word) bool {
+	other := func(m membership.Member) bool { return m.ID.Node() != r.state.Replica.Node() && r.roster.isLive(m) }
+	return w.Owns && w.Group.HasMajority(other) && w.Past.reaches(r.doubt.past()) && !slices.ContainsFunc(r.state.Group.Members, r.doubt.inquiry().estranged)
 }
 
 // referees returns the nodes one of whose words a stranger waits for.

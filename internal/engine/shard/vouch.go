@@ -59,9 +59,10 @@ func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
 }
 
 // Withstands reports whether a snapshot, or the news of the replica's removal, is of another history. It then asks
-// those who may have sent it for their words, so that both sides learn of the fork.
+// those who may have sent it for their words, so that both sides learn of the fork. So does one that their word may vouch for.
 func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
-	if !r.forksFrom(theirs) {
+	forked := r.forksFrom(theirs)
+	if !forked && r.doubt.isVouched() {
 		return false
 	}
 	for _, node := range senders {
@@ -69,7 +70,7 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 			r.doubt.askHowFar(node)
 		}
 	}
-	return true
+	return forked
 }
 
 func (r *Replica) forksFrom(theirs Past) bool {

@@ -241,7 +241,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "fork-of-a-stranger-overwrites-a-real-replica", breaks: SameEntries, script: "TestMemberThatACopyAddedOverrulesNobody", maskedByPast: true,
 		file: "engine/shard/stranger.go",
-		old:  "r.askReferees() ||", new: "",
+		old:  "r.askReferees(from) ||", new: "",
 	},
 	{
 		name: "fork-of-a-stranger-takes-the-fast-path", breaks: SameEntries, script: "TestMemberThatACopyAddedLeadsTheSameTerm",
