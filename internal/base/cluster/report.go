@@ -23,6 +23,8 @@ type Report struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// Accuser last showed a mark from which its disk has forked.
 	Accuser NodeID `json:"accuser,omitempty"`
+	// LogsDiffer means that it showed no mark, but a log of another history.
+	LogsDiffer bool `json:"logs_differ,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool   `json:"searching,omitempty"`
 	Member    Member `json:"member,omitempty"`

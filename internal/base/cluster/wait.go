@@ -43,10 +43,17 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 	return text
 }
 
+const howToChoose = "They ignore each other, and both keep their data. " +
+	"To choose, stop either %[1]s or %[2]s, whichever has the history to give up, move its directory away, and start it on an empty one"
+
 // DescribeFork tells an operator that the witness remembers other runs of some nodes' disks than those have made, and how to choose.
 func DescribeFork(witness, forked string) string {
-	return fmt.Sprintf("the disk of %[2]s has forked: it has served, and so has another copy of it, which %[1]s remembers. They ignore each other, and both keep their data. "+
-		"To choose, stop either %[1]s or %[2]s, whichever has the history to give up, move its directory away, and start it on an empty one", witness, forked)
+	return fmt.Sprintf("the disk of %[2]s has forked: it has served, and so has another copy of it, which %[1]s remembers. "+howToChoose, witness, forked)
+}
+
+// DescribeForkedLogs is for a fork that only the replicas' logs show. That tells against neither side.
+func DescribeForkedLogs(one, others string) string {
+	return fmt.Sprintf("a shard has forked: one history of it is on %[1]s, and another on %[2]s. Either may be from a copy of the cluster. "+howToChoose, one, others)
 }
 
 func describeWaiting(shards []uint32) string {

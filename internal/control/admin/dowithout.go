@@ -169,17 +169,24 @@ func describeWaits(state *catalog.State, seen *survey.Survey) string {
 
 // accusations names the nodes that ignore each other. One that holds nobody up is left out, as it may be long over.
 func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
-	accused := map[cluster.NodeID][]cluster.NodeID{}
+	accused, differ := map[cluster.NodeID][]cluster.NodeID{}, map[cluster.NodeID][]cluster.NodeID{}
 	for _, node := range state.Nodes {
 		report := seen.Reports[node.ID]
 		by := report.Accuser
-		if seen.Answered(by) && seen.Reports[by].Readiness != cluster.Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by }) {
+		holdsUp := seen.Answered(by) && seen.Reports[by].Readiness != cluster.Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by })
+		if holdsUp && report.LogsDiffer {
+			differ[by] = append(differ[by], node.ID)
+		} else if holdsUp {
 			accused[by] = append(accused[by], node.ID)
 		}
 	}
-	for _, by := range slices.Sorted(maps.Keys(accused)) {
-		list = append(list, cluster.DescribeFork(state.NameOf(by), strings.Join(names(state, accused[by]), ",")))
+	tell := func(forks map[cluster.NodeID][]cluster.NodeID, describe func(by, others string) string) {
+		for _, by := range slices.Sorted(maps.Keys(forks)) {
+			list = append(list, describe(state.NameOf(by), strings.Join(names(state, forks[by]), ",")))
+		}
 	}
+	tell(accused, cluster.DescribeFork)
+	tell(differ, cluster.DescribeForkedLogs)
 	return list
 }
 

@@ -82,6 +82,14 @@ func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 	require.ErrorContains(t, checkNoneRunsUnheard(state, seen, []string{"n2"}), accusation)
 }
 
+func TestAForkThatOnlyLogsShowBlamesNoDisk(t *testing.T) {
+	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 3, Name: "n3"}, {ID: 4, Name: "n4"}, {ID: 5, Name: "n5"}}}}
+	sound := cluster.Report{Readiness: cluster.Ready, Accuser: 3, LogsDiffer: true}
+	told := describeWaits(state, &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{3: {Accuser: 4, LogsDiffer: true}, 4: sound, 5: sound}})
+	require.Contains(t, told, "a shard has forked: one history of it is on n3, and another on n4,n5")
+	require.NotContains(t, told, "the disk of")
+}
+
 func TestLeaveReachesANodeThatWasBetweenTwoWaits(t *testing.T) {
 	t.Parallel()
 	first, second := Waiting{Node: "n1", For: "n3", Shards: 8}, Waiting{Node: "n2", For: "n3", Shards: 8}

@@ -34,7 +34,7 @@ type doubt struct {
 	relapses uint64
 	// waived are the nodes that an operator has said to do without.
 	waived []cluster.NodeID
-	// forks has the runs of other nodes that have applied other entries than a replica here.
+	// forks has the runs of other nodes whose logs are of another history than a replica's here.
 	forks map[cluster.NodeID]identity.Mark
 	// waiting describes the waits as of checked, and is nil if there are none.
 	waiting error
@@ -218,9 +218,18 @@ func (c *Core) tendAccusation() {
 	case by != a.by:
 		*a = accusation{by: by, since: c.now.Mono}
 	case by != 0 && a.err == nil && c.now.Mono-a.since >= timeout.Longest:
-		a.err = errors.New(cluster.DescribeFork(c.layout.NameOf(by), c.layout.NameOf(c.config.Self)))
+		describe := cluster.DescribeFork
+		if c.logsDiffer(by) {
+			describe = cluster.DescribeForkedLogs
+		}
+		a.err = errors.New(describe(c.layout.NameOf(by), c.layout.NameOf(c.config.Self)))
 		c.config.Logger.Warn(AccusedWarning, "because", a.err)
 	}
+}
+
+func (c *Core) logsDiffer(node cluster.NodeID) bool {
+	run, forked := c.doubt.forks[node]
+	return forked && run.SameBoot(c.peers.Mark(node))
 }
 
 // outvoted reports whether the disk has forked, and most of the node's peers may be of the other branch.

@@ -30,6 +30,7 @@ func (s script) keepsItsHistory(m *machine) {
 	}
 	s.NotZero(m.accuser())
 	s.NotZero(s.machine(m.accuser()).accuser())
+	s.True(s.machine(m.accuser()).process.core.Report().LogsDiffer)
 }
 
 func TestCopyThatMeetsOnlyNewDisksKeepsItsHistory(t *testing.T) {
