@@ -27,7 +27,6 @@ All are from reading, unless they say otherwise.
 - A store of over about 1,000 tables may need more files than the 2,048 that are kept from clients.
 - `longlog.Export` takes a passing read error for a gap, so a move could drop the old log.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
-- A fork that only the ids of terms show has `status` call the sound node's disk forked too. That was seen.
 - `restore --cluster A` ignores what A's successor has revoked.
 - A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
 - An outbox on a device whose clock was behind at a put may give up unsent writes after an old recovery.
