@@ -7,11 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/engine/changes"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 )
 
 const (
@@ -28,10 +27,9 @@ const (
 
 // consumers is what a node has for the consumers of changes. Their memory is their own, so none can keep a write out.
 type consumers struct {
-	// free is in bytes.
-	free    atomic.Int64
-	queries *semaphore.Weighted
-	client  *http.Client
+	memory           fair.Memory
+	queries, resting *fair.Turns
+	client           *http.Client
 	// silent has the silence of each node that has failed a query.
 	silent sync.Map
 	owners func() changes.Owners
@@ -40,22 +38,49 @@ type consumers struct {
 }
 
 func (c *consumers) init(n *Node) {
-	c.free.Store(n.config.Memory / 16)
-	c.queries, c.client = semaphore.NewWeighted(queriesAtOnce), n.newQueryClient()
+	c.memory.Limit = n.config.Memory / 16
+	c.queries, c.resting, c.client = fair.NewTurns(queriesAtOnce), fair.NewTurns(queriesAtOnce), n.newQueryClient()
 	c.owners = sync.OnceValue(func() changes.Owners { return make(changes.Owners, n.catalog.Map().Shards) })
 }
 
 // A loan is the memory that one request holds.
 type loan struct {
-	free *atomic.Int64
-	size int
+	*fair.Loan
+	share *fair.Share
+	of    *fair.Memory
 }
 
-// resize reports whether there is that much. The loan counts either way.
-func (l *loan) resize(size int) bool {
-	left := l.free.Add(int64(l.size - size))
-	l.size = size
-	return left >= 0
+// lend returns an empty loan, which the caller must end.
+func (c *consumers) lend(ctx context.Context) loan {
+	share := c.memory.Open(fair.SenderOf(ctx))
+	return loan{share.Lend(ctx), share, &c.memory}
+}
+
+func (l loan) end() {
+	l.Resize(0)
+	l.share.Close()
+}
+
+// room returns how much more the loan could have.
+func (l loan) room() int { return int(max(l.of.Limit-l.of.Used(), min(l.share.Due(), l.of.Limit/4))) }
+
+// grow changes the loan's size if there is room, and reports so.
+func (l loan) grow(to int) bool {
+	before := l.Size()
+	l.Resize(int64(to))
+	fits := l.of.Used() <= l.of.Limit || l.share.Claim(0)
+	if !fits {
+		l.Resize(before)
+	}
+	return fits
+}
+
+// rest pays for a consumer's work. Only a few rest at once, as each waits until the work of all those is paid for.
+func (n *Node) rest(ctx context.Context, busy time.Duration) {
+	if n.consumers.resting.Enter(ctx) == nil {
+		defer n.consumers.resting.Leave(ctx)
+	}
+	_ = n.background.Spend(ctx, busy) // It fails only if the consumer has gone.
 }
 
 // Changes answers a checked request with what render makes of its page, or else with the refusal. That counts as in memory until ctx ends.
@@ -64,9 +89,9 @@ func (n *Node) Changes(ctx context.Context, request *api.ChangesRequest, render 
 	if now == 0 || !n.running.Load() {
 		return nil, withoutTime()
 	}
-	memory, layout := &loan{free: &n.consumers.free}, n.catalog.Map()
-	defer func() { context.AfterFunc(ctx, func() { memory.resize(0) }) }()
-	if !memory.resize(leastPage + memoryPerShard*layout.Shards/int(max(request.Parts, 1)) + 32*len(request.Cursor)) {
+	memory, layout := n.consumers.lend(ctx), n.catalog.Map()
+	defer context.AfterFunc(ctx, memory.end)
+	if !memory.grow(leastPage + memoryPerShard*layout.Shards/int(max(request.Parts, 1)) + 32*len(request.Cursor)) {
 		return nil, tooManyConsumers()
 	}
 	reader, refusal := changes.Open(request, layout, now)
@@ -78,9 +103,9 @@ func (n *Node) Changes(ctx context.Context, request *api.ChangesRequest, render 
 	}
 	began := time.Now()
 	body := render(reader.Page(max(n.Now(), now)))
-	memory.resize(len(body))
+	memory.Resize(int64(len(body)))
 	n.consumers.given.Add(uint64(reader.Count()))
-	_ = n.background.Spend(ctx, time.Since(began)) // It fails only if the consumer has gone.
+	n.rest(ctx, time.Since(began))
 	return body, nil
 }
 
@@ -93,8 +118,8 @@ func tooManyConsumers() *api.Answer {
 }
 
 // fill makes passes until the page is worth sending.
-func (n *Node) fill(ctx context.Context, request *api.ChangesRequest, reader *changes.Reader, memory *loan) *api.Answer {
-	began, idle, size, rest := time.Now(), memory.size, 0, time.Duration(0)
+func (n *Node) fill(ctx context.Context, request *api.ChangesRequest, reader *changes.Reader, memory loan) *api.Answer {
+	began, idle, size, rest := time.Now(), int(memory.Size()), 0, time.Duration(0)
 	if reader.AtEnd() && request.Until == 0 {
 		rest = min(changesPoll, request.Wait())
 	}
@@ -102,15 +127,15 @@ func (n *Node) fill(ctx context.Context, request *api.ChangesRequest, reader *ch
 		if reader.Count() == 0 {
 			// The consumer has all that there is up to here.
 			n.consumers.lags.note(request.Name, reader.Through())
-			memory.resize(idle)
+			memory.Resize(int64(idle))
 		}
 		if sleep.For(ctx, rest) != nil {
 			return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another")
 		}
 		if reader.Count() == 0 {
 			// Pages get smaller as consumers get more.
-			size = min(request.Size(), max(int(memory.free.Load())/(4*memoryPerByte), leastPage))
-			if !memory.resize(idle + memoryPerByte*size) {
+			size = min(request.Size(), max(memory.room()/(4*memoryPerByte), leastPage))
+			if !memory.grow(idle + memoryPerByte*size) {
 				return tooManyConsumers()
 			}
 		}
@@ -137,7 +162,7 @@ func (n *Node) pass(ctx context.Context, reader *changes.Reader, size int) *api.
 	if now == 0 {
 		return withoutTime()
 	}
-	defer func() { _ = n.background.Spend(ctx, time.Since(began)-waited) }() // It fails only if the consumer has gone.
+	defer func() { n.rest(ctx, time.Since(began)-waited) }()
 	return reader.Pass(n.catalog.Map(), n.consumers.owners(), now, size, func(exchanges []*changes.Exchange) {
 		sent := time.Now()
 		n.exchange(ctx, exchanges)

@@ -42,13 +42,13 @@ func (n *Node) exchange(ctx context.Context, exchanges []*changes.Exchange) {
 			all.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timeout.SlowClient)
 				defer cancel()
-				_ = n.answerQuery(ctx, e.Query, func(reply *changes.Reply) { e.Reply = reply }) // Other replicas are asked then.
+				_ = n.answerQuery(ctx, e.Query, timeout.SlowClient, func(reply *changes.Reply) { e.Reply = reply }) // Other replicas are asked then.
 			})
 		default:
 			if via, found := n.wayTo(node, e.Query); found {
 				all.Go(func() {
 					var err error
-					if e.Reply, err = n.sendQuery(ctx, node, via, e.Query); err != nil && ctx.Err() == nil {
+					if e.Reply, err = n.sendQuery(ctx, node, via, e.Query); err != nil && !errors.Is(err, errBusy) && ctx.Err() == nil {
 						n.consumers.silent.Store(e.Node, silence{since: n.mono()})
 					}
 				})

@@ -28,28 +28,30 @@ const (
 
 // serveQuery answers another node's.
 func (n *Node) serveQuery(w http.ResponseWriter, r *http.Request) {
-	servePeer(w, r, func(data []byte, send func([]byte)) error {
+	servePeer(w, r, func(ctx context.Context, data []byte, send func([]byte)) error {
 		if name := r.URL.Query().Get(relayParameter); name != "" {
-			return n.relayQuery(r.Context(), name, data, send)
+			return n.relayQuery(ctx, name, data, send)
 		}
 		query, err := changes.DecodeQuery(data)
 		if err != nil {
 			return err
 		}
-		return n.answerQuery(r.Context(), query, func(reply *changes.Reply) { send(reply.Encode()) })
+		return n.answerQuery(ctx, query, queryTime/2, func(reply *changes.Reply) { send(reply.Encode()) })
 	})
 }
 
-// answerQuery is work that yields to clients.
-func (n *Node) answerQuery(ctx context.Context, query *changes.Query, send func(*changes.Reply)) error {
+// answerQuery is work that yields to clients. Patience is how long it may wait for its turn.
+func (n *Node) answerQuery(ctx context.Context, query *changes.Query, patience time.Duration, send func(*changes.Reply)) error {
 	if !n.beginQuery() {
 		return errNotServing
 	}
 	defer n.transfers.RUnlock()
-	if err := n.consumers.queries.Acquire(ctx, 1); err != nil {
-		return err
+	queued, leave := context.WithTimeout(ctx, patience)
+	defer leave()
+	if n.consumers.queries.Enter(queued) != nil {
+		return errBusy
 	}
-	defer n.consumers.queries.Release(1)
+	defer n.consumers.queries.Leave(ctx)
 	query.Room = min(query.Room, int(n.config.Memory/(64*queriesAtOnce)))
 	source, began := &changeSource{ctx: ctx, node: n}, time.Now()
 	reply, err := changes.Serve(query, n.catalog.Map(), source)

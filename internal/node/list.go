@@ -5,14 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/engine/list"
-	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/transport/pace"
 )
 
@@ -32,22 +30,21 @@ const (
 // lists is what a node has for pages of records. Its memory and its share of the processors are its own, so no list can keep a write out.
 type lists struct {
 	// pages bounds those that are being gathered, and readers the goroutines that read the store.
-	pages   *listQueue
-	readers *semaphore.Weighted
-	budget  pace.Budget
+	pages, readers *fair.Turns
+	budget         pace.Budget
 	// failed has, by node, the monotonic time at which it last failed a query.
 	failed sync.Map
 }
 
 func (l *lists) init(n *Node) {
-	readers := int64(max(cores.Count()/2, 1))
-	l.pages, l.readers = newListQueue(min(max(n.config.Memory/16/listMemory, 1), 2*readers)), semaphore.NewWeighted(readers)
+	readers := max(cores.Count()/2, 1)
+	l.pages, l.readers = fair.NewTurns(min(max(int(n.config.Memory/16/listMemory), 1), 2*readers)), fair.NewTurns(readers)
 	// Lists alone can make the processors run short, and then there is nothing to yield to.
 	l.budget.Overloaded = func() bool { return n.Overloaded() || n.Gather() > 0 && n.store.Buffered() > fewWrites }
 }
 
 // List answers a checked request with its page, or else with the refusal. A record without Found may have expired, and must be read alone.
-func (n *Node) List(ctx context.Context, sender call.Sender, request *api.ListRequest) (*api.RecordPage, *api.Answer) {
+func (n *Node) List(ctx context.Context, request *api.ListRequest) (*api.RecordPage, *api.Answer) {
 	if n.Now() == 0 || !n.running.Load() {
 		return nil, withoutTime()
 	}
@@ -55,10 +52,10 @@ func (n *Node) List(ctx context.Context, sender call.Sender, request *api.ListRe
 	defer cancel()
 	queued, leave := context.WithTimeout(ctx, listTime-listQueryTime)
 	defer leave()
-	if n.lists.pages.enter(queued, sender) != nil {
+	if n.lists.pages.Enter(queued) != nil {
 		return nil, api.Refusal(api.Cause_OVERLOADED, "this node has too many lists to make")
 	}
-	defer n.lists.pages.leave()
+	defer n.lists.pages.Leave(ctx)
 
 	gathering, guide := list.Gather(request, n.catalog.Map()), listGuide{n, n.mono()}
 	exchange := func(exchanges []*list.Exchange) { n.exchangeLists(ctx, exchanges) }

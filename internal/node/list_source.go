@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,12 +66,12 @@ func (n *Node) answerOwnListQuery(ctx context.Context, query *list.Query) (*list
 
 // serveListQuery answers another node's.
 func (n *Node) serveListQuery(w http.ResponseWriter, r *http.Request) {
-	servePeer(w, r, func(data []byte, send func([]byte)) error {
+	servePeer(w, r, func(ctx context.Context, data []byte, send func([]byte)) error {
 		query, err := list.DecodeQuery(data)
 		if err != nil {
 			return err
 		}
-		reply, err := n.answerListQuery(r.Context(), query)
+		reply, err := n.answerListQuery(ctx, query)
 		if err == nil {
 			send(reply.Encode())
 		}
@@ -120,10 +121,10 @@ func (s *listSource) List(shards []uint32, from string, into state.Collector) er
 	n, readers := s.node, 1
 	queued, leave := context.WithTimeout(s.ctx, listQueryTime/2)
 	defer leave()
-	if n.lists.readers.Acquire(queued, 1) != nil {
+	if n.lists.readers.Enter(queued) != nil {
 		return list.ErrBusy
 	}
-	for readers < min(len(shards)/shardsPerReader, readersPerQuery) && n.Prompt() && n.lists.readers.TryAcquire(1) {
+	for readers < min(len(shards)/shardsPerReader, readersPerQuery) && n.Prompt() && n.lists.readers.TryEnter(s.ctx) {
 		readers++
 	}
 	shared := &sharedCollector{Collector: into}
@@ -131,25 +132,35 @@ func (s *listSource) List(shards []uint32, from string, into state.Collector) er
 	var all errgroup.Group
 	for i := range readers {
 		all.Go(func() error {
-			return n.readForList(shards[i*len(shards)/readers:(i+1)*len(shards)/readers], from, shared)
+			return n.readForList(s.ctx, shards[i*len(shards)/readers:(i+1)*len(shards)/readers], from, shared)
 		})
 	}
 	return all.Wait()
 }
 
 // readForList gives its reader's turn back only after a rest, which the page need not wait for.
-func (n *Node) readForList(shards []uint32, from string, into state.Collector) error {
-	began := time.Now()
-	err := n.store.List(shards, from, into)
+func (n *Node) readForList(ctx context.Context, shards []uint32, from string, into state.Collector) error {
+	var err error
+	busy := ownTime(runtime.Gosched, func(yield func()) { err = n.store.List(shards, from, into, yield) })
 	if errors.Is(err, state.ErrDamaged) || errors.Is(err, state.ErrBadBlock) {
 		n.fail(err)
 	}
-	busy := time.Since(began)
 	go func() {
-		defer n.lists.readers.Release(1)
+		defer n.lists.readers.Leave(ctx)
 		_ = n.lists.budget.Spend(n.failed, busy) // It fails only if the node has.
 	}()
 	return err
+}
+
+// ownTime returns how long work takes, less the time that it yields. That is other goroutines', and on a busy node may be a thousand times as long.
+func ownTime(yield func(), work func(yield func())) time.Duration {
+	began := time.Now()
+	work(func() {
+		yielded := time.Now()
+		yield()
+		began = began.Add(time.Since(yielded))
+	})
+	return time.Since(began)
 }
 
 type sharedCollector struct {

@@ -20,5 +20,8 @@ A name could still keep a source's queue full, by writing faster than it drains.
 **Cost.** The longer list needs format 4: until `upgrade finalize` a full one holds its sources up as before. Only the disk bounds it, as it does histories. A queue may have 18 MiB.
 The reserve is for small follow-ups. Some hundreds of hostile names could use it up, for as long as they write faster than the queue drains.
 
+[The rule for other memory](../fair-shares.md) can't mend that, as an acknowledged follow-up can't be taken back. Take any number of names that each queue one small follow-up for a shard that is away, and then one more. The owner sees the same whether that last one is honest or hostile.
+So it must refuse an honest name at some point, or have no bound. A larger reserve would only raise the number of stolen tokens that it takes.
+
 **Test.** `TestRefusedFollowUpsHoldUpNoOthers` and `TestNamesThatFillTheQueueLeaveRoomForOthers` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
 `test/known/one-token-stops-follow-ups` has 470 names use up the reserve, and is expected to fail.

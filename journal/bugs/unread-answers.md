@@ -1,6 +1,6 @@
 # unread-answers
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -14,9 +14,11 @@ outbox.go:51 refuses every answer over 256 bytes to everybody. The script uses o
 **Fix.** Once five eighths of that memory are taken, a name may hold only an eighth of what is still free. Enough names would use up that too, so ten times a second the streams of the names that hold the most are closed, until a quarter is free (`server/buffers.go`).
 Without tokens, each stream or request counts as a name.
 
-**Cost.** Large requests and answers are refused a little sooner, and a node whose buffers are three quarters full closes streams. Requests over HTTP and gRPC are held to the same shares, but only their time-outs end them:
-six hostile names can hold three quarters that way ([slow-stream-closed-for-others](slow-stream-closed-for-others.md)) and keep out the largest pages, and about a hundred all but the smallest.
-To end those requests as streams are ended would not be enough. The largest write needs over three eighths free, so requests would have to be ended while half is still free, and slow links' among them.
+That left requests over HTTP and gRPC, which only their time-outs ended: six hostile names could hold three quarters that way ([slow-stream-closed-for-others](slow-stream-closed-for-others.md)), and keep out the largest pages.
+To end those as streams are ended would not have done. The largest write needed over three eighths free, so requests would have been ended while half was still free, and slow links' among them.
+So by [the one rule](../fair-shares.md) a name may claim its due however little is free, and only that ends a request. A page of a history over HTTP now counts too.
 
-**Test.** `TestUnreadAnswersLeaveRoomForANewcomer` in `internal/transport/server`, with up to 1,000 names.
-`test/known/unread-answers` shows what is left, and is expected to fail.
+**Cost.** Large requests and answers are refused a little sooner, and a node whose buffers are three quarters full closes streams. At seven eighths, requests may be ended.
+A due is three quarters of an equal part, so it shrinks as more names hold memory. With 2 GiB, it fits the largest write as protobuf beside 250 of them, and as escaped JSON beside 40.
+
+**Test.** `TestUnreadAnswersLeaveRoomForANewcomer`, with up to 1,000 names, and `TestUnfinishedRequestsOfManyNamesGiveWayToAnother`, in `internal/transport/server`.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"runtime"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -28,14 +27,15 @@ const (
 
 // List gives a collector the heads of some shards, from a key on. Each shard is read
 // as of one moment, with at least the entries that were applied before the call.
-func (s *Store) List(shards []uint32, from string, into state.Collector) error {
+// It calls yield now and then, as on a small machine a round may be waiting for this processor.
+func (s *Store) List(shards []uint32, from string, into state.Collector, yield func()) error {
 	return s.tables.Together(min(len(shards), shardsAtOnce), func(_ int, packs table.Reader) (err error) {
 		l := listing{reader: reader{s, packs}, into: into}
 		for len(shards) > 0 && err == nil {
 			shard := shards[0]
 			shards = shards[1:]
 			if err = l.list(shard, from); len(shards)%shardsAtOnce == 0 {
-				runtime.Gosched() // On a small machine, a round may be waiting for this processor.
+				yield()
 			}
 		}
 		return err

@@ -48,7 +48,7 @@ func (w *writer) compareList(s *Store, model state.Reader, shard uint32) error {
 				want.Take(shard, []byte(key), head)
 			}
 		}
-		if err := s.List([]uint32{shard}, part.from, &got); err != nil {
+		if err := s.List([]uint32{shard}, part.from, &got, func() {}); err != nil {
 			return err
 		}
 		if !reflect.DeepEqual(want, got) {
@@ -87,7 +87,7 @@ func TestListFromAnyKey(t *testing.T) {
 					want.Take(0, []byte(key), heads[key])
 				}
 			}
-			require.NoError(t, s.List([]uint32{w.random.Uint32N(2)}, from, &got))
+			require.NoError(t, s.List([]uint32{w.random.Uint32N(2)}, from, &got, func() {}))
 			require.Equal(t, want, got, "from %q in round %d", from, round)
 		}
 		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Summaries: []state.Summary{{Shard: 0}, {Shard: 1}}})())

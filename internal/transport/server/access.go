@@ -68,6 +68,7 @@ func (s *Server) guard(next http.Handler) http.Handler {
 	if s.tokens == nil {
 		return s.refusePages(next)
 	}
+	next = charged(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, refusal := s.authenticateRequest(r)
 		if refusal == nil {

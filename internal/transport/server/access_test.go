@@ -195,8 +195,8 @@ func TestOneNameCannotFillTheBuffers(t *testing.T) {
 		require.Equal(t, api.Outcome_APPLIED, hoarder.receiveAnswer().GetAnswer().GetOutcome())
 		var held *buffers
 		r.eachStream(func(st *stream) { held = st.out.buffered })
-		held.take(held.limit)
-		defer held.take(-held.limit)
+		held.take(held.limit())
+		defer held.take(-held.limit())
 		hoarder.send(large("hoarder"))
 		require.Equal(t, api.Cause_OVERLOADED, hoarder.receive().GetAnswer().GetCause())
 

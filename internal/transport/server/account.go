@@ -41,11 +41,11 @@ const (
 // counts as a client.
 type account struct {
 	sender call.Sender
-	// open is the work of its open calls.
-	open        atomic.Int64
-	chores      *rate.Limiter
-	connections atomic.Int64
-	buffered    *buffers
+	// open is the work of its open calls, and visiting that of its requests over HTTP and gRPC themselves.
+	open, visiting atomic.Int64
+	chores         *rate.Limiter
+	connections    atomic.Int64
+	buffered       *buffers
 	// conns has those connections, and is guarded by the lock of accounts.
 	conns map[net.Conn]struct{}
 	// calling is set during a roll call of them.
@@ -56,7 +56,7 @@ type accounts struct {
 	mu     sync.Mutex
 	byName map[string]*account
 	// buffered is the node's count.
-	buffered *buffers
+	buffered *nodeBuffers
 }
 
 // join counts one more connection, or returns nil if the name has all that it may.
@@ -65,9 +65,7 @@ func (as *accounts) join(grant *token.Grant, conn net.Conn) *account {
 	defer as.mu.Unlock()
 	a, chores := as.byName[grant.Name], grant.Clients*choresPerClient
 	if a == nil {
-		a = &account{sender: call.SenderOf(grant.Name), chores: rate.NewLimiter(rate.Limit(chores), chores), buffered: as.buffered.part()}
-		a.conns = map[net.Conn]struct{}{}
-		as.byName[grant.Name] = a
+		a = as.open(grant.Name, chores)
 	}
 	if int(a.connections.Load()) >= grant.Clients*connectionsPerClient {
 		return nil
@@ -78,6 +76,13 @@ func (as *accounts) join(grant *token.Grant, conn net.Conn) *account {
 		a.chores.SetLimit(rate.Limit(chores))
 		a.chores.SetBurst(chores)
 	}
+	return a
+}
+
+// open makes a name's account. The caller holds the lock.
+func (as *accounts) open(name string, chores int) *account {
+	a := &account{sender: call.SenderOf(name), chores: rate.NewLimiter(rate.Limit(chores), chores), conns: map[net.Conn]struct{}{}}
+	a.buffered, as.byName[name] = as.buffered.part(a.sender), a
 	return a
 }
 
@@ -113,7 +118,8 @@ func (as *accounts) sweep() {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	for name, a := range as.byName {
-		if a.connections.Load() == 0 && a.open.Load() == 0 && a.chores.Tokens() >= float64(a.chores.Burst()) {
+		if a.connections.Load() == 0 && a.open.Load()+a.visiting.Load() == 0 && a.chores.Tokens() >= float64(a.chores.Burst()) {
+			a.buffered.Close()
 			delete(as.byName, name)
 		}
 	}

@@ -207,8 +207,8 @@ func (b *batch) submit() {
 			continue
 		}
 		refusal := cmp.Or(b.door.calls.refusal(b.pass, false, b.pass.openWork()), b.stuckRefusal(codec.ViewString(c.call.Brief().Key()), 0))
-		if refusal == nil && b.quota.exceeds(b.door.calls.capacity) {
-			refusal = overloaded("this node has too many requests open")
+		if refusal == nil {
+			refusal = b.crowded()
 		}
 		if refusal != nil {
 			c.refuse(refusal)

@@ -23,7 +23,7 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 	for _, names := range []int{0, 2, 30, 1000} {
 		t.Run(fmt.Sprint(names, " names"), func(t *testing.T) {
 			s := &Server{streams: map[*stream]struct{}{}}
-			s.buffered.limit = 25 << 20
+			s.buffered.setLimit(25 << 20)
 			s.metrics = newMetrics(prometheus.NewRegistry(), s)
 			connect := func(p *pass) *stream {
 				st := newStream(s, p, nil, &deaf{})
@@ -34,7 +34,7 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 				if names == 0 {
 					return &pass{} // The cluster has no tokens.
 				}
-				return &pass{account: &account{buffered: s.buffered.part()}}
+				return &pass{account: &account{buffered: s.buffered.part(call.Sender(1 + len(s.streams)))}}
 			}
 			for range max(names, 2) {
 				p := named()
@@ -46,7 +46,7 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 					}
 				}
 			}
-			require.LessOrEqual(t, s.buffered.Load(), s.buffered.limit)
+			require.LessOrEqual(t, s.buffered.Used(), s.buffered.limit)
 			if names > 2 || names == 0 {
 				s.dropHoarders()
 			}
@@ -62,9 +62,9 @@ func TestUnreadAnswersLeaveRoomForANewcomer(t *testing.T) {
 
 func TestNoStreamIsClosedForWhatRequestsHold(t *testing.T) {
 	s := &Server{streams: map[*stream]struct{}{}}
-	s.buffered.limit = 25 << 20
+	s.buffered.setLimit(25 << 20)
 	s.metrics = newMetrics(prometheus.NewRegistry(), s)
-	s.buffered.part().take(20 << 20)
+	s.buffered.part(0).take(20 << 20)
 	hold := func(size int) *deaf {
 		carrier := &deaf{}
 		st := newStream(s, &pass{}, nil, carrier)

@@ -74,15 +74,13 @@ var errNoMemory = errors.New("this node has no room for another large request")
 
 // countedBody counts a body against the node's buffers as it arrives, not as it is announced.
 type countedBody struct {
-	buffered *buffers
-	body     io.Reader
-	size     int64
+	loan
+	body io.Reader
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.body.Read(p)
-	b.size += int64(n)
-	if !b.buffered.take(int64(n)) && b.size > smallBodySize {
+	if !b.take(n) {
 		return n, errNoMemory
 	}
 	return n, err
@@ -94,11 +92,6 @@ func (b *countedBody) read() ([]byte, *api.Answer) {
 		return nil, refuseBody(err)
 	}
 	return data, nil
-}
-
-func (b *countedBody) release() int {
-	b.buffered.take(-b.size)
-	return int(b.size)
 }
 
 // queryOf is a GET's source.

@@ -8,6 +8,7 @@
 //
 //   - server.go, connections.go: listening, and the bound on connections.
 //   - access.go, account.go: who a client is, and what its connections share. dead_linux.go finds those that are lost.
+//   - charge.go, buffers.go: what a request takes is charged to its token's name.
 //   - metrics.go, traffic.go: counts of what clients were told.
 //
 // HTTP/JSON is in http.go, decode.go, transcode.go, encode.go and openapi.go, and

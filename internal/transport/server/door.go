@@ -40,10 +40,10 @@ type visit struct {
 // take reads the request and gives it to decode. It returns the refusal, if any. Unless it does, the visit must leave.
 func (v *visit) take(decode func([]byte) *api.Answer) (refusal *api.Answer) {
 	// A request can't be left unread here, and waiting costs less than a refusal. So only memory turns one away.
-	if v.quota.exceeds(v.calls.capacity) {
-		return overloaded("this node has too many requests open")
+	if refusal := v.crowded(); refusal != nil {
+		return refusal
 	}
-	v.quota.add(httpWork)
+	v.count(httpWork)
 	var data []byte
 	if refusal = v.pass.forbidsKind(v.kind); refusal == nil {
 		data, refusal = v.from.read()
@@ -60,7 +60,24 @@ func (v *visit) take(decode func([]byte) *api.Answer) (refusal *api.Answer) {
 	return refusal
 }
 
-func (v *visit) leave() { v.quota.add(-httpWork) }
+func (v *visit) leave() { v.count(-httpWork) }
+
+func (v *visit) count(work int64) {
+	v.quota.add(work)
+	if a := v.pass.account; a != nil {
+		a.visiting.Add(work)
+	}
+}
+
+// crowded returns the refusal if the door has no room for more. One name could fill it on a small node, so there is a sixth more for those that have little open.
+func (v *visit) crowded() *api.Answer {
+	const littlePart = 128
+	room, a := v.calls.capacity, v.pass.account
+	if !v.quota.exceeds(room) || a != nil && a.open.Load()+a.visiting.Load() < room/littlePart && !v.quota.exceeds(room+room/6) {
+		return nil
+	}
+	return overloaded("this node has too many requests open")
+}
 
 // sign gives an INVALID answer the request's checksum.
 func (v *visit) sign(answer *api.Answer) *api.Answer {

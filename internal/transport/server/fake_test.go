@@ -123,6 +123,7 @@ type transport struct {
 	secure bool
 	pumped bool // and not polled, even on Linux
 	tokens *token.Checker
+	memory int64 // for calls, unless 0
 }
 
 var transports = []transport{
@@ -164,7 +165,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	require.NoError(t, err)
 	r := &rig{t: t, backend: &fakeBackend{submit: submit}, address: listener.Addr().String()}
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
-	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, HostNames: []string{"store.example"}}
+	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, CallMemory: via.memory, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
 	config.Lap = func() time.Duration { return time.Duration(r.backend.lap.Load()) }
 	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
@@ -185,7 +186,7 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 		r.stopNow()
 		require.NoError(t, <-served)
 		r.await("connections are all forgotten", func() bool { return r.connections.Load() == 0 })
-		r.await("buffers are all given back", func() bool { return r.buffered.Load() == 0 })
+		r.await("buffers are all given back", func() bool { return r.buffered.Used() == 0 })
 		require.Zero(t, r.calls.held.Load())
 	})
 	r.await("the port knows the window", func() bool { return r.window.Load() > 0 })

@@ -81,7 +81,7 @@ func FuzzStream(f *testing.F) {
 		feed(rest)
 
 		st.end()
-		require.Zero(t, s.buffered.Load())
+		require.Zero(t, s.buffered.Used())
 		require.Zero(t, s.calls.work.Load())
 	})
 }

@@ -97,7 +97,7 @@ func (s *Server) visitBy(w http.ResponseWriter, r *http.Request, method string, 
 		v.pass = passOf(r)
 	}
 	if method == http.MethodPost {
-		v.from = &countedBody{buffered: s.buffersOf(v.pass), body: keptMoving(w, http.MaxBytesReader(w, r.Body, limit))}
+		v.from = &countedBody{loan: s.lend(v.ctx, v.pass), body: keptMoving(w, http.MaxBytesReader(w, r.Body, limit))}
 	}
 	return v, nil
 }
@@ -116,14 +116,19 @@ func (s *Server) serveLone(e endpoint) http.HandlerFunc {
 				return request, refusal
 			}))
 		}
-		if page := response.GetHistory(); page != nil && mayBeStale {
+		page := response.GetHistory()
+		if page != nil && mayBeStale {
 			page.Now = response.Now
 		}
-		writeResponse(w, response)
+		if page != nil && v.pass.account != nil {
+			v.writeLarge(w, page)
+		} else {
+			writeResponse(w, response)
+		}
 	}
 }
 
-// serveMany is for a batch of writes or of reads. Its answer may be large, and so counts until it is sent.
+// serveMany is for a batch of writes or of reads.
 func (s *Server) serveMany(method string, k kind, serve func(*visit) (proto.Message, *api.Response)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		v, refusal := s.visitBy(w, r, method, k, api.MaxBatchSize)
@@ -135,13 +140,18 @@ func (s *Server) serveMany(method string, k kind, serve func(*visit) (proto.Mess
 			writeResponse(w, refusal)
 			return
 		}
-		body, err := appendJSON(nil, answers)
-		if release, fits := s.holdAnswer(v.pass, int64(len(body))); fits {
-			defer release()
-			writeBody(w, http.StatusOK, body, err)
-		} else {
-			writeResponse(w, v.refuse(overloaded(tooManyAnswers)))
-		}
+		v.writeLarge(w, answers)
+	}
+}
+
+// writeLarge is for an answer that may be large, and so counts until it is sent.
+func (v *visit) writeLarge(w http.ResponseWriter, answer proto.Message) {
+	body, err := appendJSON(nil, answer)
+	if release, fits := v.holdAnswer(len(body)); fits {
+		defer release()
+		writeBody(w, http.StatusOK, body, err)
+	} else {
+		writeResponse(w, v.refuse(overloaded(tooManyAnswers)))
 	}
 }
 

@@ -106,25 +106,23 @@ func (p *pass) end(in *accounts) {
 
 // room is the memory that one call holds, counted for its connection and for the node.
 type room struct {
-	buffered *buffers
-	shared   *shared
-	body     io.ReadCloser
-	size     int64
+	loan   loan
+	shared *shared
+	body   io.ReadCloser
 	// err is why the request could not be read to its end.
 	err error
 }
 
 // take counts size bytes until release, and reports whether the call may go on.
 func (m *room) take(size int) bool {
-	m.size += int64(size)
-	fits, inConnection := m.buffered.take(int64(size)), m.shared.held.Add(int64(size))
-	return m.size <= smallBodySize || fits && inConnection <= maxHeldPerConnection
+	fits, inConnection := m.loan.take(size), m.shared.held.Add(int64(size))
+	return fits && (m.loan.Size() <= smallBodySize || inConnection <= maxHeldPerConnection)
 }
 
-func (m *room) release() {
-	m.buffered.take(-m.size)
-	m.shared.held.Add(-m.size)
-	m.size = 0
+// release returns how many bytes were counted.
+func (m *room) release() int {
+	m.shared.held.Add(-m.loan.Size())
+	return m.loan.release()
 }
 
 // Read counts a request as it arrives, not as it is announced.

@@ -9,11 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // List answers a checked request with its page, or else with the refusal. A record without Found may have expired, and must be read alone.
-type List func(context.Context, call.Sender, *api.ListRequest) (*api.RecordPage, *api.Answer)
+type List func(context.Context, *api.ListRequest) (*api.RecordPage, *api.Answer)
 
 // listPage returns the page, or else the response that refuses the request.
 func (v *visit) listPage(decode func([]byte, *api.ListRequest) error) (*api.RecordPage, *api.Response) {
@@ -34,7 +33,7 @@ func (v *visit) listPage(decode func([]byte, *api.ListRequest) error) (*api.Reco
 	if v.calls.closed.Load() {
 		return nil, v.refuse(api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: ask another"))
 	}
-	page, refusal := v.list(v.ctx, v.pass.sender(), request)
+	page, refusal := v.list(v.ctx, request)
 	if refusal == nil {
 		refusal = v.settleExpiring(page)
 	}

@@ -88,7 +88,7 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 
 	gauge("client_connections", "Open connections from clients.", s.connections.Load)
 	gauge("waiting_reads", "Clients' reads that wait for an event.", s.calls.waiting.Load)
-	gauge("client_buffered_bytes", "Bytes held in large requests and unsent answers.", s.buffered.Load)
+	gauge("client_buffered_bytes", "Bytes held in large requests and unsent answers.", s.buffered.Used)
 	gauge("client_streams_held", "Streams that are not being read, as too many requests are open or they send copies.", s.calls.held.Load)
 	gauge("client_work_open", "Requests that await an answer. Each KiB of a request counts as one more.", s.calls.work.Load)
 	gauge("client_work_limit", "The open work that there is room for.", s.calls.limit)

@@ -132,7 +132,7 @@ func (o *outbox) count(bytes int) {
 	}
 	unsent := o.unsent.Add(int64(bytes))
 	if change := part(unsent) - part(unsent-int64(bytes)); change != 0 {
-		o.buffered.take(change)
+		o.buffered.Add(change)
 	}
 }
 

@@ -104,7 +104,7 @@ func TestLargeAnswersAreCountedAsTheyAreMade(t *testing.T) {
 		reply(&c.call.Call, &api.Response{Response: &api.Response_History{History: page}})
 	}
 	require.Empty(t, st.replies.calls)
-	require.Less(t, st.server.buffered.Load(), int64(2*maxUnsent))
+	require.Less(t, st.server.buffered.Used(), int64(2*maxUnsent))
 }
 
 func TestNoticesGetRarerAsAStreamWaits(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,9 +23,8 @@ type gathering struct {
 	// next is the first record that is still to be asked for, and replies has room for the reads that are open.
 	next, open int
 	replies    chan *httpCall
-	// held counts size, which is that of all the records.
-	held *buffers
-	size int
+	// held is the size of all the records.
+	held loan
 	// left counts the records that are neither read nor refused.
 	left int
 	// refusal is the whole request's.
@@ -66,8 +66,8 @@ func (v *visit) records(decode func([]byte, *api.RecordsRequest) error) (*api.Re
 
 // readEach fills in records that have only their keys, in the way that a request asks. It returns the refusal of them all, if any.
 func (v *visit) readEach(request *api.RecordsRequest, records []*api.KeyedRecord) *api.Answer {
-	g := &gathering{visit: v, request: request, left: len(records), held: v.buffersOf(v.pass), replies: make(chan *httpCall, len(records))}
-	defer func() { g.held.take(int64(-g.size)) }()
+	g := &gathering{visit: v, request: request, left: len(records), held: v.lend(v.ctx, v.pass), replies: make(chan *httpCall, len(records))}
+	defer g.held.release()
 	for _, r := range records {
 		g.records = append(g.records, gathered{KeyedRecord: r})
 	}
@@ -132,10 +132,7 @@ func (g *gathering) submit() {
 		if r.done {
 			continue
 		}
-		refusal := g.calls.refusal(g.pass, false, g.pass.openWork())
-		if refusal == nil && g.quota.exceeds(g.calls.capacity) {
-			refusal = overloaded("this node has too many requests open")
-		}
+		refusal := cmp.Or(g.calls.refusal(g.pass, false, g.pass.openWork()), g.crowded())
 		if refusal != nil && g.open > 0 {
 			break
 		}
@@ -179,15 +176,15 @@ func (g *gathering) takeReply(c *httpCall) {
 func (g *gathering) resize(index, size int) {
 	r := &g.records[index]
 	more := size - r.size
-	g.size, r.size = g.size+more, size
-	switch fits := g.held.take(int64(more)); {
+	r.size = size
+	switch fits := g.held.take(more); {
 	case more <= 0:
-	case !fits && g.size > smallBodySize:
+	case !fits:
 		g.refuseOne(index, overloaded(tooManyAnswers))
-	case g.size > api.MaxRecordsSize && !g.request.Partial:
+	case g.held.Size() > api.MaxRecordsSize && !g.request.Partial:
 		g.refuseOne(index, api.Refusal(api.Cause_TOO_LARGE,
 			fmt.Sprintf("the answer would be over the limit of %d bytes: ask for fewer records or events", api.MaxRecordsSize)))
-	case g.size > api.MaxRecordsSize:
+	case g.held.Size() > api.MaxRecordsSize:
 		// Any one record fits, so each answer has at least one.
 		g.refuseRest(api.Refusal(api.Cause_OVERLOADED, "the answer is full: ask for this record again"))
 	}

@@ -83,7 +83,7 @@ func (service *rpcService) serve(w http.ResponseWriter, r *http.Request, refusal
 	case method != nil:
 		p := passOf(r)
 		call := &rpcCall{ctx: r.Context(), control: control, pass: p, refusal: refusal}
-		call.room = room{buffered: service.server.buffersOf(p), shared: p.shared, body: r.Body}
+		call.room = room{loan: service.server.lend(r.Context(), p), shared: p.shared, body: r.Body}
 		defer call.room.release()
 		r = r.WithContext(context.WithValue(r.Context(), rpcCallKey{}, call))
 		r.Body = &call.room

@@ -154,11 +154,7 @@ func (call *rpcCall) hold(answer api.Message) bool {
 	return fits
 }
 
-func (call *rpcCall) release() int {
-	size := call.room.size
-	call.room.release()
-	return int(size)
-}
+func (call *rpcCall) release() int { return call.room.release() }
 
 // read returns the call's one message, or the refusal.
 func (call *rpcCall) read() ([]byte, *api.Answer) {

@@ -123,8 +123,8 @@ func TestRPCInflatesGzipOnlyUpToTheLimit(t *testing.T) {
 	require.Less(t, len(bomb), api.MaxFrameSize)
 	require.Equal(t, api.Cause_TOO_LARGE, r.writeBy(true, bytes.NewReader(bomb)).Cause)
 
-	r.buffered.Add(r.buffered.limit)
-	defer r.buffered.Add(-r.buffered.limit)
+	r.buffered.part(0).Add(r.buffered.limit)
+	defer r.buffered.part(0).Add(-r.buffered.limit)
 	small := bigWrite(1, api.MaxEventSize).GetWrite()
 	require.Equal(t, api.Cause_OVERLOADED, p.write(t.Context(), small).Cause, "it counts at its inflated size")
 }
@@ -202,8 +202,8 @@ func TestRPCBoundsAnswersThatAreNotRead(t *testing.T) {
 		_, err = stream.Header()
 		require.NoError(t, err)
 	}
-	require.Positive(t, r.buffered.Load())
-	require.LessOrEqual(t, r.buffered.Load(), int64(maxHeldPerConnection))
+	require.Positive(t, r.buffered.Used())
+	require.LessOrEqual(t, r.buffered.Used(), int64(maxHeldPerConnection))
 }
 
 func TestRPCHealthFollowsReadiness(t *testing.T) {

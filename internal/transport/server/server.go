@@ -20,6 +20,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/turn"
 )
@@ -109,8 +110,8 @@ type Server struct {
 
 	connections    atomic.Int64
 	maxConnections int64
-	buffered       buffers
-	oversize       sync.Mutex
+	buffered       nodeBuffers
+	oversize       *fair.Turns
 	// vacancies is how many more writes the streams may remember: see copies.go.
 	vacancies atomic.Int64
 	// turnWait is about how long a stream now waits for its turn, as a time.Duration.
@@ -142,6 +143,7 @@ func New(config Config) *Server {
 		hostNames:      config.HostNames,
 		accounts:       accounts{byName: map[string]*account{}},
 		maxConnections: connectionLimit(),
+		oversize:       fair.NewTurns(1),
 		firstPump:      make(chan struct{}, 1),
 		streams:        map[*stream]struct{}{},
 		started:        make(chan struct{}),
@@ -157,7 +159,8 @@ func New(config Config) *Server {
 		s.lineage = func() string { return "" }
 	}
 	memory := cmp.Or(config.CallMemory, int64(new(limit.Table).Of(limit.CallMemory)))
-	s.calls.capacity, s.buffered.limit = int64(call.Capacity(memory)), memory/2
+	s.calls.capacity = int64(call.Capacity(memory))
+	s.buffered.setLimit(memory / 2)
 	s.calls.room, s.accounts.buffered = config.Room, &s.buffered
 	s.vacancies.Store(memory / 2 / originalMemory)
 	s.pumps, s.door = s.calls.newQuota(), &door{Server: s, quota: s.calls.newQuota()}

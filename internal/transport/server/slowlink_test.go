@@ -52,7 +52,7 @@ func overSlowLink(t *testing.T, rate int) (status int, err error) {
 
 	synctest.Test(t, func(t *testing.T) {
 		s := &Server{}
-		s.buffered.limit = maxBodySize
+		s.buffered.setLimit(maxBodySize)
 		port := &http.Server{ReadTimeout: timeout.Request, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			v, _ := s.visitBy(w, r, http.MethodPost, kindWrite, maxBodySize)
 			if data, refusal := v.from.read(); refusal != nil {

@@ -123,7 +123,7 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 		for range cap(calls) {
 			reply(<-calls, &api.Response{Response: &api.Response_History{History: page}})
 		}
-		require.Less(t, r.buffered.Load(), int64(2*maxUnsent))
+		require.Less(t, r.buffered.Used(), int64(2*maxUnsent))
 
 		other.send(ping(1))
 		other.receive()
@@ -161,7 +161,7 @@ func TestSlowReaderGetsEveryAnswer(t *testing.T) {
 		for tag := range uint64(count) {
 			p.send(write(tag+1, "k"))
 		}
-		r.await("answers back up", func() bool { return r.buffered.Load() > backedUpSize })
+		r.await("answers back up", func() bool { return r.buffered.Used() > backedUpSize })
 		for tag := range uint64(count) {
 			response := p.receiveAnswer()
 			require.Equal(t, tag+1, response.Tag)
@@ -174,7 +174,7 @@ func TestUnfinishedFrameGivesBackItsMemory(t *testing.T) {
 	eachTransport(t, func(t *testing.T, via transport) {
 		r := startRig(t, via, apply)
 		r.dial().sendBytes(frames(bigWrite(1, api.MaxEventSize))[:api.MaxEventSize/2])
-		r.await("the frame is counted", func() bool { return r.buffered.Load() >= api.MaxEventSize/2 })
+		r.await("the frame is counted", func() bool { return r.buffered.Used() >= api.MaxEventSize/2 })
 		r.await("the client is dropped", func() bool {
 			r.passTime(2 * timeout.SlowClient)
 			return r.connections.Load() == 0
@@ -184,8 +184,8 @@ func TestUnfinishedFrameGivesBackItsMemory(t *testing.T) {
 
 func TestOnlyLargeRequestsAreRefusedForMemory(t *testing.T) {
 	r := startRig(t, transport{}, apply)
-	r.buffered.Add(r.buffered.limit)
-	defer r.buffered.Add(-r.buffered.limit)
+	r.buffered.part(0).Add(r.buffered.limit)
+	defer r.buffered.part(0).Add(-r.buffered.limit)
 
 	require.Equal(t, api.Outcome_APPLIED, r.dial(write(1, "k")).receive().GetAnswer().GetOutcome())
 	require.Equal(t, api.Outcome_APPLIED, r.fetch("/v1/write", goodWrite).answer(t).Outcome)
@@ -284,7 +284,7 @@ func TestALargeRequestLeavesNoLargeInbox(t *testing.T) {
 		p := r.dial()
 		p.send(bigWrite(1, 20_000))
 		p.receiveAnswer()
-		r.await("the inbox is given back", func() bool { return r.buffered.Load() == 0 })
+		r.await("the inbox is given back", func() bool { return r.buffered.Used() == 0 })
 		require.Zero(t, countOf(r.metrics.drops.WithLabelValues(droppedUnfinished)))
 	})
 }
