@@ -18,6 +18,7 @@ func newShardCommand() *cobra.Command {
 		showAs(&cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the shards"}, (*admin.Client).Shards, printShards),
 		newShardMoveCommand(),
 		newShardRecoverCommand(),
+		newShardFenceCommand(),
 	)
 }
 

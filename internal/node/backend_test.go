@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
 
 func TestNoTimeIsToldAfterAJumpOfTheClocks(t *testing.T) {
@@ -12,7 +14,7 @@ func TestNoTimeIsToldAfterAJumpOfTheClocks(t *testing.T) {
 	const soon, longAgo = time.Hour, -time.Minute
 	tells := func(mono, wall time.Duration) bool {
 		n := new(Node)
-		n.clocks.start(rawClock)
+		n.clocks.start(rundir.RawClock)
 		n.status.Store(&status{offset: 1})
 		n.roundMono.Store(int64(mono))
 		n.roundWall.Store(n.clocks.started.Add(wall).UnixMicro())

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
 
 var (
@@ -55,7 +56,7 @@ func (n *Node) runRounds() {
 		n.links.Collect(n.inbox.addCollected)
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.clocks.read()
-		in.Boot = sinceBoot()
+		in.Boot = rundir.SinceBoot()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
 		in.Lap, in.Space = pacing.Lap(), n.room.Load()
 		in.ReadWait, in.DiskShort = n.disk.reads.wait(in.Mono), n.host.disk.Short(in.Mono, pacing)
@@ -65,7 +66,7 @@ func (n *Node) runRounds() {
 		}
 		n.publishStatus()
 		if in.Mono >= noteAliveAt && n.core.TakesPart() {
-			n.mark.NoteAlive(sinceBoot())
+			n.mark.NoteAlive(rundir.SinceBoot())
 			noteAliveAt = in.Mono + timeout.Heartbeat
 		}
 		n.lap.Store(int64(n.core.Lap()))

@@ -42,6 +42,8 @@ type RestoreRequest struct {
 	Shards []uint32 `json:"shards,omitempty"`
 	// Fence is the one to open with.
 	Fence uint64 `json:"fence,omitempty"`
+	// Unmeasured says that it rests on wall clocks alone.
+	Unmeasured bool `json:"unmeasured,omitempty"`
 }
 
 // Issued answers the step "issue".
@@ -236,7 +238,9 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if _, err := o.fence(s, seen); err != nil {
 			return err
 		}
-		restore.Fence = req.Fence
+		if restore.Fence = req.Fence; req.Unmeasured {
+			s.AddUnmeasured(restore.First, req.Fence)
+		}
 		s.Restore = &restore
 		return nil
 	})

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
 
 // A restore's fence needs a time that the old cluster never reached. The new one's
@@ -23,6 +26,8 @@ const (
 	maxOldAhead = time.Hour
 	// clocksDiffer is more than sound clocks do.
 	clocksDiffer = 3 * time.Second
+	// maxSaving is more than a cut takes to save. If it seems younger by more than that, it has been copied, or this machine has stood still.
+	maxSaving = time.Minute
 )
 
 // latestClock returns what this machine's clock or most of the nodes' show, whichever is later.
@@ -41,6 +46,27 @@ func aheadOfClocks(view *admin.Whereabouts, now time.Time) uint64 {
 	return view.Ahead
 }
 
+func dateByBoot(view *admin.Whereabouts) archive.Boot {
+	if view.Now == 0 {
+		return archive.Boot{}
+	}
+	return archive.Boot{ID: rundir.BootID(), At: int64(view.Now) - rundir.SinceBoot().Microseconds()}
+}
+
+// ageOfCut goes by no wall clock of ours. It returns 0 if no other can tell.
+func ageOfCut(ctx context.Context, s archive.Series, m *archive.Manifest) (time.Duration, error) {
+	if m.Boot.ID != "" && m.Boot.ID == rundir.BootID() {
+		return rundir.SinceBoot() + time.Duration(m.Boot.At-int64(m.Cut))*time.Microsecond, nil
+	}
+	return s.Age(ctx, m)
+}
+
+func (r *remote) askToVouch(say func(string)) {
+	if r.view().AwaitsVouching {
+		say(cluster.AskToVouch)
+	}
+}
+
 // settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
 // word holds unless they have been stepped since. Where that shows, only the operator can say.
 func (r *restorer) settleAhead(now, cut time.Time) error {
@@ -55,6 +81,10 @@ func (r *restorer) settleAhead(now, cut time.Time) error {
 	case wait > maxOldAhead:
 		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, so its ids may be fenced only in %v. If no client will write to this cluster, give --was-ahead 0s. %s",
 			r.wasAhead.Round(time.Second), wait.Round(time.Second), feed.AskWasAhead)
+	case r.cutAge == 0 || toCut < r.wasAhead-maxSaving:
+		r.unmeasured = true
+	case toCut > r.wasAhead+clientsLag:
+		r.wasAhead = toCut
 	}
 	return nil
 }

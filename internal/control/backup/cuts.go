@@ -93,6 +93,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	}
 	view := t.cluster.view()
 	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
+	m.Boot = dateByBoot(view)
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
 	}

@@ -70,7 +70,7 @@ func (r *restorer) readLatest(ctx context.Context, series []archive.Series) erro
 		}
 		if m != nil && m.Cut > r.lastCut {
 			r.lastCut, r.wasAhead = m.Cut, time.Duration(m.Ahead)*time.Microsecond
-			if r.cutAge, err = s.Age(ctx, m); err != nil {
+			if r.cutAge, err = ageOfCut(ctx, s, m); err != nil {
 				return err
 			}
 		}

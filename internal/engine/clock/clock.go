@@ -83,6 +83,7 @@ func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *C
 	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
 	c.fence.ahead = int64(saved.Ahead)
+	c.fence.unmeasured = saved.Unmeasured || saved.Floor != 0 && saved.Age == 0
 	c.random = rand.New(rand.NewPCG(nonce, 0))
 	c.TakeMap(layout)
 	return c

@@ -5,16 +5,21 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// In these stories only processes stop. Their machines stay up, and count how long that lasts.
+// In most of these stories only processes stop. Their machines stay up, and count how long that lasts.
 
 func TestAMachineThatStayedUpSeesThatTheClocksWentBack(t *testing.T) {
-	tell(t, 3, func(s script) { s.recoverOnMendedClocks(killed) })
+	tell(t, 3, func(s script) { s.recoverOnMendedClocks(killed, api.Cause_LOST) })
+}
+
+func TestAMachineThatWasOffFencesNothingByTime(t *testing.T) {
+	tell(t, 3, func(s script) { s.recoverOnMendedClocks(powerCut, api.Cause_RESTORING) })
 }
 
 // recoverOnMendedClocks mends fast clocks while the survivor is down. They have passed its last time again when it starts.
-func (s script) recoverOnMendedClocks(how ending) {
+func (s script) recoverOnMendedClocks(how ending, want api.Cause) {
 	s.restartAllOn(time.Minute)
 	owner, _, survivor := s.cast()
 	s.runFor(2 * time.Second)
@@ -23,15 +28,28 @@ func (s script) recoverOnMendedClocks(how ending) {
 		m.setClock(0)
 	}
 	s.runFor(58 * time.Second)
+	late := s.cancelWithoutLineage(owner)
+	s.recoverUnvouched(survivor)
+	s.Equal(want, s.ask(survivor, late.copy(), late).Cause)
+	s.edit(func(layout *cluster.Map) { layout.Vouch(time.Minute) })
+	s.awaitMap()
+	s.Equal(api.Cause_LOST, s.ask(survivor, late.copy(), late).Cause)
+}
+
+func (s script) cancelWithoutLineage(owner *machine) *write {
 	request := s.stamped(owner).request.CloneVT()
 	request.Seq, request.Lineage = request.Seq+1, ""
 	late := s.newWrite(request)
 	s.Equal(api.Outcome_NOT_APPLIED, s.ask(owner, late.cancel(), late).Outcome)
+	return late
+}
 
+// recoverUnvouched returns once the time has reached ids that were a minute ahead.
+func (s script) recoverUnvouched(survivor *machine) {
+	s.shape.unvouched = true
 	s.recoverFrom(survivor)
 	s.runFor(75 * time.Second)
 	s.rest()
-	s.Equal(api.Cause_LOST, s.ask(survivor, late.copy(), late).Cause)
 }
 
 func TestTokensThatEndInALongOutageStayEnded(t *testing.T) {

@@ -64,6 +64,8 @@ type Manifest struct {
 	Parent string `json:"parent,omitempty"`
 	// Ahead is how far the cluster's time was ahead of its wall clocks or the backup's, in µs. Backups of 1.0.0 don't say.
 	Ahead uint64 `json:"ahead,omitempty"`
+	// Boot lets the machine that made the cut tell its age, until it is booted again. Backups below format 7 have none.
+	Boot Boot `json:"boot,omitzero"`
 	// Lag is only in backups of format 4.
 	Lag struct {
 		Skip cluster.Skip `json:"skip"`
@@ -86,6 +88,13 @@ type Manifest struct {
 	Revoked revocation.Entries `json:"revoked,omitzero"`
 	// TokenKeys are the public keys that the cluster took tokens of, in base64. There are none if nothing is revoked, or in a backup of 1.0.0.
 	TokenKeys []string `json:"token_keys,omitempty"`
+}
+
+// Boot is one life of a machine.
+type Boot struct {
+	ID string `json:"id"`
+	// At is the cluster's time, less what the machine's boot clock showed then, in µs.
+	At int64 `json:"at"`
 }
 
 // Image is a snapshot of one shard.

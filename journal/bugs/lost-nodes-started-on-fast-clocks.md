@@ -1,0 +1,14 @@
+# lost-nodes-started-on-fast-clocks
+
+**State.** Open, for ids without a lineage. It is what is left of [recovery-on-mended-clocks](recovery-on-mended-clocks.md).
+
+**Found by** reading.
+
+**How it shows.** While a survivor's process is down, or after a backup's last cut, the other nodes all start again on fast clocks. They refuse a write, and are lost. After the recovery or the restore, a late copy applies once the time has reached its `seq`.
+Clocks that are set ahead under the running nodes do the same, by a hundredth of the time for which those run on.
+
+**Cause.** [The gap is measured](../measured-fences.md), but the lost time jumped within it. Nothing that is left differs from a history in which it did not.
+
+**Options.** Only to hold all ids without a lineage after every disaster would close it. That page says why we don't. `--was-ahead` covers it, if the operator knows.
+
+**Test.** `test/known/lost-nodes-started-on-fast-clocks` is expected to fail.
