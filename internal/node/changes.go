@@ -90,7 +90,7 @@ func (n *Node) Changes(ctx context.Context, request *api.ChangesRequest, render 
 		return nil, withoutTime()
 	}
 	memory, layout := n.consumers.lend(ctx), n.catalog.Map()
-	defer context.AfterFunc(ctx, memory.end)
+	defer func() { context.AfterFunc(ctx, memory.end) }()
 	if !memory.grow(leastPage + memoryPerShard*layout.Shards/int(max(request.Parts, 1)) + 32*len(request.Cursor)) {
 		return nil, tooManyConsumers()
 	}
