@@ -60,6 +60,7 @@ var ruleCases = []testCase{
 	{"outbox-time-steps-back", time.Hour, outboxTimeStepsBack},
 	{"small-leap-ends", time.Minute, leapEnds(4 * time.Second)},
 	{"large-leap-ends", 15 * time.Minute, leapEnds(33 * time.Second)},
+	{"leap-ends-behind-a-gateway", 15 * time.Minute, leapEndsBehindAGateway},
 	{"gateway-answers", time.Hour, gatewayAnswers},
 	{"repeated-answers", time.Hour, repeatedAnswers(true)},
 	{"repeated-answers-unnamed", time.Hour, repeatedAnswers(false)},

@@ -47,6 +47,8 @@ type network struct {
 	asked atomic.Int64
 	// ahead is added to each time that a node tells, in microseconds.
 	ahead atomic.Uint64
+	// hidesWindow has answers lose that header.
+	hidesWindow atomic.Bool
 	// rate, if it is set, is the bytes a second that each connection carries each way.
 	rate atomic.Int64
 	// era counts the calls of comeBack. A connection carries requests only in the one in which it began.
@@ -257,6 +259,9 @@ func (n *network) serve(w http.ResponseWriter, r *http.Request, node *devcluster
 		onAnswer(r.URL.Path, response.StatusCode)
 	}
 	maps.Copy(w.Header(), response.Header)
+	if n.hidesWindow.Load() {
+		w.Header().Del(api.WindowHeader)
+	}
 	if response.Close {
 		w.Header().Set("Connection", "close")
 	}

@@ -144,6 +144,11 @@ func (r *rig) stepBackAtNextWrite() {
 	r.network.trap(leaving, func() { r.network.ahead.Store(0) })
 }
 
+func leapEndsBehindAGateway(t *testing.T, r *rig) {
+	r.network.hidesWindow.Store(true)
+	leapEnds(8*time.Second)(t, r)
+}
+
 // takeClaimsAhead has a claim apply as if the times that are told were true. Only the way tells them, so its owner would refuse it for ever.
 func (r *rig) takeClaimsAhead() {
 	r.network.decideFates(func(i item) fate {

@@ -24,7 +24,8 @@ class ClusterClock:
         self._sample = (0, float("-inf"), 0.0)
         # The highest time that was told, unless the time has since stepped back by more than clocks can leap.
         self._highest = 0
-        self._window = 0
+        # The default stands until a node has told it, as a gateway may drop that header.
+        self._window = 900
         self.lineage = ""
 
     def hear(self, now: int, asked: float, window: int, lineage: str) -> None:

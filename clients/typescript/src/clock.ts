@@ -27,7 +27,8 @@ export class ClusterClock {
   #heard = 0;
   /** The highest time that was told, unless the time has since stepped back by more than clocks can leap. */
   #highest = 0n;
-  #window = 0;
+  /** The default stands until a node has told it, as a gateway may drop that header. */
+  #window = 900;
 
   /** Takes the time from the answer to a request that was sent at the given uptime. */
   hear(now: bigint, asked: number, window = 0, lineage = ""): void {

@@ -5,7 +5,9 @@ final class ClusterClock {
     /** A sample of cluster time is used for this many milliseconds. */
     static final long FRESH_FOR = 1000;
 
-    private long now, heard, window;
+    private long now, heard;
+    /** The default stands until a node has told it, as a gateway may drop that header. */
+    private long window = 900;
     /** The highest time that was told, unless the time has since stepped back by more than clocks can leap. */
     private long highest;
     private Moment asked;
