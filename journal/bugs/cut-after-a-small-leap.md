@@ -18,7 +18,10 @@ The Go library keeps its seqs above any outcome's `now`, until the wait would be
 The other three at first held on to a time for only 5 s, though a few that were paused together may have leapt by 33 s. They did not know the window, and a fixed longer hold would make ids that a cluster with a short one refuses.
 Answers over HTTP now give it in `Waybill-Window`, and they hold on for 5 s and a thirtieth of it. Only new ids go by that time: a token's end and an outbox's look back go by the latest.
 
-**What is left.** Those three hold on for only 5 s if they have heard no window, as from 1.0.0 or through a gateway that drops the header. No library remembers a leap across a restart of its program.
+If they have heard no window, as through a gateway that drops the header, they take the default one.
+While a node is away, an id without a lineage went after 2 s, though a leap may gain 4 s or 16 s. It now waits for any `seq` that a leap can have given.
+
+**What is left.** No library remembers a leap across a restart of its program.
 A write does not wait while its shard is further ahead than a leap can put it, as after a start on slow clocks that missed its log: that could take minutes.
 
 The few can't prevent it themselves, as they see the same after a real pause. If they leave the pause out of their time, a write that follows one on the other side is logged before it.
@@ -28,5 +31,5 @@ If they wait it out before each answer, every write takes as long as the pause, 
 A client whose own clock is fast waits for a heartbeat or so at each write, and for 3 s while a node is down. While two are unheard, as they usually are in a cluster of over nine, it waits for its `seq`, and gets `CLOCK_AHEAD` after 3.5 s.
 After a real step back of up to 35 s, by default, the three libraries are such clients until the time has caught up, as Go's is.
 
-**Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `small-leap-ends` and `large-leap-ends` in `clients/conformance`.
-`test/known/cut-after-a-small-leap` shows the missing header in Python's library, and is expected to fail.
+**Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `small-leap-ends`, `large-leap-ends` and `leap-ends-behind-a-gateway` in `clients/conformance`.
+`test/known/cut-after-a-small-leap` shows the restart in Python's library, and is expected to fail.

@@ -1,6 +1,6 @@
 # one-leap-ends-tokens-early
 
-**State.** Open. It costs a token the last seconds of its life.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/time-and-strangers.md).
 
@@ -8,6 +8,9 @@
 
 **Cause.** A small leap passes for the age of the other nodes' rows. So it raises that node's vote on the wall clocks as it does its `now`, and the mark follows both (`clock/mark.go`). Every node then takes that mark.
 
-**Not built.** The mark could go by the rows as they were sent, as the floor does. It would then lag, so a token that has just been refused could work again on clocks that are set back.
+**Fix.** The mark follows the floor, which rests on the rows as they were sent.
 
-**Test.** `test/known/one-leap-ends-tokens-early` is expected to fail.
+**Cost.** It lags by the age of those: a heartbeat or so, and seconds in an overload. While most wall clocks are set back, a token lasts that much longer.
+The node that leapt can't tell that from a pause until the next rows come, so it alone may refuse such a token until then.
+
+**Test.** `TestOneSmallLeapEndsNoTokenEarly` in `internal/verify/sim`.

@@ -1,6 +1,6 @@
 # one-start-past-2200-ends-writes
 
-**State.** Open. Nothing is lost, and records can be read.
+**State.** Fixed.
 
 **Found by** an independent test of wrong clocks.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Cluster time takes the vote on the wall clocks with no upper bound, and never goes back. But a `seq` must lie before 2200.
 
-**Not tried yet.** A node whose wall clock is within some years of that end could give no row.
+**Fix.** A wall clock that shows a year past 2100 counts as one that was never set. So the time resumes from where it stopped, as on slow clocks.
 
-**Test.** `test/known/one-start-past-2200-ends-writes` is expected to fail.
+**Cost.** None before 2100. A cluster whose time has already passed 2200 must still be restored from a backup.
+
+**Test.** `TestAStartOnClocksNearTheEndOfIDsLeavesTheTimeAsItWas` in `internal/engine/clock`.

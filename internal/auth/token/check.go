@@ -96,7 +96,7 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	switch {
 	case (expired || early || !m.reckoned.Before(g.Expires)) && !m.knowsTime:
 		// Only this node says so, and another node may take the token.
-		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good")
+		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good. If that lasts, check its clock")
 	case expired && earlier.Before(g.Expires):
 		return unauthenticated("the token expired at %s by cluster time, which is %v ahead of the nodes' clocks: a new one must last longer than that",
 			g.Expires.UTC().Format(time.RFC3339), m.witnessed.Sub(earlier).Round(time.Second))

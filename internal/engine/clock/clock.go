@@ -20,6 +20,8 @@ const (
 	wariness = 2_000_000
 	// leastLease outlasts the delays of any overload in which nodes stay in contact.
 	leastLease = 10 * time.Second
+	// lastWall is the year 2100. Cluster time never goes back, and ids end in 2200, so a wall clock that shows more counts as one that was never set.
+	lastWall = 4_102_444_800_000_000
 )
 
 // Lease returns the cluster lease: the oldest that the rows may be by which a node serves. It is the window's grace, as a rule.
@@ -36,6 +38,8 @@ type Now struct {
 	Cluster uint64
 	// Stale means that the node has lost the time, and Cluster is the last that it had. That will do for the calls that had arrived by then.
 	Stale bool
+	// Late means that old rows hold Cluster back. The node serves by it, but a client that took it would lose as much of its window.
+	Late bool
 	// These two only rise, in µs since the process started. Stopwatch has surely passed, give or take
 	// a thousandth. Jumped sums the steps by which cluster time has outrun the monotonic clock.
 	Stopwatch, Jumped uint64
@@ -43,12 +47,22 @@ type Now struct {
 	Moment Moment
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
 	Covered time.Duration
+	// Lead is the most that another node's time may be ahead.
+	Lead time.Duration
 	// Leapt is the Mono after the last step that may have been a leap. A wait that began before it may have been shorter than it seems.
 	Leapt time.Duration
 }
 
 // Sure reports whether the node knows what time it is.
 func (n Now) Sure() bool { return n.Cluster != 0 && !n.Stale }
+
+// Told returns the time for clients, or 0 if the node has none that is up to date.
+func (n Now) Told() uint64 {
+	if n.Stale || n.Late {
+		return 0
+	}
+	return n.Cluster
+}
 
 // Clock is all that one node knows of time.
 type Clock struct {
@@ -62,13 +76,14 @@ type Clock struct {
 	floor int64
 	// These turn the monotonic clock into cluster time, and into the bounds of most wall clocks. They are as of the last vote.
 	offset, wallsLow, wallsHigh int64
-	// vouched is offset, less what rests only on a guess at the rows' ways.
-	vouched int64
 	// lag is the age of that vote's rows, and steeredAt the uptime then.
 	lag, steeredAt int64
 	// doubtful is set if it was a vote of exactly half, or on rows that outlasted the patience. A first such vote waits until waryUntil.
 	doubtful  bool
 	waryUntil int64
+	// While too few rows count, few is how many have since fewSince.
+	few      int
+	fewSince int64
 	// differedAt is when a row last showed another wall clock than ours.
 	differedAt int64
 	// othersTell is set once a peer is known to tell the time.
@@ -91,6 +106,9 @@ func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *C
 
 // Tick begins a round, at which the node's clocks show this.
 func (c *Clock) Tick(mono time.Duration, wall uint64) {
+	if wall > lastWall {
+		wall = uint64(mono.Microseconds())
+	}
 	own, first := c.own, c.own.mono == 0
 	step, walled := mono.Microseconds()-own.mono, int64(wall)-own.wall
 	own.mono, own.wall, own.guess, c.now.Mono = own.mono+step, int64(wall), own.guess+step, mono
@@ -99,7 +117,7 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 	}
 	ran := step
 	if first || step > slack {
-		ran, own.adrift, c.waryUntil, c.now.Leapt = 0, true, own.mono+wariness, mono
+		ran, own.adrift, c.waryUntil, c.few, c.now.Leapt = 0, true, own.mono+wariness, 0, mono
 	}
 	if own.uptime, own.heldSince = own.uptime+ran, own.mono; c.now.Cluster != 0 {
 		c.now.Moment = c.stopwatch.tick(step)
@@ -124,16 +142,14 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 	now.Stopwatch = c.stopwatch.run()
 	now.Moment = Moment(now.Stopwatch)
 	own.logged = max(own.logged, int64(now.Cluster))
-	c.mark.Follow(uint64(own.mono+c.vouched), c.Walls(), time.Duration(c.stopwatch.ran)*time.Microsecond)
+	c.mark.Follow(uint64(c.floor), c.Walls(), time.Duration(c.stopwatch.ran)*time.Microsecond)
 }
 
 func (c *Clock) vote() {
 	own, now := c.own, &c.now
 	own.guess = max(own.guess, c.floor)
 	lag, enough := c.count()
-	if !enough {
-		c.waryUntil = own.mono + wariness
-	}
+	c.weighFew(enough)
 	// After a start, a pause or a cut, the first rows may be old ones, or of a few wrong nodes. At a start, one slow clock may set the time back by the outage.
 	doubtful := lag > c.patience || 2*len(c.counted) == c.voters
 	if !enough || own.mono < c.waryUntil && (doubtful && !c.doubtful || now.Cluster == 0 && !c.othersTell && c.split()) {
@@ -148,17 +164,31 @@ func (c *Clock) vote() {
 	own.guess = max(own.guess, c.floor)
 	c.stopwatch.vote(&c.table, own.adrift || !now.Sure())
 
-	best, least := c.borneOut()
+	best := c.borneOut()
 	offset := best - own.mono
 	// Late rows may have held the time back by their age.
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
 		now.Jumped += uint64(rise)
 	}
-	c.offset, c.vouched, c.lag, c.doubtful = offset, least-own.mono, lag, doubtful
+	c.offset, c.lag, c.doubtful = offset, lag, doubtful
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))
+	now.Late = lag > c.patience && min(own.guess, c.reached(func(r *row) int64 { return r.guess + c.age(r) }))-int64(now.Cluster) > tolerance
 	now.Covered = max(now.Covered, time.Duration(c.covered(int64(now.Cluster)))*time.Microsecond)
+	now.Lead = Lead(len(c.rows))
 	c.weighAhead()
 	c.crossOutage()
+}
+
+// weighFew says until when to be wary. Rows that a smaller map has made enough are not new, and the wait counts from when they were.
+func (c *Clock) weighFew(enough bool) {
+	if len(c.counted) != c.few {
+		c.few, c.fewSince = len(c.counted), c.own.mono
+	}
+	if enough {
+		c.few, c.waryUntil = 0, min(c.waryUntil, c.fewSince+wariness)
+	} else {
+		c.waryUntil = c.own.mono + wariness
+	}
 }
 
 // steer keeps the guess between the bounds of most wall clocks, and there abreast of the others if its own is near.
@@ -177,15 +207,14 @@ func (c *Clock) steer() {
 }
 
 // borneOut returns the nearest time to the guess that the rows allow for. If that is far off, it returns their best time.
-// That can be ahead by half of a slow trip, so the mark, which all nodes take for good, goes by their least.
-func (c *Clock) borneOut() (best, least int64) {
+func (c *Clock) borneOut() int64 {
 	after := func(halvesOfTrips int64) int64 {
 		return c.reached(func(r *row) int64 { return r.guess + c.aged(r, halvesOfTrips) })
 	}
 	if near := min(max(c.own.guess, after(0)), after(2)); max(near-c.own.guess, c.own.guess-near) <= tolerance {
-		return near, near
+		return near
 	}
-	return after(1), after(0)
+	return after(1)
 }
 
 // split reports whether the rows that count disagree, so that more of them could raise the vote.

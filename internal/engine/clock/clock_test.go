@@ -195,6 +195,67 @@ func TestALargeClusterSendsTwoTablesAHeartbeat(t *testing.T) {
 	require.Equal(t, len(f.nodes)*fanOut*int(time.Second/round), f.tables)
 }
 
+func TestAStartOnClocksNearTheEndOfIDsLeavesTheTimeAsItWas(t *testing.T) {
+	f := newFleet(t, 3)
+	for _, off := range []time.Duration{0, 183 * 365 * 24 * time.Hour, 0} {
+		for i := range f.nodes {
+			f.start(i, off)
+		}
+		f.run(5*time.Second, nil)
+	}
+	f.run(time.Second, f.tells(0, round))
+}
+
+func TestRowsThatARemovalMakesHalfAreNotWaitedOnAgain(t *testing.T) {
+	f := newFleet(t, 5)
+	f.run(5*time.Second, nil)
+	for i := 2; i < 5; i++ {
+		f.stop(i)
+	}
+	f.run(5*time.Second, nil)
+	f.layout.Nodes = f.layout.Nodes[:4]
+	f.each(func(_ int, m *machine) {
+		require.False(t, m.Now().Sure())
+		m.TakeMap(f.layout)
+	})
+	f.run(time.Second, f.tells(0, round))
+}
+
+func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(5*time.Second, nil)
+	began := f.now
+	f.way = func(_, to int) time.Duration {
+		if to == 0 {
+			return (f.now - began) / 2 // Its link's queue grows.
+		}
+		return 0
+	}
+	f.run(12*time.Second, func(m *machine) {
+		require.True(t, m.Now().Told() == 0 || f.ahead(m) >= -600*time.Millisecond, f.ahead(m))
+		require.True(t, m.Now().Told() != 0 || m == f.nodes[0])
+	})
+	require.Less(t, f.ahead(f.nodes[0]), -2*time.Second)
+	f.way = nil
+	f.run(time.Second, nil)
+	require.NotZero(t, f.nodes[0].Now().Told())
+}
+
+func TestARebootOnAClockThatWentBackVouchesForNoToken(t *testing.T) {
+	for off, ended := range map[time.Duration]bool{0: false, -time.Second: false, -time.Minute: true} {
+		f := newFleet(t, 3)
+		f.run(5*time.Second, nil)
+		f.way = func(int, int) time.Duration { return -1 }
+		f.start(0, off)
+		hasEnded := func() bool { return f.nodes[0].Reckoned() > uint64((epoch + time.Hour).Microseconds()) }
+		f.run(time.Second, nil)
+		require.Equal(t, ended, hasEnded(), off)
+		f.way = nil
+		f.run(3*time.Second, nil)
+		require.False(t, hasEnded(), off)
+	}
+}
+
 func TestNotesOfBothFormatsAreRead(t *testing.T) {
 	var saved Saved
 	// These are the time reached, its unwitnessed part, ahead, believed, behind, and the length of the skip.

@@ -75,6 +75,11 @@ func (c *Clock) Ahead() uint64 {
 	return 0
 }
 
+// wentBack reports whether a wall clock's reading is earlier than most were, when the node last knew the time.
+func (c *Clock) wentBack(wall int64) bool {
+	return wall+c.fence.ahead+Lead(len(c.rows)).Microseconds() < c.own.logged
+}
+
 func (c *Clock) weighAhead() {
 	f := &c.fence
 	if c.tied() {
@@ -82,7 +87,7 @@ func (c *Clock) weighAhead() {
 	}
 	// A machine that stood still sees the wall clocks leap.
 	if f.missedAt == 0 || c.wallsLow-f.walls > slack {
-		if f.missed = c.wallsHigh + f.ahead; c.own.mono+f.missed+Lead(len(c.rows)).Microseconds() < c.own.logged {
+		if f.missed = c.wallsHigh + f.ahead; c.wentBack(c.own.mono + c.wallsHigh) {
 			f.missed = anyTime
 		} else if f.missedAt == 0 && f.atStart > f.missed+slack {
 			f.missed = f.atStart + Lead(len(c.rows)).Microseconds()

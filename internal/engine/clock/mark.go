@@ -11,7 +11,8 @@ const (
 
 // Mark is the time up to which tokens have ended for good. It never goes back: nodes log it, and pass it on.
 //
-// It follows the time that both cluster time and the vote on wall clocks have reached, and runs on if those clocks are set back.
+// It follows the time that both the floor and the vote on wall clocks have reached, and runs on if those clocks are set back.
+// The time that a node tells would not do: a small leap of its own clock puts that ahead, and all nodes would take the mark.
 // A start on fast clocks looks like an outage, and would end every token. So it crosses a long gap only after a wait, in which they can be mended.
 type Mark struct {
 	// At is in µs since 1970, or 0 in a cluster that has never told the time.
@@ -41,12 +42,18 @@ func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 }
 
 // Reckoned returns how far the mark would have got if the node had kept the time. Only its own machine vouches for that.
-func (c *Clock) Reckoned() uint64 { return c.mark.atStart + uint64(c.own.uptime) }
+// If that was off, only the wall clock tells for how long. One that has gone back tells nothing, so any token may have ended.
+func (c *Clock) Reckoned() uint64 {
+	if c.now.Cluster == 0 && c.fence.unmeasured && c.wentBack(c.own.wall) {
+		return anyTime
+	}
+	return c.mark.atStart + uint64(c.own.uptime)
+}
 
 // crossOutage spares the mark its wait, as far as the machine has itself counted a gap.
 func (c *Clock) crossOutage() {
 	if m := &c.mark; m.At != 0 {
-		m.Raise(min(c.Reckoned(), uint64(c.own.mono+c.vouched), c.Walls()))
+		m.Raise(min(c.Reckoned(), uint64(c.floor), c.Walls()))
 		m.atStart = m.At - uint64(c.own.uptime)
 	}
 }

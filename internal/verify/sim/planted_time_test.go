@@ -55,7 +55,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "own-guess-is-told", breaks: TrueTime,
 		file: "engine/clock/clock.go",
-		old:  ":= c.borneOut()", new: ":= own.guess, own.guess",
+		old:  ":= c.borneOut()", new: ":= own.guess",
 	},
 	{
 		name: "floor-takes-a-logs-lead", breaks: TrueTime, script: "TestSmallLeapsDoNotAddUp",

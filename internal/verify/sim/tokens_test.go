@@ -14,6 +14,14 @@ func (s script) tokensEndAt(least, most time.Duration) {
 	}
 }
 
+func TestOneSmallLeapEndsNoTokenEarly(t *testing.T) {
+	tell(t, 3, func(s script) {
+		s.machine(3).leap(700*time.Millisecond, true)
+		s.runFor(400 * time.Millisecond)
+		s.tokensEndAt(-time.Second, time.Second/10)
+	})
+}
+
 // Tokens end in an outage, and after it. All wall clocks are then set back, and stay so.
 func TestTokensEndForGood(t *testing.T) {
 	tell(t, 3, func(s script) {
