@@ -32,8 +32,11 @@ type secured struct {
 	web *http.Client
 }
 
-func startSecured(t *testing.T) secured {
-	c := start(t, devcluster.Config{Secure: true})
+func startSecured(t *testing.T) secured { return startSecuredWith(t, devcluster.Config{}) }
+
+func startSecuredWith(t *testing.T, config devcluster.Config) secured {
+	config.Secure = true
+	c := start(t, config)
 	web := &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: c.TLS()}}
 	t.Cleanup(web.CloseIdleConnections)
 	return secured{cluster: c, web: web}

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/revocation"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 	"github.com/parcelwise/waybill/internal/transport/peer"
@@ -43,6 +44,13 @@ func (n *Node) openRevocations() *revocation.Spreader {
 			IdleConnTimeout:     30 * time.Second,
 		})}},
 	}
+}
+
+func (n *Node) revokedNames() []once.Revoked {
+	if n.revocations == nil {
+		return nil
+	}
+	return n.revocations.List.ByTime()
 }
 
 // Revocations returns the node's list of revoked tokens, or nil if it has no credentials.

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
 const (
@@ -38,6 +40,7 @@ type version struct {
 	entries Entries
 	// digest is the same for the same entries.
 	digest string
+	byTime []once.Revoked
 }
 
 // List is one node's copy of the list.
@@ -64,10 +67,15 @@ func Open(path string, logger *slog.Logger) *List {
 
 func newVersion(entries Entries) *version {
 	var sum uint64
+	var byTime []once.Revoked
 	for name, until := range entries {
 		sum += xxhash.Sum64String(name + "/" + strconv.FormatInt(until, 10))
+		if isName(name) && until > 0 {
+			byTime = append(byTime, once.Revoked{At: uint64(time.Unix(until, 0).UnixMicro()), Name: name})
+		}
 	}
-	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum)}
+	slices.SortFunc(byTime, once.Revoked.Compare)
+	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum), byTime: byTime}
 }
 
 // Known reports whether the node has asked others for what it missed while it was away.
@@ -78,6 +86,9 @@ func (l *List) Revoked(c token.Claims) bool { return l.Entries().Ends(c) }
 
 // Entries returns the list, which the caller must not change.
 func (l *List) Entries() Entries { return l.current.Load().entries }
+
+// ByTime returns the names in the order of their revocations. The caller must not change that either.
+func (l *List) ByTime() []once.Revoked { return l.current.Load().byTime }
 
 // merge adds news, drops the entries whose tokens have all expired, and saves the result. If only the saving fails, the news holds all the same.
 // One of any date stays, as nobody knows how far ahead its tokens are dated. But it then gives up its place under the limit.

@@ -33,6 +33,8 @@ type Env struct {
 	Lacks func(shard uint32, key string) bool
 	// Route describes an owned shard.
 	Route func(shard uint32) *api.Route
+	// Revoked has the names whose tokens are, in order. It is replaced, and never changed.
+	Revoked []once.Revoked
 	// Shards is how many the cluster has.
 	Shards int
 	// Superseded reports whether a shard has had a forced recovery or a restore since a term.

@@ -86,6 +86,7 @@ type Owner struct {
 	// deadlineSet is when a record last got a deadline, or else when the ownership began.
 	deadlineSet time.Duration
 	patrol      patrol
+	rolling     rolling
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
 }
@@ -191,6 +192,7 @@ func (o *Owner) Tick() {
 	if o.followUps.known() {
 		o.followUps.source.tick()
 	}
+	o.makeRolls()
 	if o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.
 		o.LogTime()
 	}

@@ -20,7 +20,7 @@ func (o *Owner) answerForgotten(t *task) {
 	id, keptFrom := t.call.Request().GetOutcome(), o.applied.Times.KeptFrom
 	answer := once.LookUp(once.Attempt{Seq: id.Seq}, state.Found{}, o.applied.Times, keptFrom)
 	if !isSearch(id) {
-		o.answer(t, answer)
+		o.answerByRolls(t, answer)
 		return
 	}
 	o.query(state.Query{Client: strings.Clone(id.Client), Seq: keptFrom, Since: keptFrom}, func(found state.Found) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/parcelwise/waybill/api"
@@ -102,6 +103,20 @@ func (m *Memory) Find(shard uint32, query Query) (Found, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.shard(shard).find(query), nil
+}
+
+// Decided implements Reader.
+func (m *Memory) Decided(shard uint32, prefix string, since uint64, visit func(Decision)) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for client, records := range m.shard(shard).records {
+		for _, r := range records {
+			if r.seq >= since && strings.HasPrefix(client, prefix) {
+				visit(Decision{client, r.seq, r.Fingerprint})
+			}
+		}
+	}
+	return nil
 }
 
 // Due implements Reader.

@@ -48,6 +48,9 @@ type Reader interface {
 	// Find looks for a client's completion records, in one consistent view.
 	Find(shard uint32, query Query) (Found, error)
 
+	// Decided visits, in any order, the completion records from a seq on of all clients with a prefix, in one consistent view.
+	Decided(shard uint32, prefix string, since uint64, visit func(Decision)) error
+
 	// Due returns, in order, up to limit deadlines that come after the given one
 	// and have passed by now. Unlike the others, it sees only durable state.
 	// If they are many, or take long to find, it may hold the later ones back for now.
@@ -87,6 +90,12 @@ type Found struct {
 	// Seq, it is the seq of any of them. Otherwise it is the seq of any record
 	// from Since on, or 0 if there is none.
 	Latest uint64
+}
+
+// Decision is a completion record without its answer.
+type Decision struct {
+	Client           string
+	Seq, Fingerprint uint64
 }
 
 // Summary is what a replica knows of its applied state, besides the data.

@@ -92,6 +92,11 @@ func (s *realStore) Find(shard uint32, query state.Query) (state.Found, error) {
 	return got, nil
 }
 
+// Decided implements state.Reader.
+func (s *realStore) Decided(shard uint32, prefix string, since uint64, visit func(state.Decision)) error {
+	return s.real.Decided(shard, prefix, since, visit)
+}
+
 // Due implements state.Reader.
 func (s *realStore) Due(shard uint32, after state.Deadline, now uint64, limit int) ([]state.Deadline, error) {
 	got, err := s.real.Due(shard, after, now, limit)

@@ -1,0 +1,57 @@
+package owner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/once"
+)
+
+func TestARevokedNamesLastIDsCanBeSettledForGood(t *testing.T) {
+	r, layout := newRig(t), &cluster.Map{}
+	layout.ID = "0123456789abcdef"
+	r.env.Origins.Use(layout)
+	lineage := layout.LineageName().String()
+	neverArrived := func(client string, seq uint64, lineage string) bool {
+		id := &api.WriteID{Client: client, Seq: seq, Key: "hub", Trace: true, Lineage: lineage}
+		answer := r.settled(r.submit(&api.Request{Request: &api.Request_Outcome{Outcome: id}})).answer()
+		require.True(t, answer.Outcome == api.Outcome_EXPIRED || answer.Cause == api.Cause_NEVER_ARRIVED, "%v", answer)
+		return answer.Cause == api.Cause_NEVER_ARRIVED
+	}
+	r.settled(r.send(addOne("van/a", start+10, 0)))
+	r.settled(r.submit(&api.Request{Request: &api.Request_Cancel{Cancel: &api.WriteID{Client: "van/cancelled", Seq: start, Key: "hub"}}}))
+	for i := range uint64(100) {
+		r.settled(r.send(addOne(fmt.Sprint("hub/", i), start+i, 0)))
+	}
+	for _, name := range []string{"a", "b", "c", "d", "hub", "van"} {
+		r.env.Revoked = append(r.env.Revoked, once.Revoked{At: start, Name: name})
+	}
+	r.idle(window)
+	require.Equal(t, api.Outcome_APPLIED, r.settled(r.send(addOne("van/late", start, 0))).answer().Outcome)
+	r.failOver(0)
+	r.idle(2 * keep)
+	again := r.now.Cluster
+	r.env.Revoked = []once.Revoked{{At: again, Name: "van"}}
+	r.idle(2 * window)
+	r.failOver(0)
+	require.Zero(t, r.idle(window), "a new owner does none again")
+	r.idle(keep)
+
+	require.True(t, neverArrived("van/a", start+11, lineage))
+	require.True(t, neverArrived("van/b", start, lineage))
+	require.True(t, neverArrived("van/b", again, lineage))
+	require.True(t, neverArrived("hub/99", start+100, lineage))
+	require.False(t, neverArrived("van/a", start+10, lineage))
+	require.False(t, neverArrived("van/late", start, lineage))
+	require.False(t, neverArrived("van/cancelled", start, lineage))
+	require.False(t, neverArrived("van/b", start+uint64(keep.Microseconds()), lineage), "between the rolls")
+	require.False(t, neverArrived("lorry/b", start, lineage), "not revoked")
+	require.False(t, neverArrived("van/b", start, cluster.LineageName{Cluster: 7}.String()), "another cluster may have applied it")
+	for i := range uint64(100) {
+		require.False(t, neverArrived(fmt.Sprint("hub/", i), start+i, lineage), "a roll that is full")
+	}
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+func TestDecidedFindsAllOfANamesRecords(t *testing.T) {
+	s, _ := mustOpen(t, testConfig(newMemDisk()))
+	defer s.Close()
+	model, w := state.NewMemory(), newWriter(1)
+	names := []string{"a/", "va/", "van/", "van", "van1/", "zebra/"}
+	for seq := range uint64(2050) {
+		client := pick(w, names) + fmt.Sprint(w.random.IntN(1<<w.random.IntN(20)))
+		data := entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
+			Client: []byte(client), Seq: seq + 1, Completion: entry.Completion{Fingerprint: seq, Answer: []byte{0}},
+		})
+		shard := w.random.Uint32N(3)
+		s.Apply(shard, data)
+		model.Apply(shard, data)
+		if seq%500 == 499 {
+			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		}
+	}
+	for shard := range uint32(4) {
+		for _, name := range append(names, "none/") {
+			decided := func(from state.Reader) (all []state.Decision) {
+				require.NoError(t, from.Decided(shard, name, 700, func(d state.Decision) { all = append(all, d) }))
+				return all
+			}
+			require.ElementsMatch(t, decided(model), decided(s), "%s in shard %d", name, shard)
+		}
+	}
+}

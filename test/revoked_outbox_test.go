@@ -1,0 +1,69 @@
+package test
+
+import (
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/client/outbox"
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// writeStopper loses all writes, and keeps the last.
+type writeStopper struct {
+	last atomic.Pointer[api.WriteRequest]
+}
+
+func (s *writeStopper) Request(_ client.Link, r *api.Request) bool {
+	if w := r.GetWrite(); w != nil && !api.IsClaim(w.Key) {
+		s.last.Store(w.CloneVT())
+		return false
+	}
+	return true
+}
+
+func (*writeStopper) Response(client.Link, *api.Response) bool { return true }
+
+func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 3 * time.Second, KeepOutcomes: 15 * time.Second})
+	stopper := new(writeStopper)
+	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
+		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("scanner-17", token.Write), Tap: stopper,
+	}}
+	box, err := outbox.Open(config)
+	require.NoError(t, err)
+	_, err = box.Put(outbox.Write{Key: "parcel", Ops: []client.Op{client.Add("cod", 4000)}})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return stopper.last.Load() != nil }, patience, time.Millisecond)
+	require.NoError(t, box.Close())
+	sent := stopper.last.Load()
+	_, err = c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", Until: time.UnixMicro(int64(sent.Seq)).Truncate(time.Second)})
+	require.NoError(t, err)
+
+	depot, err := client.Dial(t.Context(), client.Config{Name: "depot", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("depot", token.Admin)})
+	require.NoError(t, err)
+	defer depot.Close()
+	require.EventuallyWithT(t, func(check *assert.CollectT) {
+		_, err := depot.Outcome(t.Context(), client.ID{Client: sent.Client, Seq: sent.Seq, Key: sent.Key})
+		assert.ErrorIs(check, err, client.ErrExpired)
+	}, patience, 200*time.Millisecond)
+	c.Node("n1").Kill()
+	require.NoError(t, c.Node("n1").Restart())
+
+	config.Client.Token, config.Client.Tap = c.issueNew("scanner-17"), nil
+	box, err = outbox.Open(config)
+	require.NoError(t, err)
+	defer box.Close()
+	result, err := box.Wait(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoError(t, result.Err)
+	require.EqualValues(t, 4000, result.Results[0].GetTotal())
+}
