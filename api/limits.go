@@ -59,8 +59,12 @@ func (r *Request) Check() *Answer {
 		c.write(body.Write)
 	case *Request_Cancel:
 		c.id(body.Cancel.GetClient(), body.Cancel.GetSeq())
+		if body.Cancel.GetDoubted() != nil {
+			c.refuse(Cause_MALFORMED, "doubted is only for a look-up")
+		}
 	case *Request_Outcome:
 		c.id(body.Outcome.GetClient(), body.Outcome.GetSeq())
+		c.doubted(body.Outcome)
 	case *Request_History:
 		c.history(body.History)
 	case *Request_Record, *Request_Route:
@@ -95,6 +99,20 @@ func (c *checker) write(w *WriteRequest) {
 	case after != 0 && after < MinSeq:
 		c.refuse(Cause_MALFORMED, "after must be 0 or the seq of an earlier write")
 	}
+	c.content(w)
+}
+
+func (c *checker) doubted(id *WriteID) {
+	if id.GetDoubted() == nil {
+		return
+	}
+	if id.Doubted.Write.GetKey() != id.Key {
+		c.refuse(Cause_MALFORMED, "the doubted write must have the look-up's key")
+	}
+	c.content(id.Doubted.Write)
+}
+
+func (c *checker) content(w *WriteRequest) {
 	count, size := len(w.GetOps()), c.ops(w.GetOps())
 	if len(w.GetThen()) > MaxFollowUps {
 		c.refuse(Cause_TOO_LARGE, "then has %d follow-ups, and the limit is %d", len(w.Then), MaxFollowUps)

@@ -485,6 +485,16 @@ components:
         seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
         fateSuffices: {description: "If the token does not cover the key: answer all the same, but without results.", type: boolean}
         trace: {description: "In a look-up with a lineage: say `NEVER_ARRIVED`, and not `LOST`, if a forced recovery has left no trace of the write in any shard.", type: boolean}
+        doubted: {$ref: "#/components/schemas/Doubted"}
+    Doubted:
+      description: In a look-up by an outbox of 1.0.0 or 1.1.0. The answer is `EXPIRED`, with a `position`, if this write may have been sent under another id.
+      type: object
+      additionalProperties: false
+      required: [write]
+      properties:
+        write: {description: "Its `key`, `ops` and `then`.", type: object}
+        since: {$ref: "#/components/schemas/Uint64"}
+        anyTag: {description: "Any client of the look-up's name may have sent it.", type: boolean}
     Answer:
       type: object
       properties:

@@ -267,7 +267,7 @@ func (x ChangesRequest_From) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangesRequest_From.Descriptor instead.
 func (ChangesRequest_From) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Change_Kind int32
@@ -322,7 +322,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // WriteRequest changes one record. Its operations apply all or not at all.
@@ -1521,7 +1521,9 @@ type WriteID struct {
 	Trace bool `protobuf:"varint,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	// If the token does not cover the key, answer all the same, but without results. So a write that
 	// was refused as out of scope can be settled, though an earlier copy may have had a wider token.
-	FateSuffices  bool `protobuf:"varint,7,opt,name=fate_suffices,json=fateSuffices,proto3" json:"fate_suffices,omitempty"`
+	FateSuffices bool `protobuf:"varint,7,opt,name=fate_suffices,json=fateSuffices,proto3" json:"fate_suffices,omitempty"`
+	// In a look-up: say EXPIRED, with a position, if this write may have been sent under an id that the client does not know.
+	Doubted       *Doubted `protobuf:"bytes,8,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,77 @@ func (x *WriteID) GetFateSuffices() bool {
 	return false
 }
 
+func (x *WriteID) GetDoubted() *Doubted {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
+// Doubted is a write in an outbox of 1.0.0 or 1.1.0, whose file may be a backup.
+type Doubted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its key, which is the look-up's, its operations and its follow-ups count.
+	Write *WriteRequest `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	// Any id that it was sent under has this seq or a later one. If outcomes are not kept from then on, the record must show that it has not applied.
+	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// It may have been sent by any client NAME/TAG, and not only by the look-up's.
+	AnyTag        bool `protobuf:"varint,3,opt,name=any_tag,json=anyTag,proto3" json:"any_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubted) Reset() {
+	*x = Doubted{}
+	mi := &file_waybill_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubted) ProtoMessage() {}
+
+func (x *Doubted) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubted.ProtoReflect.Descriptor instead.
+func (*Doubted) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Doubted) GetWrite() *WriteRequest {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *Doubted) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Doubted) GetAnyTag() bool {
+	if x != nil {
+		return x.AnyTag
+	}
+	return false
+}
+
 type KeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1616,7 +1689,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1701,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1714,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -1672,7 +1745,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1757,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1770,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1746,7 +1819,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1831,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1844,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordsRequest) GetKeys() []string {
@@ -1828,7 +1901,7 @@ type KeyedRecord struct {
 
 func (x *KeyedRecord) Reset() {
 	*x = KeyedRecord{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1913,7 @@ func (x *KeyedRecord) String() string {
 func (*KeyedRecord) ProtoMessage() {}
 
 func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1926,7 @@ func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
 func (*KeyedRecord) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyedRecord) GetKey() string {
@@ -1922,7 +1995,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2007,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2020,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordBatch) GetRecords() []*KeyedRecord {
@@ -1972,7 +2045,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2057,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2070,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -2035,7 +2108,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2120,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2133,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordPage) GetRecords() []*KeyedRecord {
@@ -2106,7 +2179,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2191,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2204,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -2203,7 +2276,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2288,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2301,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2275,7 +2348,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2360,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2373,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -2359,7 +2432,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2444,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2457,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangesRequest) GetCursor() string {
@@ -2478,7 +2551,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2563,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2576,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Change) GetShard() uint32 {
@@ -2599,7 +2672,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2684,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2697,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2696,7 +2769,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2781,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2794,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2760,7 +2833,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2845,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2858,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 // Time has what a client needs to make ids.
@@ -2808,7 +2881,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2893,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2906,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -2890,7 +2963,7 @@ type QueuedFollowUp struct {
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2975,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2988,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -2954,7 +3027,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3039,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3052,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -3033,7 +3106,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3118,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3131,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -3132,7 +3205,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3217,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3230,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -3205,7 +3278,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3290,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3303,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{36}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -3281,7 +3354,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3366,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3379,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{37}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -3383,7 +3456,7 @@ type FollowUpGap struct {
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3468,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3481,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{38}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -3466,7 +3539,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3551,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3564,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{39}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -3527,7 +3600,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3612,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3625,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{40}
+	return file_waybill_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -3589,7 +3662,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3674,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3687,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{41}
+	return file_waybill_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3657,7 +3730,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3742,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3755,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{42}
+	return file_waybill_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -3717,7 +3790,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3802,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3815,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{43}
+	return file_waybill_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -3818,7 +3891,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3903,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3916,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{44}
+	return file_waybill_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -4027,7 +4100,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4112,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4125,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{45}
+	return file_waybill_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -4097,7 +4170,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4182,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4195,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{46}
+	return file_waybill_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4418,7 +4491,7 @@ const file_waybill_proto_rawDesc = "" +
 	"outOfScope\x12\x1b\n" +
 	"\tkept_from\x18\f \x01(\x04R\bkeptFrom\x12\x1f\n" +
 	"\vclaims_lost\x18\r \x01(\x04R\n" +
-	"claimsLost\"\xae\x01\n" +
+	"claimsLost\"\xdd\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -4426,7 +4499,12 @@ const file_waybill_proto_rawDesc = "" +
 	"\alineage\x18\x04 \x01(\tR\alineage\x12\x12\n" +
 	"\x04seal\x18\x05 \x01(\rR\x04seal\x12\x14\n" +
 	"\x05trace\x18\x06 \x01(\bR\x05trace\x12#\n" +
-	"\rfate_suffices\x18\a \x01(\bR\ffateSuffices\"H\n" +
+	"\rfate_suffices\x18\a \x01(\bR\ffateSuffices\x12-\n" +
+	"\adoubted\x18\b \x01(\v2\x13.waybill.v1.DoubtedR\adoubted\"h\n" +
+	"\aDoubted\x12.\n" +
+	"\x05write\x18\x01 \x01(\v2\x18.waybill.v1.WriteRequestR\x05write\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x17\n" +
+	"\aany_tag\x18\x03 \x01(\bR\x06anyTag\"H\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
@@ -4742,7 +4820,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),             // 0: waybill.v1.Outcome
 	(Cause)(0),               // 1: waybill.v1.Cause
@@ -4764,44 +4842,45 @@ var file_waybill_proto_goTypes = []any{
 	(*Result)(nil),           // 17: waybill.v1.Result
 	(*Answer)(nil),           // 18: waybill.v1.Answer
 	(*WriteID)(nil),          // 19: waybill.v1.WriteID
-	(*KeyRequest)(nil),       // 20: waybill.v1.KeyRequest
-	(*Record)(nil),           // 21: waybill.v1.Record
-	(*RecordsRequest)(nil),   // 22: waybill.v1.RecordsRequest
-	(*KeyedRecord)(nil),      // 23: waybill.v1.KeyedRecord
-	(*RecordBatch)(nil),      // 24: waybill.v1.RecordBatch
-	(*ListRequest)(nil),      // 25: waybill.v1.ListRequest
-	(*RecordPage)(nil),       // 26: waybill.v1.RecordPage
-	(*HistoryRequest)(nil),   // 27: waybill.v1.HistoryRequest
-	(*Event)(nil),            // 28: waybill.v1.Event
-	(*HistoryPage)(nil),      // 29: waybill.v1.HistoryPage
-	(*ChangesRequest)(nil),   // 30: waybill.v1.ChangesRequest
-	(*Change)(nil),           // 31: waybill.v1.Change
-	(*ChangePage)(nil),       // 32: waybill.v1.ChangePage
-	(*Route)(nil),            // 33: waybill.v1.Route
-	(*Empty)(nil),            // 34: waybill.v1.Empty
-	(*Time)(nil),             // 35: waybill.v1.Time
-	(*QueuedFollowUp)(nil),   // 36: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),     // 37: waybill.v1.DeliveryMark
-	(*Delivery)(nil),         // 38: waybill.v1.Delivery
-	(*Delivered)(nil),        // 39: waybill.v1.Delivered
-	(*RefusedRequest)(nil),   // 40: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil),  // 41: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),      // 42: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),      // 43: waybill.v1.RefusedPage
-	(*Hint)(nil),             // 44: waybill.v1.Hint
-	(*NodeAddress)(nil),      // 45: waybill.v1.NodeAddress
-	(*MapRequest)(nil),       // 46: waybill.v1.MapRequest
-	(*ShardMap)(nil),         // 47: waybill.v1.ShardMap
-	(*Request)(nil),          // 48: waybill.v1.Request
-	(*Pong)(nil),             // 49: waybill.v1.Pong
-	(*Response)(nil),         // 50: waybill.v1.Response
-	nil,                      // 51: waybill.v1.Record.CountersEntry
-	nil,                      // 52: waybill.v1.Record.StatesEntry
-	nil,                      // 53: waybill.v1.Record.HistoriesEntry
-	nil,                      // 54: waybill.v1.KeyedRecord.CountersEntry
-	nil,                      // 55: waybill.v1.KeyedRecord.StatesEntry
-	nil,                      // 56: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                      // 57: waybill.v1.KeyedRecord.EventsEntry
+	(*Doubted)(nil),          // 20: waybill.v1.Doubted
+	(*KeyRequest)(nil),       // 21: waybill.v1.KeyRequest
+	(*Record)(nil),           // 22: waybill.v1.Record
+	(*RecordsRequest)(nil),   // 23: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),      // 24: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),      // 25: waybill.v1.RecordBatch
+	(*ListRequest)(nil),      // 26: waybill.v1.ListRequest
+	(*RecordPage)(nil),       // 27: waybill.v1.RecordPage
+	(*HistoryRequest)(nil),   // 28: waybill.v1.HistoryRequest
+	(*Event)(nil),            // 29: waybill.v1.Event
+	(*HistoryPage)(nil),      // 30: waybill.v1.HistoryPage
+	(*ChangesRequest)(nil),   // 31: waybill.v1.ChangesRequest
+	(*Change)(nil),           // 32: waybill.v1.Change
+	(*ChangePage)(nil),       // 33: waybill.v1.ChangePage
+	(*Route)(nil),            // 34: waybill.v1.Route
+	(*Empty)(nil),            // 35: waybill.v1.Empty
+	(*Time)(nil),             // 36: waybill.v1.Time
+	(*QueuedFollowUp)(nil),   // 37: waybill.v1.QueuedFollowUp
+	(*DeliveryMark)(nil),     // 38: waybill.v1.DeliveryMark
+	(*Delivery)(nil),         // 39: waybill.v1.Delivery
+	(*Delivered)(nil),        // 40: waybill.v1.Delivered
+	(*RefusedRequest)(nil),   // 41: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil),  // 42: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),      // 43: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),      // 44: waybill.v1.RefusedPage
+	(*Hint)(nil),             // 45: waybill.v1.Hint
+	(*NodeAddress)(nil),      // 46: waybill.v1.NodeAddress
+	(*MapRequest)(nil),       // 47: waybill.v1.MapRequest
+	(*ShardMap)(nil),         // 48: waybill.v1.ShardMap
+	(*Request)(nil),          // 49: waybill.v1.Request
+	(*Pong)(nil),             // 50: waybill.v1.Pong
+	(*Response)(nil),         // 51: waybill.v1.Response
+	nil,                      // 52: waybill.v1.Record.CountersEntry
+	nil,                      // 53: waybill.v1.Record.StatesEntry
+	nil,                      // 54: waybill.v1.Record.HistoriesEntry
+	nil,                      // 55: waybill.v1.KeyedRecord.CountersEntry
+	nil,                      // 56: waybill.v1.KeyedRecord.StatesEntry
+	nil,                      // 57: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                      // 58: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	9,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -4821,82 +4900,84 @@ var file_waybill_proto_depIdxs = []int32{
 	17, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 15: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
 	18, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	51, // 17: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	52, // 18: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	53, // 19: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	54, // 20: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	55, // 21: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	56, // 22: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	57, // 23: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
-	18, // 24: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
-	23, // 25: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	23, // 26: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
-	28, // 27: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	2,  // 28: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
-	9,  // 29: waybill.v1.Change.ops:type_name -> waybill.v1.Op
-	17, // 30: waybill.v1.Change.results:type_name -> waybill.v1.Result
-	3,  // 31: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
-	21, // 32: waybill.v1.Change.record:type_name -> waybill.v1.Record
-	31, // 33: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
-	8,  // 34: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	37, // 35: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	19, // 36: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
-	37, // 37: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	8,  // 38: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	42, // 39: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	41, // 40: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	45, // 41: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	4,  // 42: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	19, // 43: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	19, // 44: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	20, // 45: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	27, // 46: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	20, // 47: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	46, // 48: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	34, // 49: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	38, // 50: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	40, // 51: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	44, // 52: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	18, // 53: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	21, // 54: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	29, // 55: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	33, // 56: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	47, // 57: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	34, // 58: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	49, // 59: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	39, // 60: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	43, // 61: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	23, // 62: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	29, // 63: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	4,  // 64: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	19, // 65: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	19, // 66: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	5,  // 67: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	6,  // 68: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	20, // 69: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	22, // 70: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	25, // 71: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	27, // 72: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	20, // 73: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	34, // 74: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	30, // 75: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	18, // 76: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	18, // 77: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	18, // 78: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	7,  // 79: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	7,  // 80: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	21, // 81: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	24, // 82: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	26, // 83: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	29, // 84: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	33, // 85: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	35, // 86: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	32, // 87: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	76, // [76:88] is the sub-list for method output_type
-	64, // [64:76] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	20, // 17: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
+	4,  // 18: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
+	52, // 19: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	53, // 20: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	54, // 21: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	55, // 22: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	56, // 23: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	57, // 24: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	58, // 25: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	18, // 26: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	24, // 27: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	24, // 28: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
+	29, // 29: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	2,  // 30: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
+	9,  // 31: waybill.v1.Change.ops:type_name -> waybill.v1.Op
+	17, // 32: waybill.v1.Change.results:type_name -> waybill.v1.Result
+	3,  // 33: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
+	22, // 34: waybill.v1.Change.record:type_name -> waybill.v1.Record
+	32, // 35: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
+	8,  // 36: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	38, // 37: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	19, // 38: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
+	38, // 39: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	8,  // 40: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	43, // 41: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	42, // 42: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	46, // 43: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	4,  // 44: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	19, // 45: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	19, // 46: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	21, // 47: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	28, // 48: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	21, // 49: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	47, // 50: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	35, // 51: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	39, // 52: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	41, // 53: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	45, // 54: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	18, // 55: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	22, // 56: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	30, // 57: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	34, // 58: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	48, // 59: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	35, // 60: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	50, // 61: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	40, // 62: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	44, // 63: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	24, // 64: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	30, // 65: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	4,  // 66: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	19, // 67: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	19, // 68: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	5,  // 69: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	6,  // 70: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	21, // 71: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	23, // 72: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	26, // 73: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	28, // 74: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	21, // 75: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	35, // 76: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	31, // 77: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	18, // 78: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	18, // 79: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	18, // 80: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	7,  // 81: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	7,  // 82: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	22, // 83: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	25, // 84: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	27, // 85: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	30, // 86: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	34, // 87: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	36, // 88: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	33, // 89: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	78, // [78:90] is the sub-list for method output_type
+	66, // [66:78] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -4922,7 +5003,7 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[44].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[45].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -4934,7 +5015,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[46].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[47].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -4952,7 +5033,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

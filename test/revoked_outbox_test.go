@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -33,7 +34,7 @@ func (s *writeStopper) Request(_ client.Link, r *api.Request) bool {
 func (*writeStopper) Response(client.Link, *api.Response) bool { return true }
 
 func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
-	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 3 * time.Second, KeepOutcomes: 15 * time.Second})
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second})
 	stopper := new(writeStopper)
 	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
 		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("scanner-17", token.Write), Tap: stopper,
@@ -45,7 +46,7 @@ func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
 	require.Eventually(t, func() bool { return stopper.last.Load() != nil }, patience, time.Millisecond)
 	require.NoError(t, box.Close())
 	sent := stopper.last.Load()
-	_, err = c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", Until: time.UnixMicro(int64(sent.Seq)).Truncate(time.Second)})
+	revoked, err := c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", AnyDate: true})
 	require.NoError(t, err)
 
 	depot, err := client.Dial(t.Context(), client.Config{Name: "depot", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("depot", token.Admin)})
@@ -58,11 +59,15 @@ func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
 	c.Node("n1").Kill()
 	require.NoError(t, c.Node("n1").Restart())
 
-	config.Client.Token, config.Client.Tap = c.issueNew("scanner-17"), nil
+	next := issued("scanner-17", token.Write, 0)
+	next.Issued, next.Follows = revoked.Until.Add(time.Second), revoked.Until.Add(time.Second)
+	config.Client.Token, config.Client.Tap = c.sign(c.KeysDir(), next), nil
 	box, err = outbox.Open(config)
 	require.NoError(t, err)
 	defer box.Close()
-	result, err := box.Wait(t.Context(), 1)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	result, err := box.Wait(ctx, 1)
 	require.NoError(t, err)
 	require.NoError(t, result.Err)
 	require.EqualValues(t, 4000, result.Results[0].GetTotal())

@@ -66,6 +66,7 @@ type state struct {
 	Floor   int64  `json:"floor,omitempty"`
 	Former  int64  `json:"former,omitempty"`
 	Since   int64  `json:"since,omitempty"`
+	Release string `json:"release,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
@@ -78,8 +79,16 @@ func (e entry) write() Write {
 	return Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Then: e.Write.Then, Note: e.Note}
 }
 
+// release is for an entry that has no state.
+func (e entry) release() string {
+	if e.Identity == "" {
+		return machine.Release10
+	}
+	return machine.Release11
+}
+
 func stepOf(save machine.Save) step {
-	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since}
+	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since, Release: save.Release}
 	if save.Result != nil {
 		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
 	}
@@ -92,7 +101,7 @@ func (s step) decode() (e entry, st state, err error) {
 		return e, st, err
 	}
 	if s.State == nil {
-		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Answer: e.Answer}, nil
+		return e, state{Stream: cmp.Or(e.Write.ID.Client, e.Identity), Seq: int64(e.Write.ID.Seq), Release: e.release(), Answer: e.Answer}, nil
 	}
 	err = json.Unmarshal(s.State, &st)
 	return e, st, err
@@ -103,7 +112,7 @@ func (s step) unsettled() (machine.Write, error) {
 	size, _ := e.write().check()
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
-		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since, Release: st.Release,
 	}, err
 }
 

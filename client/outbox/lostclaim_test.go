@@ -23,7 +23,13 @@ import (
 func TestABackupDoesNotRepeatTheFollowUpOfAWriteThatWasLostWithItsClaim(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	cluster := startCluster(t, devcluster.Config{Nodes: 5})
+	t.Run("outcomes are kept", func(t *testing.T) { loseClaimAndWrite(t, 0) })
+	t.Run("outcomes are forgotten", func(t *testing.T) { loseClaimAndWrite(t, 5*window) })
+}
+
+// loseClaimAndWrite waits for outcomes to go, unless keep is 0.
+func loseClaimAndWrite(t *testing.T, keep time.Duration) {
+	cluster := startCluster(t, devcluster.Config{Nodes: 5, KeepOutcomes: keep})
 	verb := func(args ...string) {
 		assert.Eventually(t, func() bool {
 			output, err := exec.Command(binary, append(args, "--addr", cluster.Node("n1").URL())...).CombinedOutput()
@@ -74,8 +80,31 @@ func TestABackupDoesNotRepeatTheFollowUpOfAWriteThatWasLostWithItsClaim(t *testi
 		require.NoError(t, node.Restart())
 	}
 	verb("shard", "recover", "--accept-loss")
+	if keep != 0 {
+		awaitForgetting(t, bystander.Client, "parcel", "driver")
+		// The first is now as much in doubt as the backup.
+		bystander = configFor(t, bystander.Client.Addrs...)
+		queueOffline(t, bystander, write)
+	}
 
 	require.ErrorIs(t, await(t, open(t, backup), 1).Err, client.ErrExpired)
 	requireTotal(t, open(t, bystander), 1, 4000)
 	awaitOneMore()
+}
+
+// awaitForgetting returns once the shards of the keys have forgotten all outcomes so far.
+func awaitForgetting(t *testing.T, config client.Config, keys ...string) {
+	box, c := open(t, configFor(t, config.Addrs...)), dial(t, config)
+	var ids []client.ID
+	for _, key := range keys {
+		number, err := box.Put(outbox.Write{Key: key, Ops: []client.Op{client.Add("other", 1)}})
+		require.NoError(t, err)
+		ids = append(ids, await(t, box, number).ID)
+	}
+	for _, id := range ids {
+		require.EventuallyWithT(t, func(check *assert.CollectT) {
+			_, err := c.Outcome(t.Context(), id)
+			assert.ErrorIs(check, err, client.ErrExpired)
+		}, patience, 200*time.Millisecond)
+	}
 }

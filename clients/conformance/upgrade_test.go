@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type release struct{ name, commit, languages string }
+
 // releases has those whose libraries had an outbox. Go's files of the first two are in client/outbox/testdata.
-var releases = []struct{ name, commit, languages string }{
+var releases = []release{
 	{"1.0.0", "cf9abb2", "java python typescript"},
 	{"1.1.0", "50b458a6", "java python typescript"},
 	{"format-5", "11942f21", "go java python typescript"},
@@ -19,6 +21,15 @@ var releases = []struct{ name, commit, languages string }{
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.
 func TestOutboxesOfOlderReleases(t *testing.T) {
+	withEach(t, releases, func(t *testing.T, older, newer string) {
+		for _, at := range []moment{leaving, answered} {
+			upgradeOutbox(t, newRig(t, older, time.Hour, 1), at, newer)
+		}
+	})
+}
+
+// withEach gives test the commands of each older driver, and of today's in its language.
+func withEach(t *testing.T, releases []release, test func(t *testing.T, older, newer string)) {
 	for _, release := range releases {
 		for language := range strings.FieldsSeq(release.languages) {
 			if !strings.Contains(*languages, language) {
@@ -29,10 +40,7 @@ func TestOutboxesOfOlderReleases(t *testing.T) {
 				_, newer := install(t, language)
 				dir := t.TempDir()
 				shell(t, dir, "git -C $CLIENTS/.. archive "+release.commit+" | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/")
-				older := shell(t, dir, installs[language], "CLIENTS="+dir+"/clients")
-				for _, at := range []moment{leaving, answered} {
-					upgradeOutbox(t, newRig(t, older, time.Hour, 1), at, newer)
-				}
+				test(t, shell(t, dir, installs[language], "CLIENTS="+dir+"/clients"), newer)
 			})
 		}
 	}
@@ -67,11 +75,13 @@ func upgradeOutbox(t *testing.T, r *rig, at moment, newer string) {
 		requireApplied(t, d.wait(n), collected(n)...)
 	}
 	d.kill()
-	if !strings.HasSuffix(t.Name(), "1.0.0") { // Its writes had no identity to be found by.
+	if strings.HasSuffix(t.Name(), "1.0.0") { // Its writes had no identity, so only equal ones can be found.
+		require.Equal(t, "EXPIRED", r.start(backup).wait(5).Outcome)
+	} else {
 		requireApplied(t, r.start(backup).wait(5), collected(5)...)
 	}
 	r.requireStored(parcel, "1", "2", "3", "4", "5", "6")
-	if strings.HasSuffix(t.Name(), "format-5") { // Its files are today's.
+	if strings.Contains(t.Name(), "format-") { // Its files are today's.
 		return
 	}
 

@@ -46,11 +46,12 @@ func (n *Node) openRevocations() *revocation.Spreader {
 	}
 }
 
-func (n *Node) revokedNames() []once.Revoked {
-	if n.revocations == nil {
+// Revoked implements core.Host.
+func (h *host) Revoked() []once.Revoked {
+	if h.node.revocations == nil {
 		return nil
 	}
-	return n.revocations.List.ByTime()
+	return h.node.revocations.List.ByTime()
 }
 
 // Revocations returns the node's list of revoked tokens, or nil if it has no credentials.

@@ -1,6 +1,6 @@
 # lost-claim-doubles-a-follow-up
 
-**State.** Fixed, but for some writes of format 5. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
+**State.** Fixed. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
 
 **Found by** [an independent test of the outboxes](../runs/outboxes.md).
 
@@ -41,7 +41,12 @@ We had concluded that nothing could be done, which assumed that B's write must b
 | The write is older than both. | Its floor, or its age. A put without an id notes the wall clock. The first option above failed for want of that. |
 
 **Cost of that.** A sound backlog ends as `EXPIRED` if it is older than `--keep-outcomes` and its claims' shard was recovered meanwhile. Keeping the outcomes of the lost span for ever would spare it, but the store drops them by time alone.
-A wall clock that is set back by days between two openings makes a write look young, and it is then sent as before. A file of format 5 has no ages, and goes by its floors: a write that was queued before any node had answered has none, and is sent as before. [The file's time](old-outbox-backup.md) was tried, and undone.
 
-**Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`,
-and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `offline-for-long` and `queued-after-a-recovery`.
+**Wrong or missing ages.** A write of format 5 has no age, and goes by its floor. With no floor either, it now takes [its file's time](old-outbox-backup.md). One whose put is yet to come by the device's clock now counts as old, unless its floor shows otherwise.
+Two cases can't be told from their twins, as only the device was there at the put:
+
+- The clock was set back by less than the write's age, or a restore gave a file of format 5 a new time. The write looks like one that was queued later, and is sent.
+- The clock was behind at the put, and was put right before the next opening. The write looks like one that was queued before an old recovery of its claims' shard, and ends as `EXPIRED`.
+
+**Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
+and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `lost-claim-and-a-clock-set-back`, `lost-claim-of-format-5`, `offline-for-long` and `queued-after-a-recovery`.

@@ -1,6 +1,6 @@
 # restored-old-outbox-misses-a-second-id
 
-**State.** Open. A fix for half of it was tried, and gave up writes of sound files.
+**State.** Fixed, at the second try.
 
 **Found by** an independent test of the latest fixes.
 
@@ -19,14 +19,17 @@ A second id that today's library makes is claimed, so a backup finds it, in Go t
 1. 1.0.0 was restarted, and sent the write under a second id. The backup was put back, and must not send.
 2. The device was offline, and another client of that name made an equal write. It must send.
 
-File and cluster are the same in both, events too. To say "unknown" in both would give up the write in flight of each sound file of 1.0.0, for the sake of a restore that 1.0.0 forbade.
-
-**Weighed since.** None of these was built.
+File and cluster are the same in both, events too.
 
 | Option | What decided it |
 |---|---|
-| [The file's time](old-outbox-backup.md) | It settles a backup that is older than `--keep-outcomes`. But 1.0.0 may make a second id as soon as the window has closed, and a sound file that went offline in mid-send is as old. |
-| Give the write up only if its record exists | A parcel's record nearly always does, and has no time of its last change. So most such sound files would lose a write, while the backup's writes without an id would still apply again. |
-| Look for an outcome with the write's fingerprint, under any client | It would tell the first history from all but the second. But the store finds outcomes only by their client. |
+| [The file's time](old-outbox-backup.md) | 1.0.0 may make a second id as soon as the window has closed, and a sound file that went offline in mid-send is as old. |
+| Give the write up only if its record exists | A parcel's record nearly always does, so most such sound files would lose a write. |
+| **Look for an outcome with the write's fingerprint, under any client of that name** | Chosen. It tells the first history from all but the second. |
 
-**Test.** The story `older-libraries` has the sound file, and `TestOutboxesOfEarlierReleasesOpenWithNothingLost` today's second id. What is left is in `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.
+**Fix.** The look-up of an id of 1.0.0 brings its write. If the shard has a later outcome of an equal write under that name, the answer is `EXPIRED`. The store sorts outcomes by their client's length and then its bytes, so a name's are one run for each length.
+A second id is later than the first, so its outcome is kept for as long as the first can be called `NEVER_ARRIVED`. The backup's writes without an id are [looked for in the same way](old-outbox-backup.md).
+
+**Cost.** The second history ends as `EXPIRED` too. A token that does not cover the key, or a node of an older format, refuses such a look-up, and the write is then judged as before.
+
+**Test.** `TestABackupOf100FindsTheSecondID` in `clients/conformance` has the real libraries of 1.0.0. The story `second-id-of-1.0.0` holds all four to the rule, and `older-libraries` has the sound file.

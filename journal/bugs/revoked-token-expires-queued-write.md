@@ -1,6 +1,6 @@
 # revoked-token-expires-queued-write
 
-**State.** Open, with no fix. The result is true: nobody knows. A fix was tried, and doubled writes.
+**State.** Fixed in the cluster, at the second try, for a revocation that is dated when it is made. It is open for one that is dated back, and for a retired key.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
@@ -28,9 +28,18 @@ the replacement's too, and load the owners. Nor would it help after a key is ret
 
 Neither leaves an event, so once the outcome is gone they look the same. An event that is there shows a write that was not lost, but not its results. The result has the id to look for.
 
-**What the proof assumes** is that the cluster forgets. The outcomes of a revoked name's last window are few, and keeping them for good would settle its ids. The store drops outcomes by time alone, and can't list them by name, so that is not built.
-No rule of the outbox alone can help: its id is in the file, so a copy of that may have sent it, whatever became of this one's requests.
+**What the proof assumes** is that the cluster forgets. No rule of the outbox alone can help: its id is in the file, so a copy of that may have sent it, whatever became of this one's requests.
 
-**Meanwhile,** give a device that is still in use its next token within `--keep-outcomes`.
+**Fix.** Once the ids from around a revocation have expired, each shard makes a *roll* of that name: its clients' highest recorded seqs, from a window before the revocation to a grace after it. That is a private record, and is kept for good.
+A forgotten id inside that span and above its client's entry gets `NEVER_ARRIVED`, so no library changes. The list of revocations only says when to make a roll. What a roll states comes from the shard's own log, so a wrong or late list can't double a write.
+A roll has no keys and no results, which `erase-within` would cover. It is not used if a recovery or a restore may have lost the id or its stream's claims.
 
-**Test.** `test/known/revoked-token-expires-queued-write`, which is expected to fail.
+**Cost.** An entry and about 50 bytes in every shard for each revocation, for ever, and some 35 more for each of the name's clients that wrote there. A shard does eight names a second. A name keeps its last 8 rolls, of 32 clients each.
+
+**What is left.** Each of these ends as `EXPIRED`, which is true.
+
+- A write that was decided, and whose answer was lost. It is not lost itself.
+- A retired key names nobody, and a revocation with `--issued-until` does not say when it was made. A roll of all names would be a share of all outcomes.
+- A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
+
+**Test.** `TestAQueuedWriteOutlastsARevocationAndItsOutcome` in `test`, and `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`. `test/known/revoked-token-expires-queued-write` now dates its revocation back, and is expected to fail.

@@ -16,7 +16,6 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 - The ids of terms now hide ten planted bugs of forks. Those are tried with that check masked, and only when they are drawn.
 - No sample has sidelined voters, or a recovery under format 5. Both were upgraded only by hand, and the second has a unit test.
 - The simulator takes a start's current tips from its oracle, so it does not try the real proofs.
-- No test on real nodes has a lost claim, a follow-up and forgotten outcomes together.
 - With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 
@@ -29,7 +28,6 @@ All are from reading, unless they say otherwise.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
 - `restore --cluster A` ignores what A's successor has revoked.
 - A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
-- An outbox on a device whose clock was behind at a put may give up unsent writes after an old recovery.
 - An invalid write in Python's outbox ended as `CANCELLED`. That was seen once.
 - Printed changes have no lineage, so to skip repeats by position may drop some after a recovery.
 - One entry with many adds to a long field may grow a page past gRPC's 4 MiB.

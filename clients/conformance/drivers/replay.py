@@ -7,7 +7,10 @@ import sys
 
 from waybill.machine import Answer, Machine, Reply, Write
 
-NAMES = {"source": "from", "target": "to", "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost"}
+NAMES = {
+    "source": "from", "target": "to", "any_tag": "anyTag",
+    "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost",
+}
 FIELDS = {its: name for name, its in NAMES.items()}
 
 
@@ -32,7 +35,7 @@ def play(event):
         case "open":
             config, tags = event["config"], (f"{event['tags']}{n}" for n in itertools.count(1))
             writes = [Write(**write) for write in event.get("writes", [])]
-            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"])
+            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("written", 0))
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
         case "put":

@@ -1,12 +1,13 @@
 """Makes the machine's calls over HTTP, once each."""
 
+import json
 import threading
 from typing import Any
 from urllib.parse import urlencode
 
 from .clock import uptime
 from .errors import Unavailable
-from .machine import Answer, Call, Reply
+from .machine import Answer, Call, Item, Reply
 from .ops import Content, append, content, key_alone, move, with_id
 from .response import Response
 from .transport import Transport
@@ -77,6 +78,15 @@ def _answer_of(body: dict[str, Any]) -> Answer:
     )
 
 
+def _text_of(call: Call, item: Item, write: Content) -> str:
+    if call.kind == "send":
+        return write.json
+    text = key_alone(write.key, trace=call.kind == "look", fate_suffices=True)
+    if not item.since:
+        return text
+    return f'{{"doubted":{{"write":{write.json},"since":"{item.since}","anyTag":{json.dumps(item.any_tag)}}},{text[1:]}'
+
+
 def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:
     record = _CLAIMS_PREFIX + call.stream
     match call.kind:
@@ -87,8 +97,7 @@ def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:
         case "claim":
             claim = content(record, [move("last", call.source, call.target), append("claims", call.event)], [])
             return "/v1/write", with_id(call.client, call.seq, call.lineage, claim.json)
-    texts = (write.json if call.kind == "send" else key_alone(write.key, trace=call.kind == "look", fate_suffices=True) for write in writes)
-    items = ",".join(with_id(item.client, item.seq, item.lineage, text, item.after) for item, text in zip(call.items, texts))
+    items = ",".join(with_id(item.client, item.seq, item.lineage, _text_of(call, item, write), item.after) for item, write in zip(call.items, writes))
     if call.kind == "cancel":
         return "/v1/cancel", items
     return ("/v1/writes", f'{{"writes":[{items}]}}') if call.kind == "send" else ("/v1/outcomes", f'{{"ids":[{items}]}}')

@@ -9,7 +9,7 @@ from .ops import Content, stored_content
 from .outcomes import Outcome, WriteID
 from .queue import Entry
 
-_STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since")
+_STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since", "release")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
 
@@ -48,6 +48,7 @@ def state_in(number: int, row: Entry) -> Write:
         return state
     # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.
     state.stream, state.floor = row.get("client", ""), max(row.get("floor", 0) - 1, 0)
+    state.release = "1.1.0" if state.stream else "1.0.0"
     if "id" in row:
         client, state.seq = row["id"]["client"], int(row["id"]["seq"])
         state.stream = state.stream or f"{client.rpartition('/')[0]}/{state.seq:016x}"  # Its backup must come to the same, under any name.

@@ -11,6 +11,9 @@ const recordOf = (stream: string): string => `\uFDD0outbox/${stream}`;
 const idOf = ({ client, seq, lineage, after }: Omit<Item, "number">): Body =>
   ({ client, seq, lineage: lineage || undefined, after: after || undefined, strict: after ? true : undefined });
 
+const lookUpOf = ({ since, anyTag }: Item, write: Content): Body =>
+  ({ key: write.key, trace: true, fateSuffices: true, doubted: since ? { write, since, anyTag } : undefined });
+
 /** The writes are those of the call's items. */
 export function requestOf(call: Call, writes: readonly Content[]): [path: string, body?: Body] {
   switch (call.kind) {
@@ -25,7 +28,7 @@ export function requestOf(call: Call, writes: readonly Content[]): [path: string
     case "cancel":
       return ["/v1/cancel", { ...idOf(call.items[0]), key: writes[0].key, fateSuffices: true }];
     case "look":
-      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), { key: writes[i].key, trace: true, fateSuffices: true })) }];
+      return ["/v1/outcomes", { ids: call.items.map((item, i) => Object.assign(idOf(item), lookUpOf(item, writes[i]))) }];
     case "send":
       return ["/v1/writes", { writes: call.items.map((item, i) => Object.assign(idOf(item), writes[i])) }];
   }

@@ -65,7 +65,7 @@ export function entryOf([number, settled, text, sum]: Row): Entry {
 }
 
 function stateOf({ client = "", floor = "1", id, cancelling }: Older): State {
-  const state = { ...noState, stream: client, floor: Number(floor) - 1 };
+  const state = { ...noState, stream: client, floor: Number(floor) - 1, release: client ? "1.1.0" : "1.0.0" };
   if (id) {
     state.seq = Number(id.seq);
     state.stream ||= `${nameIn(id.client)}/${state.seq.toString(16).padStart(16, "0")}`; // Its backup must come to the same, under any name.

@@ -101,8 +101,9 @@ func (g *Grant) owns(client string) bool {
 }
 
 // forbidsID lets a name settle its own ids whatever their keys, if their fate suffices. They may be from the time of a wider token.
+// The answer about a doubted write tells of its record.
 func (g *Grant) forbidsID(id *api.WriteID) *api.Answer {
-	if refusal := g.ForbidsClient(id.GetClient()); refusal != nil || id.GetFateSuffices() {
+	if refusal := g.ForbidsClient(id.GetClient()); refusal != nil || id.GetFateSuffices() && id.Doubted == nil {
 		return refusal
 	}
 	return g.ForbidsKey(id.GetKey())

@@ -70,12 +70,20 @@ func newVersion(entries Entries) *version {
 	var byTime []once.Revoked
 	for name, until := range entries {
 		sum += xxhash.Sum64String(name + "/" + strconv.FormatInt(until, 10))
-		if isName(name) && until > 0 {
-			byTime = append(byTime, once.Revoked{At: uint64(time.Unix(until, 0).UnixMicro()), Name: name})
+		if isName(name) {
+			byTime = append(byTime, once.Revoked{At: uint64(max(entries.madeAt(name).UnixMicro(), 0)), Name: name})
 		}
 	}
 	slices.SortFunc(byTime, once.Revoked.Compare)
 	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum), byTime: byTime}
+}
+
+// madeAt returns when a name was last revoked, unless that was dated back. One without a date of its own covers tokens from clocks that are ahead.
+func (e Entries) madeAt(name string) time.Time {
+	if e[name+made] == e[name] {
+		return time.Unix(e[name], 0)
+	}
+	return time.Unix(e[name], 0).Add(-token.MaxAhead)
 }
 
 // Known reports whether the node has asked others for what it missed while it was away.

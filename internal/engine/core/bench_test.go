@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/recycle"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/owner"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/storage/cache"
@@ -223,3 +224,5 @@ func (n *benchNode) SendSnapshot(cluster.NodeID, state.Summary, state.Snapshot, 
 	n.Fatal("no replica should need a snapshot")
 	return nil
 }
+
+func (n *benchNode) Revoked() []once.Revoked { return nil }

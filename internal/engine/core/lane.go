@@ -104,9 +104,7 @@ func (l *lane) takeConditions() {
 	c := l.core
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Policy.KeepOutcomes = c.layout.KeepOutcomes
-	if c.config.Revoked != nil {
-		l.shards.Owners.Revoked = c.config.Revoked()
-	}
+	l.shards.Owners.Revoked = c.host.Revoked()
 	l.shards.Owners.Origins.Use(c.layout)
 	l.shards.Owners.Origins.Coming = c.comingRecovery
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired

@@ -76,7 +76,7 @@ func ReadRolls(head []byte) (rolls Rolls, _ error) {
 	return rolls, in.Err()
 }
 
-// Revoked is a name, and the time in µs up to which its tokens are revoked.
+// Revoked is a name, and when its tokens were revoked, in µs.
 type Revoked struct {
 	At   uint64
 	Name string

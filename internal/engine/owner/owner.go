@@ -193,7 +193,7 @@ func (o *Owner) Tick() {
 		o.followUps.source.tick()
 	}
 	o.makeRolls()
-	if o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.
+	if !o.rolling.reading && o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.
 		o.LogTime()
 	}
 }

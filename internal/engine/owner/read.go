@@ -157,7 +157,7 @@ func (o *Owner) lookUp(t *task) {
 					o.answerForgotten(t)
 					return
 				}
-				o.answerSearch(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
+				o.answerDoubted(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
 			}
 			if found.Record != nil {
 				answer()

@@ -33,14 +33,12 @@ func (o *Owner) makeRolls() {
 	}
 	now := *o.times()
 	first := max(endingBy(now.KeptFrom), sort.Search(len(all), func(i int) bool { return all[i].Compare(p.done) > 0 }))
-	switch last := min(endingBy(o.applied.Times.Horizon), first+rollsAtOnce); {
-	case first >= endingBy(now.Horizon):
-	case !p.known:
-		o.loadRolling()
-	case first < last:
+	switch last := min(endingBy(now.Horizon), first+rollsAtOnce); {
+	case first >= last:
+	case p.known:
 		o.roll(all[first:last])
-	case o.pending.empty():
-		o.LogTime() // Only the log's horizon shuts late copies out.
+	default:
+		o.loadRolling()
 	}
 }
 
@@ -53,16 +51,20 @@ func (o *Owner) loadRolling() {
 			done, err = once.ReadRevoked(head)
 		}
 		return err
-	}, func() { o.rolling = rolling{done: done, known: true} })
+	}, func() {
+		o.rolling = rolling{done: done, known: true}
+		o.makeRolls()
+	})
 }
 
 func (o *Owner) roll(names []once.Revoked) {
 	o.rolling.reading = true
 	earlier, made := make([]once.Rolls, len(names)), make([]once.Roll, len(names))
 	for i, revoked := range names {
-		from, _ := o.env.Policy.RollSpan(revoked.At)
-		made[i] = once.Roll{From: from, To: min(o.applied.Times.Horizon, 2*revoked.At-from), Highest: map[string]uint64{}}
+		from, to := o.env.Policy.RollSpan(revoked.At)
+		made[i] = once.Roll{From: from, To: to, Highest: map[string]uint64{}}
 	}
+	end, horizon, applied := made[len(made)-1].To, o.applied.Times.Horizon, o.pending.applied
 	o.scan(func(store state.Reader) (err error) {
 		for i, r := range made {
 			if earlier[i], err = o.readRolls(store, names[i].Name); err != nil {
@@ -78,7 +80,11 @@ func (o *Owner) roll(names []once.Revoked) {
 		}
 		return nil
 	}, func() {
-		if o.rolling.reading = false; !o.HasRoom() {
+		// Late copies must be shut out from the read on: by an applied entry, or by the rolls' own if that is the next.
+		if o.pending.empty() && o.pending.applied == applied {
+			horizon = o.times().Horizon
+		}
+		if o.rolling.reading = false; horizon < end || !o.HasRoom() {
 			return
 		}
 		for i, r := range made {

@@ -11,17 +11,38 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/once"
 )
 
-func TestARevokedNamesLastIDsCanBeSettledForGood(t *testing.T) {
+// newRollsRig also returns the cluster's lineage, and a look-up of a forgotten id.
+func newRollsRig(t *testing.T) (_ *rig, lineage string, neverArrived func(client string, seq uint64, lineage string) bool) {
 	r, layout := newRig(t), &cluster.Map{}
 	layout.ID = "0123456789abcdef"
 	r.env.Origins.Use(layout)
-	lineage := layout.LineageName().String()
-	neverArrived := func(client string, seq uint64, lineage string) bool {
+	return r, layout.LineageName().String(), func(client string, seq uint64, lineage string) bool {
 		id := &api.WriteID{Client: client, Seq: seq, Key: "hub", Trace: true, Lineage: lineage}
 		answer := r.settled(r.submit(&api.Request{Request: &api.Request_Outcome{Outcome: id}})).answer()
 		require.True(t, answer.Outcome == api.Outcome_EXPIRED || answer.Cause == api.Cause_NEVER_ARRIVED, "%v", answer)
 		return answer.Cause == api.Cause_NEVER_ARRIVED
 	}
+}
+
+func TestARollDoesNotMissAWriteThatCommitsWhileItIsRead(t *testing.T) {
+	r, lineage, neverArrived := newRollsRig(t)
+	r.env.Revoked = []once.Revoked{{At: start, Name: "van"}}
+	r.send(addOne("van/a", start, 0))
+	r.readDisk()()
+	r.propose()
+	require.NotEmpty(t, r.log)
+	r.wait(2 * window)
+	r.readDisk()()
+	read := r.readDisk()
+	r.commitNext()
+	read()
+	r.idle(2 * keep)
+	require.False(t, neverArrived("van/a", start, lineage))
+	require.True(t, neverArrived("van/a", start+1, lineage))
+}
+
+func TestARevokedNamesLastIDsCanBeSettledForGood(t *testing.T) {
+	r, lineage, neverArrived := newRollsRig(t)
 	r.settled(r.send(addOne("van/a", start+10, 0)))
 	r.settled(r.submit(&api.Request{Request: &api.Request_Cancel{Cancel: &api.WriteID{Client: "van/cancelled", Seq: start, Key: "hub"}}}))
 	for i := range uint64(100) {

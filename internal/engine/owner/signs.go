@@ -27,7 +27,7 @@ func (o *Owner) answerForgotten(t *task) {
 		if answer.Position = found.Latest; found.Record != nil {
 			answer.Position = keptFrom
 		}
-		o.answerSearch(t, answer)
+		o.answerDoubted(t, answer)
 	})
 }
 
@@ -42,5 +42,5 @@ func (o *Owner) answerFollowedUp(t *task, found state.Found) {
 	if found.Latest > t.call.Brief().Seq {
 		answer.Position = found.Latest
 	}
-	o.answerSearch(t, answer)
+	o.answerDoubted(t, answer)
 }

@@ -103,6 +103,9 @@ func (c *Call) Prepare() {
 		b.takeKey(key)
 	case *api.Request_Outcome:
 		b.takeID(body.Outcome.GetClient(), body.Outcome.GetSeq(), key)
+		if doubted := body.Outcome.GetDoubted(); doubted != nil {
+			b.text = api.AppendMessage(b.text, doubted) // It is no copy of a look-up that asks less.
+		}
 	default:
 		b.takeKey(key)
 	}

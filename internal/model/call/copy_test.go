@@ -16,3 +16,10 @@ func TestALookUpIsNoCopyOfATracedOne(t *testing.T) {
 	require.True(t, lookUp(true).IsCopy(lookUp(true)))
 	require.False(t, lookUp(true).IsCopy(lookUp(false)))
 }
+
+func TestALookUpIsNoCopyOfOneThatDoubtsItsWrite(t *testing.T) {
+	lookUp := func(doubted *api.Doubted) *Call {
+		return New(&api.Request{Request: &api.Request_Outcome{Outcome: &api.WriteID{Client: "c", Seq: someTime, Key: "k", Doubted: doubted}}}, nil)
+	}
+	require.False(t, lookUp(nil).IsCopy(lookUp(&api.Doubted{Since: someTime})))
+}

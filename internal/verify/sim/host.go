@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -311,3 +312,6 @@ func must(err error) {
 		panic(err)
 	}
 }
+
+// Revoked implements core.Host. Simulated clients have no tokens.
+func (p *process) Revoked() []once.Revoked { return nil }

@@ -25,9 +25,11 @@ func main() {
 	config := outbox.Config{Path: os.Getenv("T") + "/outbox.db", Client: client.Config{
 		Name: "scanner-17", Addrs: addrs, TLS: trusting(), Token: token("issue", "--keys", keys, "scanner-17", "--role", "write"),
 	}}
+	until := time.Now().Add(time.Second).Format(time.RFC3339)
+	time.Sleep(8 * time.Second)
 	revoked := make(chan struct{})
 	revoke := sync.OnceFunc(func() {
-		token("revoke", "scanner-17", "--addr", "https://"+addrs[0], "--ca", keys+"/ca.pem")
+		token("revoke", "scanner-17", "--issued-until", until, "--addr", "https://"+addrs[0], "--ca", keys+"/ca.pem")
 		time.Sleep(2 * time.Second) // Each node hears of it.
 		close(revoked)
 	})

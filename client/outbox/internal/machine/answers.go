@@ -41,6 +41,10 @@ func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
 // take reports whether an item's answer has brought its write a step on.
 func (m *Machine) take(f *flight, i int, a *Answer) bool {
 	e := f.entries[i]
+	if refusesDoubt(f.call.Items[i], a) {
+		e.undoubted = true
+		return true
+	}
 	if a.Cause == "UNAUTHENTICATED" || a.Cause == "FORBIDDEN" && !(a.OutOfScope && f.kind == Send) {
 		return false
 	}

@@ -25,6 +25,8 @@ type entry struct {
 	givenUp bool
 	// absentUnder is the lineage under which its former id is known to have no result.
 	absentUnder string
+	// undoubted says that a node would not take it in a look-up.
+	undoubted bool
 
 	// These are about its present id. answer is the last word, and invalid a refusal of the write, which a cancel must bear out.
 	answer, invalid *Answer

@@ -9,6 +9,8 @@ type search struct {
 	floor       int64
 	lineage     string
 	done, found bool
+	// doubted is the number of the only write that it speaks of, or 0.
+	doubted int64
 	// These are from an answer that showed no sign.
 	keptFrom, claimsLost int64
 }
@@ -17,22 +19,30 @@ type search struct {
 func (m *Machine) outOfSight(s search, e *entry) bool {
 	since := e.Floor
 	if e.Since != 0 {
-		// Only its age is taken from the device's clock.
-		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
+		since = max(since, m.queuedAt(e))
 	}
 	return since != 0 && since < s.keptFrom && since < s.claimsLost
+}
+
+// queuedAt returns e.Since as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any.
+func (m *Machine) queuedAt(e *entry) int64 {
+	if age := m.config.Epoch + m.now - e.Since; age >= -m.window {
+		return max(m.earliest()-age, 1)
+	}
+	return 1
 }
 
 // cleared reports whether the record of claims is sure to list any id that e has had.
 func (m *Machine) cleared(l *lane, e *entry) bool {
 	s := l.search
-	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage && !m.outOfSight(s, e)
+	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage && !m.outOfSight(s, e) &&
+		(e.Release == "" || s.doubted == e.Number)
 }
 
 // wasFound reports whether the first write must be given up: the search has found a sign of it, or could not have.
 func (m *Machine) wasFound(l *lane) bool {
 	first, s := l.writes[0], l.search
-	return s.stream == first.stream && first.Lineage != m.lineage && (s.found && s.floor == first.Floor || m.outOfSight(s, first))
+	return s.stream == first.stream && first.Lineage != m.lineage && (s.found && s.floor == first.Floor && (s.doubted == 0 || s.doubted == first.Number) || m.outOfSight(s, first))
 }
 
 // needsSearch is for a lane without ids. The look-up also shows when a dead shard is back.
@@ -49,6 +59,9 @@ func (m *Machine) searchItem(l *lane) Item {
 		return Item{Number: first.Number, Client: first.Stream, Seq: first.Former}
 	}
 	l.search = search{stream: first.stream, floor: first.Floor, lineage: m.lineage}
+	if first.Release != "" {
+		l.search.doubted = first.Number
+	}
 	return Item{Number: first.Number, Client: first.Stream, Seq: max(first.Floor+1, api.MinSeq)}
 }
 

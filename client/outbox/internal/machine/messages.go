@@ -14,8 +14,9 @@ type Config struct {
 	MaxInFlight int64 `json:"maxInFlight"`
 	// Jitter scales each pause, in thousandths. It is drawn from 750 to 1,250.
 	Jitter int64 `json:"jitter"`
-	// Epoch is what the device's wall clock read when `now` was 0.
-	Epoch int64 `json:"epoch"`
+	// Epoch is what the device's wall clock read when `now` was 0, and Written what it read at the file's last change before this opening.
+	Epoch   int64 `json:"epoch"`
+	Written int64 `json:"written,omitempty"`
 	// Tag returns a new random text of 12 letters or digits.
 	Tag func() string `json:"-"`
 }
@@ -41,6 +42,8 @@ type Write struct {
 	Former int64 `json:"former,omitempty"`
 	// Since is for a write that was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
 	Since int64 `json:"since,omitempty"`
+	// Release is that of an older library which queued it, and may have sent it since.
+	Release string `json:"release,omitempty"`
 }
 
 // Save is a write's new state.
@@ -102,6 +105,9 @@ type Item struct {
 	Seq     int64  `json:"seq"`
 	Lineage string `json:"lineage,omitempty"`
 	After   int64  `json:"after,omitempty"`
+	// A look-up with Since has the write as `doubted`, with these two.
+	Since  int64 `json:"since,omitempty"`
+	AnyTag bool  `json:"anyTag,omitempty"`
 }
 
 // Reply is what a node said to a call. Anything else is silence.

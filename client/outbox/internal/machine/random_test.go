@@ -179,15 +179,16 @@ func (w *world) quiesce() {
 // queueOldWrites fills a file as 1.0.0 or 1.1.0 would have, and has some of its writes sent since it was saved.
 func (d *device) queueOldWrites(copied bool) {
 	used := map[*shard]bool{}
+	d.written = d.now + skew - 21*minute
 	for i := range 1 + d.rand.IntN(6) {
 		s, seq := d.randomScan(), d.now-pick[int64](d.world, second, 10*minute, 20*minute)
-		write := Write{Stream: fmt.Sprint("van/old", i)}
+		write := Write{Stream: fmt.Sprint("van/old", i), Release: Release11}
 		// Only a shard's first write had an id.
 		switch first := !used[d.shardOf(s.key)]; {
 		case d.chance(20):
-			write.Stream = ""
+			write.Stream, write.Release = "", Release10
 		case first && d.chance(20):
-			write.Seq, write.Client = seq, "van/1.0.0"
+			write.Seq, write.Client, write.Release = seq, "van/1.0.0", Release10
 		case first && d.chance(30):
 			write.Seq, write.Floor = seq, seq+1
 			d.shardOf(s.key).add(record{client: write.Stream, seq: seq + 1, answer: refusal(api.Cause_CANCELLED)})
@@ -198,7 +199,7 @@ func (d *device) queueOldWrites(copied bool) {
 				d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 			}
 		case first && copied && d.chance(50) && !s.malformed:
-			s.everApplied, s.mayDouble = true, d.keep < 7*day
+			s.everApplied = true
 			d.shardOf(s.key).add(record{client: write.Stream, seq: seq, answer: Answer{Outcome: "APPLIED"}, scan: s})
 		}
 		used[d.shardOf(s.key)], s.old = true, true

@@ -149,17 +149,24 @@ func (m *Machine) addWrites(b *batch, l *lane, room int64) int64 {
 	return room
 }
 
-// addIDs is for a look-up or a cancel. Those are small, so more fit.
+// addIDs is for a look-up or a cancel. Those are small, so more fit, unless they bring their writes.
 func (m *Machine) addIDs(b *batch, l *lane, kind string) {
+	if l.writes[0].Release != "" && b.bytes >= batchBytes {
+		return
+	}
 	most := min(4*int(m.limit), maxItems)
 	open := l.unanswered()
 	if len(open) == 0 && len(b.items) < most {
-		b.add(l, l.writes[0], m.searchItem(l))
+		b.add(l, l.writes[0], m.doubted(l.writes[0], m.searchItem(l)))
 	}
 	for i, e := range open {
 		if len(b.items) == most || i > 0 && (b.apart || kind == Cancel) {
 			break
 		}
-		b.add(l, e, e.item(0))
+		if kind == Cancel {
+			b.add(l, e, e.item(0))
+		} else {
+			b.add(l, e, m.doubted(e, e.item(0)))
+		}
 	}
 }

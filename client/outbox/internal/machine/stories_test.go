@@ -352,6 +352,45 @@ var stories = []story{
 		w.sleep(30 * day)
 		d.open()
 	}, "APPLIED"},
+	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. An opening while offline does not make the file look new.", func(w *world, d *device) {
+		sent := w.newScan(here)
+		d.queue(sent, Write{Stream: "van/a", Release: Release11})
+		d.written = w.now + skew
+		w.write(Item{Client: "van/a", Seq: w.now + second}, sent)
+		w.sleep(w.keep + minute)
+		w.offline = true
+		d.open().scanOffline(here)
+		d.open()
+	}, "EXPIRED APPLIED"},
+	{"lain-for-long", "A sound file of 1.1.0 is older than all outcomes. What its first write leaves is no sign of the second, also after a restart.", func(w *world, d *device) {
+		d.queue(w.newScan(here), Write{Stream: "van/a", Release: Release11})
+		d.queue(w.newScan(here), Write{Stream: "van/b", Release: Release11})
+		d.queue(w.newScan(there), Write{Stream: "van/c", Release: Release11})
+		w.scans[2].malformed, d.written = true, w.now+skew
+		w.sleep(w.keep + day)
+		w.shardOf(here).fullUntil = w.now + minute
+		d.open()
+		w.run(5 * second)
+		d.open()
+	}, "APPLIED APPLIED MALFORMED"},
+	{"second-id-of-1.0.0", "1.0.0 has sent a write under a second id, and those behind it. Only the last was never sent.", func(w *world, d *device) {
+		d.queue(w.newScan(here), Write{Stream: "van/derived", Client: "van/first", Seq: w.now, Release: Release10})
+		for _, key := range []string{here, there, there} {
+			d.queue(w.newScan(key), Write{Release: Release10})
+		}
+		d.written = w.now + skew
+		w.sleep(hour)
+		for i, sent := range w.scans[:3] {
+			w.write(Item{Client: "van/second", Seq: w.now + int64(i)}, sent)
+		}
+		d.open()
+	}, "EXPIRED EXPIRED EXPIRED APPLIED"},
+	{"lost-claim-and-a-clock-set-back", "As lost-claim-long-ago, but by the device's clock the put is yet to come. So it may have any age.", func(w *world, d *device) {
+		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since += 2 * w.keep })
+	}, "APPLIED,EXPIRED"},
+	{"lost-claim-of-format-5", "The same for a write that has neither an age nor a floor. The file's time stands in.", func(w *world, d *device) {
+		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since, queued.Floor = 0, 0 })
+	}, "APPLIED,EXPIRED"},
 	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		w.sleep(hour)
@@ -527,8 +566,9 @@ var stories = []story{
 	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
 	{"sent-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is about to be forgotten. It is found all the same.", func(w *world, d *device) {
 		sent := w.newScan(here)
-		d.queue(sent, Write{Stream: "van/a"})
-		d.queue(w.newScan(here), Write{Stream: "van/b"})
+		d.queue(sent, Write{Stream: "van/a", Release: Release11})
+		d.queue(w.newScan(here), Write{Stream: "van/b", Release: Release11})
+		d.written = w.now + skew
 		w.write(Item{Client: "van/a", Seq: w.now}, sent)
 		w.sleep(w.keep - minute)
 		d.open()
@@ -682,4 +722,18 @@ func TestReopeningKeepsTheBoundOnIDs(t *testing.T) {
 	d.open()
 	w.run(minute)
 	w.expect(Claim, 0)
+}
+
+// loseClaimLongAgo opens a backup of one write, which edit has changed, once its claim is lost and its outcome forgotten.
+func loseClaimLongAgo(w *world, d *device, edit func(*Write)) {
+	key, claims := d.keyApartFromClaims()
+	d.scanOffline(key)
+	backup := d.copy()
+	queued := backup.rows[1]
+	edit(&queued.Write)
+	backup.rows[1] = queued
+	w.drain(5 * second)
+	w.recover(claims, 0)
+	w.sleep(w.keep + hour)
+	w.newDevice(backup).open()
 }

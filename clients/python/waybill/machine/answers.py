@@ -3,6 +3,7 @@
 from .lanes import Entry, Flight, Lane
 from .lookback import search_answered
 from .messages import SECOND, Answer, Reply
+from .older import refuses_doubt
 from .state import MAX_REQUEST, State
 
 # The limit grows while batches are answered within the one time, and halves if they take the other.
@@ -48,6 +49,9 @@ def items_answered(m: State, flight: Flight, answers: list[Answer | None]) -> No
 def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
     """Returns whether an item's answer has brought its write a step on."""
     e, kind, outcome, cause = flight.entries[i], flight.call.kind, answer.outcome, answer.cause
+    if refuses_doubt(flight.call.items[i], answer):
+        e.undoubted = True
+        return True
     if cause in ("UNAUTHENTICATED", "FORBIDDEN") and not (answer.out_of_scope and kind == "send"):
         return False
     if not e.has_id():

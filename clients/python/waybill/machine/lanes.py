@@ -35,11 +35,12 @@ class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
     __slots__ = (
-        "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "answer", "invalid", "expired", "cancelled",
+        "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
+        "answer", "invalid", "expired", "cancelled",
     )
 
     def __init__(self, w: Write, record: Record) -> None:
-        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since)
+        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since, w.release)
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
@@ -49,6 +50,8 @@ class Entry(Save):
         self.given_up = False
         # The lineage under which its former id is known to have no result.
         self.absent_under = ""
+        # A node would not take it in a look-up.
+        self.undoubted = False
         # These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
         self.answer: Answer | None = None
         self.invalid: Answer | None = None
@@ -74,7 +77,7 @@ class Entry(Save):
     def save(self) -> Save:
         return Save(
             self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
-            self.since, self.result,
+            self.since, self.release, self.result,
         )
 
 
@@ -95,6 +98,8 @@ class Search:
     # These are from an answer that showed no sign.
     kept_from: int = 0
     claims_lost: int = 0
+    # The number of the only write that it speaks of, or 0.
+    doubted: int = 0
 
 
 @dataclass(slots=True, eq=False)

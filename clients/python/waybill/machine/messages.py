@@ -49,6 +49,8 @@ class Write:
     former: int = 0
     # If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
     since: int = 0
+    # That of an older library which queued it, and may have sent it since.
+    release: str = ""
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void
@@ -69,6 +71,9 @@ class Item:
     seq: int
     lineage: str = ""
     after: int = 0
+    # A look-up with the first has the write as `doubted`, with these two.
+    since: int = 0
+    any_tag: bool = False
 
 
 @dataclass(slots=True)

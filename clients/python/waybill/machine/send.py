@@ -3,6 +3,7 @@
 from .lanes import Flight, Lane, weight_of
 from .lookback import needs_search, search_item
 from .messages import Call, Kind
+from .older import doubted
 from .state import MAX_ITEMS, MAX_REQUEST, State
 
 # Only a batch's last write may pass this.
@@ -88,9 +89,11 @@ def _add_writes(batch: Flight, lane: Lane, room: int, size: int) -> tuple[int, i
 
 
 def _add_ids(m: State, batch: Flight, lane: Lane) -> None:
-    """This is for a look-up or a cancel. Those are small, so more fit."""
+    """This is for a look-up or a cancel. Those are small, so more fit, unless they bring their writes."""
+    if lane.writes[0].release and sum(e.size for e in batch.entries) >= _BATCH_BYTES:
+        return
     room, writes = min(4 * m.limit, MAX_ITEMS) - len(batch.entries), lane.unanswered()
     if not writes and room:
-        batch.add(lane, lane.writes[0], search_item(m, lane))
+        batch.add(lane, lane.writes[0], doubted(m, lane.writes[0], search_item(m, lane)))
     for e in writes[: min(room, 1) if batch.apart or batch.call.kind == "cancel" else room]:
-        batch.add(lane, e, e.item())
+        batch.add(lane, e, e.item() if batch.call.kind == "cancel" else doubted(m, e, e.item()))

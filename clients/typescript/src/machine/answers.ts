@@ -5,6 +5,7 @@ import type { Entry, Lane } from "./lane.js";
 import { searchAnswered } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, garbled, isTokenCause, refusesToken, second, type Answer, type Reply } from "./messages.js";
+import { refusesDoubt } from "./older.js";
 import { maxRequest } from "./send.js";
 import { needsRecord } from "./settle.js";
 
@@ -35,7 +36,9 @@ export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefine
     const first = l !== f.lanes[i - 1];
     failed &&= !first;
     const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
-    if (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(l, a))) {
+    const refused = a !== undefined && f.call.kind === "look" && refusesDoubt(f.call.items[i], a);
+    e.undoubted ||= refused;
+    if (refused || (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(l, a)))) {
       answered += e.weight;
       if (first) {
         l.recover();

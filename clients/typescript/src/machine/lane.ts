@@ -43,6 +43,8 @@ export class Entry implements Write {
   givenUp = false;
   /** The lineage under which its former id is known to have no result. */
   absentUnder?: string;
+  /** A node would not take it in a look-up. */
+  undoubted = false;
   // These are about its present id: the last word, and a refusal of the write, which a cancel must bear out.
   answer?: Answer;
   invalid?: Answer;
@@ -82,6 +84,8 @@ export interface Search {
   lineage?: string;
   done?: boolean;
   found?: boolean;
+  /** The number of the only write that it speaks of. */
+  doubted?: number;
   // These are from an answer that showed no sign.
   keptFrom?: number;
   claimsLost?: number;

@@ -9,19 +9,26 @@ const minSeq = 1_577_836_800_000_000;
 
 /** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
 function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
-  // Only its age is taken from the device's clock.
-  const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
+  const since = Math.max(state.floor, state.since ? queuedAt(m, state.since) : 0);
   return since !== 0 && since < keptFrom && since < claimsLost;
+}
+
+/** Returns a write's `since` as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
+export function queuedAt(m: Machine, since: number): number {
+  const age = m.config.epoch + m.now - since;
+  return age >= -m.window ? Math.max(m.earliest() - age, 1) : 1;
 }
 
 /** Whether the record of claims is sure to list any id that e has had. */
 export function cleared(m: Machine, { search: s }: Lane, e: Entry): boolean {
-  return e.state.lineage === m.lineage || (Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage && !outOfSight(m, s, e));
+  const noSign = Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage && (!e.state.release || s.doubted === e.number);
+  return e.state.lineage === m.lineage || (noSign && !outOfSight(m, s, e));
 }
 
 /** Whether the first write must be given up: the search has found a sign of it, or could not have. */
 export function wasFound(m: Machine, { search: s, writes: [first] }: Lane): boolean {
-  return s.stream === first.stream && first.state.lineage !== m.lineage && ((s.found && s.floor === first.state.floor) || outOfSight(m, s, first));
+  const found = s.found && s.floor === first.state.floor && (s.doubted ?? first.number) === first.number;
+  return s.stream === first.stream && first.state.lineage !== m.lineage && (found || outOfSight(m, s, first));
 }
 
 /** This is for a lane without ids. The look-up also shows when a dead shard is back. */
@@ -32,12 +39,12 @@ export function needsSearch(m: Machine, l: Lane): boolean {
 
 /** It has no lineage, so that the owner judges it by its records alone. */
 export function searchItem(m: Machine, l: Lane): Item {
-  const { number, stream, absentUnder, state: { floor, former } } = l.writes[0];
+  const { number, stream, absentUnder, state: { floor, former, release } } = l.writes[0];
   if (former && absentUnder !== m.lineage) {
     l.search = { lineage: m.lineage };
     return { number, client: stream.name, seq: former };
   }
-  l.search = { stream, floor, lineage: m.lineage };
+  l.search = { stream, floor, lineage: m.lineage, doubted: release ? number : undefined };
   return { number, client: stream.name, seq: Math.max(floor + 1, minSeq) };
 }
 

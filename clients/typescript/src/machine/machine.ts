@@ -10,6 +10,7 @@ import { byNumber, Entry, Lane, Stream, weightOf } from "./lane.js";
 import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
+import { date } from "./older.js";
 import { send } from "./send.js";
 import { settle } from "./settle.js";
 
@@ -52,11 +53,12 @@ export class Machine extends Contact {
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.#own = this.#newStream();
     const streams = new Map<string, Stream>();
+    const seqs = new Map<string, number>();
     for (const write of writes) {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
       streams.set(name, e.stream);
-      if (!name) {
+      if (date(e, config.written, seqs) || !name) {
         this.changed.add(e);
       }
       this.#enqueue(e);
@@ -75,7 +77,7 @@ export class Machine extends Contact {
   /** Whether an answer is on its way that would give a put its id. The driver asks again after each event, for up to putWait. */
   shouldWait(now: number, key: string): boolean {
     this.now = now;
-    const last = this.lanes.get(this.#shardOf(key))?.writes.at(-1);
+    const last = this.lanes.get(this.shardOf(key))?.writes.at(-1);
     if (last && !last.hasID()) { // Without this wait, a busy key would need claims for ever once it had needed one.
       return last.claimed && last.stream === this.#own && now - last.stream.claimedAt < putWait;
     }
@@ -94,7 +96,7 @@ export class Machine extends Contact {
       this.#own = this.#newStream();
     }
     const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor: this.high } }, this.#own);
-    const shard = this.#shardOf(key);
+    const shard = this.shardOf(key);
     e.isNew = true;
     if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
       const l = this.lanes.get(shard);
@@ -174,7 +176,7 @@ export class Machine extends Contact {
         continue;
       }
       this.entries.delete(e.number);
-      const l = this.lanes.get(this.#shardOf(e.key))!;
+      const l = this.lanes.get(this.shardOf(e.key))!;
       l.writes = l.writes.filter((other) => other !== e);
       if (l.writes.length === 0) {
         this.lanes.delete(l.shard);
@@ -213,7 +215,7 @@ export class Machine extends Contact {
   }
 
   /** A put asks three times. */
-  #shardOf(key: string): number {
+  shardOf(key: string): number {
     if (this.#hashed.key !== key) {
       this.#hashed = { key, hash: hashOf(key) };
     }
@@ -221,7 +223,7 @@ export class Machine extends Contact {
   }
 
   #enqueue(e: Entry): void {
-    const shard = this.#shardOf(e.key);
+    const shard = this.shardOf(e.key);
     const l = this.lanes.get(shard) ?? new Lane(shard);
     l.writes.push(e);
     this.lanes.set(shard, l);

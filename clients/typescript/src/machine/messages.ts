@@ -13,6 +13,8 @@ export interface Config {
   jitter: number;
   /** What the device's wall clock read when `now` was 0. */
   epoch: number;
+  /** What it read at the file's last change before this opening. */
+  written?: number;
   /** Returns a new random text. */
   tag: () => string;
 }
@@ -34,6 +36,8 @@ export interface State {
   former?: number;
   /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
   since?: number;
+  /** That of an older library which queued it, and may have sent it since. */
+  release?: string;
 }
 
 export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };
@@ -75,6 +79,9 @@ export interface Item {
   seq: number;
   lineage?: string;
   after?: number;
+  // A look-up with the first has the write as `doubted`, with these two.
+  since?: number;
+  anyTag?: boolean;
 }
 
 export type ItemsKind = "send" | "look" | "cancel";

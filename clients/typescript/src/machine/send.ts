@@ -5,6 +5,7 @@ import { weightOf, type Entry, type Lane } from "./lane.js";
 import { needsSearch, searchItem } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import type { Item, ItemsKind } from "./messages.js";
+import { doubted } from "./older.js";
 import { isDecision } from "./settle.js";
 
 // A node's limits on a batch, and ours, which only its last write may pass.
@@ -131,9 +132,14 @@ function addWrites(b: Batch, l: Lane, room: number): number {
 
 /** Look-ups and cancels are small, so more fit. */
 function addIDs(m: Machine, b: Batch, l: Lane, kind: ItemsKind): void {
+  if (l.writes[0].state.release && b.bytes >= batchBytes) { // These bring their writes.
+    return;
+  }
   const [open, room] = [l.unanswered(), Math.min(4 * m.limit, maxItems) - b.items.length];
   if (open.length === 0 && room > 0) {
-    b.add(l, l.writes[0], searchItem(m, l));
+    b.add(l, l.writes[0], doubted(m, l.writes[0], searchItem(m, l)));
   }
-  open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => b.add(l, e, e.item(0)));
+  open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => {
+    b.add(l, e, kind === "cancel" ? e.item(0) : doubted(m, e, e.item(0)));
+  });
 }

@@ -49,7 +49,7 @@ final class Entry {
             json.put("seq", Long.toString(state.seq)).put("floor", Long.toString(state.floor));
             json.putOpt("client", state.client.isEmpty() ? null : state.client).putOpt("void", state.isVoid ? true : null);
             json.putOpt("former", state.former == 0 ? null : Long.toString(state.former));
-            json.putOpt("since", state.since == 0 ? null : Long.toString(state.since));
+            json.putOpt("since", state.since == 0 ? null : Long.toString(state.since)).putOpt("release", state.release.isEmpty() ? null : state.release);
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
@@ -92,6 +92,7 @@ final class Entry {
         state.floor = Json.number(json, "floor");
         state.former = Json.number(json, "former");
         state.since = Json.number(json, "since");
+        state.release = json.optString("release");
         return state;
     }
 
@@ -100,6 +101,7 @@ final class Entry {
         Queued state = new Queued();
         state.stream = json.optString("client");
         state.floor = Math.max(Json.number(json, "floor") - 1, 0);
+        state.release = state.stream.isEmpty() ? "1.0.0" : "1.1.0";
         JSONObject id = json.optJSONObject("id");
         if (id == null) {
             return state;

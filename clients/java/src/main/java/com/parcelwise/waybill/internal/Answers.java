@@ -50,6 +50,10 @@ final class Answers {
     /** Returns whether an item's answer has brought its write a step on. */
     private boolean take(Flight flight, int i, Answer answer) {
         Pending write = flight.writes.get(i);
+        if (Older.refusesDoubt(flight.call.items.get(i), answer)) {
+            write.undoubted = true;
+            return true;
+        }
         if (answer.isAboutToken() && !(answer.outOfScope && flight.call.kind == Kind.SEND)) {
             return false;
         }

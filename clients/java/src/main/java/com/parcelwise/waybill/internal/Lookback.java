@@ -12,6 +12,8 @@ final class Lookback {
         long floor;
         String lineage = "";
         boolean done, found;
+        /** The number of the only write that it speaks of, or 0. */
+        long doubted;
         /** These are from an answer that showed no sign. */
         long keptFrom, claimsLost;
     }
@@ -26,16 +28,21 @@ final class Lookback {
 
     /** Whether the write may have been sent with no claim to show for it, and too long ago for the search to find. */
     private boolean isOutOfSight(Search search, Pending write) {
-        // Only its age is taken from the device's clock.
-        long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
+        long since = Math.max(write.floor, write.since == 0 ? 0 : queuedAt(write));
         return since != 0 && since < search.keptFrom && since < search.claimsLost;
+    }
+
+    /** Returns its "since" as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
+    long queuedAt(Pending write) {
+        long age = machine.epoch + machine.now - write.since;
+        return age >= -contact.window ? Math.max(contact.earliest() - age, 1) : 1;
     }
 
     /** Whether the record of claims is sure to list any id that the write has had. */
     boolean isCleared(Lane lane, Pending write) {
         Search search = lane.search;
         boolean noSign = search.done && !search.found && search.stream == write.record && search.lineage.equals(contact.lineage);
-        return write.lineage.equals(contact.lineage) || noSign && !isOutOfSight(search, write);
+        return write.lineage.equals(contact.lineage) || noSign && (write.release.isEmpty() || search.doubted == write.number) && !isOutOfSight(search, write);
     }
 
     /** Whether the first write must be given up: the search has found a sign of it, or could not have. */
@@ -43,7 +50,7 @@ final class Lookback {
         Search search = lane.search;
         Pending first = lane.first();
         return search.stream == first.record && !first.lineage.equals(contact.lineage)
-                && (search.found && search.floor == first.floor || isOutOfSight(search, first));
+                && (search.found && search.floor == first.floor && (search.doubted == 0 || search.doubted == first.number) || isOutOfSight(search, first));
     }
 
     /** This is for a lane without ids. The look-up also shows when a dead shard is back. */
@@ -63,6 +70,7 @@ final class Lookback {
         }
         search.stream = first.record;
         search.floor = first.floor;
+        search.doubted = first.release.isEmpty() ? 0 : first.number;
         lane.search = search;
         return new Call.Item(first.number, first.stream, Math.max(first.floor + 1, MIN_SEQ), "", 0);
     }

@@ -58,9 +58,9 @@ public final class Machine {
 
     /**
      * Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. Epoch is what
-     * the device's wall clock read when "now" was 0.
+     * the device's wall clock read when "now" was 0, and written what it read at the file's last change before this opening.
      */
-    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch) {
+    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long written) {
         this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
@@ -69,12 +69,13 @@ public final class Machine {
         limit = firstLimit = Math.min(FIRST_LIMIT, maxInFlight);
         own = newStream();
         Map<String, Stream> streams = new HashMap<>();
+        Map<String, Long> seqs = new HashMap<>();
         for (Queued queued : writes) {
             if (!streams.containsKey(queued.stream)) {
                 streams.put(queued.stream, queued.stream.isEmpty() ? newStream() : new Stream(queued.stream));
             }
             Pending write = new Pending(queued, streams.get(queued.stream));
-            if (queued.stream.isEmpty()) {
+            if (Older.date(write, written, seqs) || queued.stream.isEmpty()) {
                 save(write);
             }
             enqueue(write);
@@ -338,7 +339,7 @@ public final class Machine {
         pending.put(write.number, write);
     }
 
-    private long shardOf(String key) {
+    long shardOf(String key) {
         return KeyHash.shardOf(key, contact.shards);
     }
 

@@ -22,6 +22,8 @@ final class Pending extends Queued {
     boolean givenUp;
     /** The lineage under which its former id is known to have no result. */
     String absentUnder = "";
+    /** A node would not take it in a look-up. */
+    boolean undoubted;
     /** These are about its present id. The first is the last word, and the second a refusal of the write, which a cancel must bear out. */
     Answer answer, invalid;
     boolean expired;

@@ -131,16 +131,19 @@ final class Sending {
 
     /** This is for a look-up or a cancel. Those are small, so more fit. */
     private void addIds(Flight batch, Lane lane) {
+        if (!lane.first().release.isEmpty() && batch.bytes >= BATCH_BYTES) { // These bring their writes.
+            return;
+        }
         long most = Math.min(4 * machine.limit, MAX_ITEMS);
         List<Pending> open = lane.unanswered();
         if (open.isEmpty() && batch.writes.size() < most) {
-            batch.add(lane, lane.first(), machine.lookback.begin(lane));
+            batch.add(lane, lane.first(), Older.doubted(machine, lane.first(), machine.lookback.begin(lane)));
         }
         for (Pending write : open) {
             if (batch.writes.size() == most || write != open.get(0) && (batch.apart || batch.call.kind == Kind.CANCEL)) {
                 break;
             }
-            batch.add(lane, write, write.item(0));
+            batch.add(lane, write, batch.call.kind == Kind.CANCEL ? write.item(0) : Older.doubted(machine, write, write.item(0)));
         }
     }
 }
