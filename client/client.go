@@ -120,7 +120,7 @@ func newDriver(config Config) *driver {
 	var seed [32]byte
 	cryptorand.Read(seed[:]) // Two runs of a program must never draw the same identity.
 	d := &driver{config: config}
-	d.dialer.config, d.dialer.token = &d.config, config.Token
+	d.dialer.config, d.dialer.token, d.dialer.renewing = &d.config, config.Token, make(chan struct{}, 1)
 	d.session = session.New(session.Config{
 		Name: config.Name, Addrs: config.Addrs, Direct: config.Direct, ReportExpired: config.ReportExpired,
 		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued, RenewsToken: config.RenewToken != nil,

@@ -84,9 +84,10 @@ func (d *driver) isFinal(addr string, refusal *RefusedError) bool {
 // dialer opens streams, and holds the client's current token.
 type dialer struct {
 	config *Config
-	// mu is held through a renewal, so that dials which are refused together renew once.
-	mu    sync.Mutex
-	token string
+	// renewing is full through a renewal, so that dials which are refused together renew once.
+	renewing chan struct{}
+	mu       sync.Mutex
+	token    string
 }
 
 func (d *dialer) openSocket(ctx context.Context, addr string) (socket net.Conn, took time.Duration, err error) {

@@ -61,9 +61,7 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 	}
 	var distrust error
 	for pause, further, opinions := 20*time.Millisecond, s.turn.Load(), int64(0); ; pause = min(2*pause, time.Second) {
-		dialer.mu.Lock()
-		token := dialer.token
-		dialer.mu.Unlock()
+		token := dialer.presentToken()
 		turn := s.turn.Load()
 		err := ask(token)
 		if err == nil || errors.Is(err, ErrClosed) {

@@ -180,3 +180,23 @@ func TestAConsumerWaitsForATokenForAsLongAsRenewalFails(t *testing.T) {
 		})
 	}
 }
+
+func TestAPageDoesNotOutwaitItsContextBehindAnothersRenewal(t *testing.T) {
+	renewing, config := make(chan struct{}), Config{}
+	config.RenewToken = func(ctx context.Context) (string, error) {
+		close(renewing)
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	d, first := &dialer{config: &config, renewing: make(chan struct{}, 1)}, make(chan error, 1)
+	go func() {
+		_, err := d.renew(t.Context(), "")
+		first <- err
+	}()
+	<-renewing
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := d.renew(ctx, "")
+	require.ErrorIs(t, err, context.Canceled)
+	require.Empty(t, first, "it waited for the other renewal to time out")
+}

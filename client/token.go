@@ -18,9 +18,7 @@ const renewTimeout = 20 * time.Second
 // connect opens a stream, with a new token if the present one is no good.
 // It returns a *RefusedError if the node refuses the client for good.
 func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func()) (*conn, error) {
-	d.mu.Lock()
-	token := d.token
-	d.mu.Unlock()
+	token := d.presentToken()
 	c, err := d.connectWith(ctx, dial, token, accepted)
 	cause := api.Cause_CAUSE_UNSPECIFIED
 	if refusal, ok := errors.AsType[*RefusedError](err); ok {
@@ -40,10 +38,14 @@ func (d *dialer) connect(ctx context.Context, dial *session.Dial, accepted func(
 
 // renew replaces a refused token, unless another dial has done so already.
 func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.token != refused {
-		return d.token, nil
+	select {
+	case d.renewing <- struct{}{}:
+		defer func() { <-d.renewing }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	if token := d.presentToken(); token != refused {
+		return token, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()
@@ -54,8 +56,16 @@ func (d *dialer) renew(ctx context.Context, refused string) (string, error) {
 	if token = strings.TrimSpace(token); strings.ContainsFunc(token, unicode.IsControl) {
 		return "", errors.New("it has a line break or another control character in it")
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.token = token
 	return token, nil
+}
+
+func (d *dialer) presentToken() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.token
 }
 
 // askForToken ends with ctx also if RenewToken does not, as when it reads a file that hangs.
