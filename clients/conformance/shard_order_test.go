@@ -29,30 +29,44 @@ func (d *driver) beginAny(verb, key, event string) func() reply {
 	return func() reply { return d.waitAsync(number) }
 }
 
+// heldBack counts the refusals of the parcel's writes.
+type heldBack struct {
+	t       *testing.T
+	refused atomic.Int64
+	mended  atomic.Bool
+}
+
+func notNow(item) *api.Answer { return api.Refusal(api.Cause_OVERLOADED, "not now") }
+
+func holdBack(t *testing.T, r *rig, refusal func(item) *api.Answer) *heldBack {
+	h := &heldBack{t: t}
+	r.network.decideFates(func(i item) fate {
+		if !i.isWrite() || i.Key != parcel || h.mended.Load() {
+			return fate{}
+		}
+		h.refused.Add(1)
+		return fate{refusal: refusal(i)}
+	})
+	return h
+}
+
+func (h *heldBack) awaitRefusals(more int64) {
+	count := h.refused.Load() + more
+	require.Eventually(h.t, func() bool { return h.refused.Load() >= count }, patience, time.Millisecond)
+}
+
 // shardInOrder keeps a write from its node. A later one to another key of its shard must wait for it, and an asynchronous one to another shard must not.
 func shardInOrder(earlier, later string) func(*testing.T, *rig) {
 	return func(t *testing.T, r *rig) {
-		var refused atomic.Int64
-		var mended atomic.Bool
-		r.network.decideFates(func(i item) fate {
-			if !i.isWrite() || i.Key != parcel || mended.Load() {
-				return fate{}
-			}
-			refused.Add(1)
-			return fate{refusal: api.Refusal(api.Cause_OVERLOADED, "not now")}
-		})
-		awaitRefusals := func(more int64) {
-			count := refused.Load() + more
-			require.Eventually(t, func() bool { return refused.Load() >= count }, patience, time.Millisecond)
-		}
+		held := holdBack(t, r, notNow)
 		d, van := r.start(nil), keyWith(parcel)
 		first := d.beginAny(earlier, parcel, "first")
-		awaitRefusals(1)
+		held.awaitRefusals(1)
 		second := d.beginAny(later, van, "second")
 		requireApplied(t, d.beginAny("write_async", keyBeside(parcel), "elsewhere")(), collected(1)...)
-		awaitRefusals(3)
+		held.awaitRefusals(3)
 		r.requireStored(van)
-		mended.Store(true)
+		held.mended.Store(true)
 		requireApplied(t, second(), collected(1)...)
 		r.requireStored(parcel, "first")
 		requireApplied(t, first(), collected(1)...)
@@ -72,27 +86,47 @@ func unknownKeepsShardOrder(later string) func(*testing.T, *rig) {
 	}
 }
 
-// reissueCases are for libraries whose asynchronous writes go in chains.
-var reissueCases = []testCase{{"shard-order-reissued-then-plain", time.Hour, reissuedKeepsShardOrder}}
+// reissueCases are for libraries whose asynchronous writes go in chains, and whose plain ones go one at a time.
+var reissueCases = []testCase{
+	{"shard-order-reissued-then-plain", time.Hour, reissuedKeepsShardOrder},
+	{"plain-order-across-shards", time.Hour, plainWritesInOrder},
+}
 
 // reissuedKeepsShardOrder has a sound write between two invalid ones, so that it needs a new id and ends last. A plain one must wait for it.
 func reissuedKeepsShardOrder(t *testing.T, r *rig) {
 	d, van := r.start(nil), keyWith(parcel)
 	requireApplied(t, d.beginAny("write_async", van, "first")(), collected(1)...)
-	var attempts atomic.Int64
-	r.network.decideFates(func(i item) fate {
-		if i.isWrite() && i.Key == parcel {
-			if n := attempts.Add(1); n > 1 && n < 5 {
-				return fate{refusal: api.Refusal(api.Cause_OVERLOADED, "not now")}
-			}
+	var firstSeq atomic.Uint64
+	held := holdBack(t, r, func(i item) *api.Answer {
+		if firstSeq.CompareAndSwap(0, i.Seq); firstSeq.Load() == i.Seq {
+			return api.Refusal(api.Cause_AFTER_FAILED, "the one before it was cancelled")
 		}
-		return fate{}
+		return notNow(i)
 	})
 	r.network.setOnline(false)
 	d.writeAsync(van, appendEvent("", "no field"))
 	d.writeAsync(parcel, collect("sound")...)
-	d.writeAsync(van, appendEvent("", "no field"))
+	last := d.writeAsync(van, appendEvent("", "no field"))
 	r.network.comeBack()
-	requireApplied(t, d.write(van, collect("second")...), collected(2)...)
+	second := d.beginAny("write", van, "second")
+	require.Equal(t, "INVALID", d.waitAsync(last).Outcome)
+	held.awaitRefusals(3)
+	r.requireStored(van, "first")
+	held.mended.Store(true)
+	requireApplied(t, second(), collected(2)...)
 	r.requireStored(parcel, "sound")
+}
+
+// plainWritesInOrder keeps a write from its node, though no shard is stuck. A later one to another shard must wait for it.
+func plainWritesInOrder(t *testing.T, r *rig) {
+	held, d, other := holdBack(t, r, notNow), r.start(nil), keyBeside(parcel)
+	first := d.beginAny("write", parcel, "first")
+	held.awaitRefusals(1)
+	second := d.beginAny("write", other, "second")
+	held.awaitRefusals(8) // That is longer than a node takes to call a shard stuck.
+	r.requireStored(other)
+	held.mended.Store(true)
+	requireApplied(t, second(), collected(1)...)
+	r.requireStored(parcel, "first")
+	requireApplied(t, first(), collected(1)...)
 }

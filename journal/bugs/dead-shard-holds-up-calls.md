@@ -19,4 +19,4 @@ So do they pass a call that has waited a second for asynchronous writes, while t
 **Cost.** The order of plain writes across shards no longer holds past a stuck one. Both can't be had: the stuck write may be in a minority's log, from which no client can take it, and apply when the shard returns.
 A program that needs one write before another of a different shard must wait for the first one's outcome. Calls to live shards still wait about 4 s, until a node calls the shard stuck.
 
-**Test.** The conformance cases `calls-to-a-dead-shard` and `mixed-calls-to-a-dead-shard`. The first used to require that the three libraries' other calls wait, and now holds them to what it required of Go.
+**Test.** The conformance cases `calls-to-a-dead-shard` and `mixed-calls-to-a-dead-shard`. The first used to require that the three libraries' other calls wait, and now holds them to what it required of Go. `plain-order-across-shards` has the order while no shard is stuck.

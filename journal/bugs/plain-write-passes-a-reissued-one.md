@@ -12,4 +12,4 @@
 
 **Cost.** None that was measured.
 
-**Test.** The conformance case `shard-order-reissued-then-plain`.
+**Test.** The conformance case `shard-order-reissued-then-plain`. At first TypeScript passed it without the fix. It now forces the new id, and holds that back until the last invalid write has ended.

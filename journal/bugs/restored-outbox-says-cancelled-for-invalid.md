@@ -12,4 +12,7 @@
 
 **Cost.** One more copy, which can't apply. A malformed write that a person has cancelled ends as `INVALID`.
 
-**Test.** The conformance case `outbox-restored-invalid`.
+**It came back** with [claims](../outbox-claims.md), for an id that has left its window. That is only looked up, so no copy was refused. A device that died between its own cancel and the commit of the result was enough.
+All four libraries now send one copy after a look-up that says `CANCELLED`, unless that write's copies have been getting no answer.
+
+**Test.** The conformance case `outbox-restored-invalid`, and the story `own-cancel-forgotten`.

@@ -12,7 +12,6 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 
 ## Tests that are weaker than before
 
-- No case checks that plain writes keep their order across sound shards. The one that did so beside a dead shard [went with that promise](../bugs/dead-shard-holds-up-calls.md).
 - The ids of terms now hide ten planted bugs of forks. Those are tried with that check masked, and only when they are drawn.
 - No sample has sidelined voters, or a recovery under format 5. Both were upgraded only by hand, and the second has a unit test.
 - The simulator takes a start's current tips from its oracle, so it does not try the real proofs.
@@ -28,11 +27,10 @@ All are from reading, unless they say otherwise.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
 - `restore --cluster A` ignores what A's successor has revoked.
 - A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
-- An invalid write in Python's outbox ended as `CANCELLED`. That was seen once.
 - Printed changes have no lineage, so to skip repeats by position may drop some after a recovery.
 - One entry with many adds to a long field may grow a page past gRPC's 4 MiB.
 - A stuck plain write may move its client's link onto silent nodes.
-- Go's pages wait for a hung renewal of the token without their context. Python raises `UnicodeError` for a long host name of one label.
+- Python raises `UnicodeError` for a long host name of one label.
 - `init` waits without limit for a catalog member that never starts.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
 - Any 403 from S3 skips the check of a backup's key.

@@ -62,6 +62,8 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 	case e.invalid != nil && (a.Cause == "CANCELLED" || a.Cause == "NEVER_ARRIVED" && !e.invalid.OutOfScope || a.Outcome == "INVALID"):
 		// A dead id does not end a write that is out of scope. A copy of the file may have given it another, under a wider token.
 		e.answer, e.cancelled = e.invalid, a.Cause == "CANCELLED"
+	case a.Cause == "CANCELLED" && f.kind == Look && !e.cancelled && f.lanes[i].silences == 0:
+		e.cancelled, e.resend = true, true
 	case a.Cause == "NEVER_ARRIVED" && m.justExpired(e):
 		e.expired = true
 		return false

@@ -33,6 +33,8 @@ type entry struct {
 	expired         bool
 	// cancelled says that this cancel has left a record.
 	cancelled bool
+	// resend says that a look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid.
+	resend bool
 
 	result *Answer
 }

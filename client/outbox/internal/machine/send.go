@@ -99,6 +99,8 @@ func (m *Machine) nextCall(l *lane) string {
 		switch {
 		case e.answer != nil:
 			failed = failed || !isDecision(e.answer)
+		case e.resend:
+			return Send
 		case failed && brokenAt(l) == 0 || e.expired || e.Seq+m.window < m.latest():
 			return Look
 		case e.invalid != nil || e.Size > maxRequest:
@@ -140,6 +142,11 @@ func (m *Machine) addWrites(b *batch, l *lane, room int64) int64 {
 			continue
 		}
 		full := room <= 0 || len(b.items) == maxItems || b.bytes >= batchBytes || len(b.items) > 0 && e.Size >= batchBytes
+		if e.resend && e.answer == nil && !full {
+			e.resend = false
+			b.add(l, e, e.item(0))
+			return room - e.weight()
+		}
 		if full || e.answer != nil || e.Seq <= after || e.invalid != nil || e.expired || e.Size > maxRequest || b.apart && after != broken {
 			break
 		}

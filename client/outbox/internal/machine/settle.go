@@ -148,7 +148,7 @@ func (m *Machine) void(e *entry, floor int64) {
 		e.Former = e.Seq
 	}
 	e.Void, e.Client, e.Floor = true, "", floor
-	e.answer, e.invalid, e.expired, e.cancelled = nil, nil, false, false
+	e.answer, e.invalid, e.expired, e.cancelled, e.resend = nil, nil, false, false, false
 	m.changed[e.Number] = e
 }
 

@@ -391,6 +391,15 @@ var stories = []story{
 	{"lost-claim-of-format-5", "The same for a write that has neither an age nor a floor. The file's time stands in.", func(w *world, d *device) {
 		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since, queued.Floor = 0, 0 })
 	}, "APPLIED,EXPIRED"},
+	{"own-cancel-forgotten", "A device dies once it has cancelled an invalid write, and returns after the window. That write is still invalid, and a person's cancel still a cancel.", func(w *world, d *device) {
+		withIDs(d, here, there)
+		w.scans[0].malformed, w.scans[1].cancelled = true, true
+		for _, queued := range []row{d.rows[1], d.rows[2]} {
+			w.cancel(Item{Client: queued.Stream, Seq: queued.Seq, Lineage: queued.Lineage}, queued.Key)
+		}
+		w.sleep(hour)
+		d.open()
+	}, "MALFORMED CANCELLED"},
 	{"renewed-by-a-copy", "A copy gives the first of three expired ids a new one. The other file takes that, and renews the rest.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		w.sleep(hour)

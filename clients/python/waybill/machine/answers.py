@@ -64,6 +64,8 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
         e.invalid = answer  # That speaks of one copy. A node of another version may have taken an earlier one.
     elif e.invalid and (cause == "CANCELLED" or cause == "NEVER_ARRIVED" and not e.invalid.out_of_scope or outcome == "INVALID"):
         e.answer, e.cancelled = e.invalid, cause == "CANCELLED"
+    elif cause == "CANCELLED" and kind == "look" and not e.cancelled and not flight.lanes[i].silences:
+        e.cancelled = e.resend = True
     elif cause == "NEVER_ARRIVED" and _just_expired(m, e):
         e.expired = True
         return False

@@ -36,7 +36,7 @@ class Entry(Save):
 
     __slots__ = (
         "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
-        "answer", "invalid", "expired", "cancelled",
+        "answer", "invalid", "expired", "cancelled", "resend",
     )
 
     def __init__(self, w: Write, record: Record) -> None:
@@ -58,6 +58,8 @@ class Entry(Save):
         self.expired = False
         # That cancel has left a record.
         self.cancelled = False
+        # A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid.
+        self.resend = False
 
     def is_listed(self) -> bool:
         """Whether the record has an id for it that it has not taken."""

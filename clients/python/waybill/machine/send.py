@@ -54,6 +54,8 @@ def _next_call(m: State, lane: Lane) -> Kind | None:
     for e in ids:
         if e.answer:
             failed = failed or not e.answer.is_decision()
+        elif e.resend:
+            return "send"
         elif failed and not _broken_at(lane) or e.expired or e.seq + m.window < m.latest():
             return "look"
         elif e.invalid or e.size > MAX_REQUEST:
@@ -81,6 +83,10 @@ def _add_writes(batch: Flight, lane: Lane, room: int, size: int) -> tuple[int, i
         if e.answer and (e.answer.is_decision() or after == broken):
             continue
         full = room <= 0 or len(batch.entries) == MAX_ITEMS or size >= _BATCH_BYTES or batch.entries and e.size >= _BATCH_BYTES
+        if e.resend and not e.answer and not full:
+            e.resend = False
+            batch.add(lane, e, e.item())
+            return room - e.weight, size + e.size
         if full or e.answer or e.seq <= after or e.invalid or e.expired or e.size > MAX_REQUEST or batch.apart and after != broken:
             break
         batch.add(lane, e, e.item(after))

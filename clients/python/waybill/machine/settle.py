@@ -107,7 +107,7 @@ def _void(m: State, e: Entry, floor: int, search: bool) -> None:
     if not e.former and e.lineage not in ("", m.lineage):
         e.former = e.seq
     e.void, e.client, e.floor, e.lineage = True, "", floor, "" if search else e.lineage
-    e.answer, e.invalid, e.expired, e.cancelled = None, None, False, False
+    e.answer, e.invalid, e.expired, e.cancelled, e.resend = None, None, False, False, False
     m.changed[e.number] = e
 
 

@@ -38,7 +38,7 @@ export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefine
     const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
     const refused = a !== undefined && f.call.kind === "look" && refusesDoubt(f.call.items[i], a);
     e.undoubted ||= refused;
-    if (refused || (a && !awaitsToken && (e.hasID() ? take(m, f, e, a) : searchAnswered(l, a)))) {
+    if (refused || (a && !awaitsToken && (e.hasID() ? take(m, f, l, e, a) : searchAnswered(l, a)))) {
       answered += e.weight;
       if (first) {
         l.recover();
@@ -59,7 +59,7 @@ export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefine
 }
 
 /** Returns whether the answer has brought its write a step on. */
-function take(m: Machine, f: Flight, e: Entry, a: Answer): boolean {
+function take(m: Machine, f: Flight, l: Lane, e: Entry, a: Answer): boolean {
   if (e.size > maxRequest) {
     e.invalid = oversize;
   }
@@ -69,6 +69,8 @@ function take(m: Machine, f: Flight, e: Entry, a: Answer): boolean {
     e.invalid = a; // That speaks of one copy. A node of another version may have taken an earlier one.
   } else if (e.invalid && (a.cause === "CANCELLED" || (a.cause === "NEVER_ARRIVED" && !e.invalid.outOfScope) || a.outcome === "INVALID")) {
     [e.answer, e.cancelled] = [e.invalid, a.cause === "CANCELLED"];
+  } else if (a.cause === "CANCELLED" && f.call.kind === "look" && !e.cancelled && l.silences === 0) {
+    e.cancelled = e.resend = true;
   } else if (a.cause === "NEVER_ARRIVED" && justExpired(m, e)) {
     e.expired = true;
     return false;

@@ -51,6 +51,8 @@ export class Entry implements Write {
   expired = false;
   /** That cancel has left a record. */
   cancelled = false;
+  /** A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid. */
+  resend = false;
   result?: Answer;
 
   constructor(write: Write, readonly stream: Stream) {

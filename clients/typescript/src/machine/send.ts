@@ -87,6 +87,8 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
   for (const e of ids) {
     if (e.answer) {
       failed ||= !isDecision(e.answer);
+    } else if (e.resend) {
+      return "send";
     } else if ((failed && brokenAt(l) === 0) || e.expired || e.state.seq + m.window < m.latest()) {
       return "look";
     } else if (e.invalid || e.size > maxRequest) {
@@ -120,6 +122,11 @@ function addWrites(b: Batch, l: Lane, room: number): number {
       continue;
     }
     const full = room <= 0 || b.items.length === maxItems || b.bytes >= batchBytes || (b.items.length > 0 && e.size >= batchBytes);
+    if (e.resend && !e.answer && !full) {
+      e.resend = false;
+      b.add(l, e, e.item(0));
+      return room - e.weight;
+    }
     if (full || e.answer || e.state.seq <= after || e.invalid || e.expired || e.size > maxRequest || (b.apart && after !== broken)) {
       break;
     }

@@ -147,7 +147,7 @@ function makeVoid(m: Machine, e: Entry, floor: number, search: boolean): void {
     e.state.former ??= e.state.seq;
   }
   Object.assign(e.state, { void: true, client: "", floor, lineage: search ? "" : e.state.lineage });
-  [e.answer, e.invalid, e.expired, e.cancelled] = [undefined, undefined, false, false];
+  [e.answer, e.invalid, e.expired, e.cancelled, e.resend] = [undefined, undefined, false, false, false];
   m.changed.add(e);
 }
 

@@ -71,6 +71,8 @@ final class Answers {
                 && (answer.because("CANCELLED") || answer.because("NEVER_ARRIVED") && !write.invalid.outOfScope || answer.is("INVALID"))) {
             write.answer = write.invalid;
             write.cancelled = answer.because("CANCELLED");
+        } else if (answer.because("CANCELLED") && flight.call.kind == Kind.LOOK && !write.cancelled && flight.lanes.get(i).silences == 0) {
+            write.cancelled = write.resend = true;
         } else if (answer.because("NEVER_ARRIVED") && hasJustExpired(write)) {
             write.expired = true;
             return false;

@@ -29,6 +29,8 @@ final class Pending extends Queued {
     boolean expired;
     /** That cancel has left a record. */
     boolean cancelled;
+    /** A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid. */
+    boolean resend;
 
     Pending(Queued write, Stream record) {
         super(write);

@@ -83,6 +83,8 @@ final class Sending {
         for (Pending write : lane.ids()) {
             if (write.answer != null) {
                 failed |= !write.answer.isDecision();
+            } else if (write.resend) {
+                return Kind.SEND;
             } else if (failed && brokenAt(lane) == 0 || write.expired || write.seq + machine.contact.window < machine.contact.latest()) {
                 return Kind.LOOK;
             } else if (write.invalid != null || write.size > MAX_REQUEST) {
@@ -118,6 +120,11 @@ final class Sending {
             }
             int count = batch.writes.size();
             boolean full = room <= 0 || count == MAX_ITEMS || batch.bytes >= BATCH_BYTES || count > 0 && write.size >= BATCH_BYTES;
+            if (write.resend && write.answer == null && !full) {
+                write.resend = false;
+                batch.add(lane, write, write.item(0));
+                return room - write.weight();
+            }
             boolean failed = write.answer != null || write.invalid != null || write.expired;
             if (full || failed || write.seq <= after || write.size > MAX_REQUEST || batch.apart && after != broken) {
                 break;

@@ -158,7 +158,7 @@ final class Settling {
         write.client = "";
         write.floor = floor;
         write.answer = write.invalid = null;
-        write.expired = write.cancelled = false;
+        write.expired = write.cancelled = write.resend = false;
         machine.save(write);
     }
 
