@@ -18,7 +18,7 @@ It may do without nodes, or give them empty disks. The original serves on, and t
 
 ## The rules
 
-A run **takes part** once its replicas may vote. The disk syncs a note of that first, with the disks of any voters that it goes on without: those are **skipped**. A new run shows each peer its **trail**, the ends of its last 32 runs that took part, and of eight idle ones.
+A run **takes part** once its replicas may vote, and a fellow has heard it. The disk syncs a note of that first, with the disks of any voters that it goes on without: those are **skipped**. A new run shows each peer its **trail**, the ends of its last 32 runs that took part, and of eight idle ones.
 The peer logs that beside its mark, and shows both to any later run of that disk. The first row that fits decides (`identity/judge.go`):
 
 | The peer's mark and trail | Verdict | The node |
@@ -28,6 +28,7 @@ The peer logs that beside its mark, and shows both to any later run of that disk
 | We lack only runs that never took part, or nothing, but it was skipped | unsure | asks all voters again. |
 | The trail has all that we took part in | behind | counts its log as cut, and asks all voters again. |
 | We hold no replica, and have had an unproven start since | behind | |
+| We have gone on only by the word of all voters, in shards without the peer, and those of the shared ones heed it | behind | |
 | It saw further into a run that we have, and was not skipped | behind | |
 | Anything else | forked | ignores it, until an operator chooses. |
 
@@ -84,7 +85,7 @@ We had meant the code for trust to shrink. It has grown, as the guesses had no r
 ## What is left
 
 - [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) has no mark against them. An id for each term now shows that fork, but only for 32 terms, and votes and appends do not name it.
-- [An old disk passes for a fork](bugs/old-disk-passes-for-a-fork.md) if only a node outside its shards saw a lost run, and that node is away while the disk makes up for it. It is enough that the node is [outside one of them](bugs/old-disk-forks-from-a-fellow.md).
+- [An old disk passes for a fork](bugs/old-disk-forks-from-a-fellow.md) if only a node outside its shards remembers a lost run that took part.
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300
     go test ./internal/verify/sim -run 'PlantedBugs/^fork-' -planted -v -timeout 0

@@ -1,6 +1,6 @@
 # old-disk-forks-from-a-fellow
 
-**State.** Fixed if another node has seen a later run of the disk. Nothing is lost in what is left.
+**State.** Fixed, but for a case that no node can tell from a true fork. Nothing was lost.
 
 **Found by** the simulator's seed 3000000000000990247, at 3cd7484e.
 
@@ -11,9 +11,20 @@ n4 made up for it in the shards that n3 is not in. When the two met again, they 
 
 **Fix.** A trail also names the last eight idle runs, in a form that no disk fails. A disk that is behind owns up to those too (`identity/judge.go`).
 
-**Left.** If no other node saw that run or a later one, this is [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md). A run takes part as a whole, so one shard without the witness is enough.
+**Second fix,** for when no other node saw that run or a later one. A run takes part as a whole, so one shard without the witness was enough for a fork. The disk now counts as behind if all of this holds:
 
-**Tried.** The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
+- Each run in which it has taken part since began in doubt, and none went on without the witness (`askedAllSince` in `identity/judge.go`).
+- It shares a shard with the witness, and each such replica still waits.
+- All the other voters of those shards heed the witness's present run, and have lost nothing (`Seconds` in `shard/vouch.go`).
+
+The last tells it from a copy of the witness. That has served with some of those voters, and so is at odds with them too. Their words already say whom they heed, so nothing new is sent or stored.
+
+**Cost.** A pass over the node's replicas for each packet of a peer that it ignores, while it is in doubt.
+
+**Left.** Only a node that shares no shard with the disk remembers a lost run which took part, as the fellow that heard it has forgotten that. The two still ignore each other.
+A copy in which this disk and that node served, and the fellow had an empty disk, leaves the same marks.
+
+**Tried** before that. The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
 That passed the scripts of both bugs, but not the seed above, in which shards had moved onto both nodes. We ran 4,000 seeds of five nodes with only old disks, crashes, cuts and moves:
 
 | Rule | Seeds with a false fork |
@@ -25,9 +36,9 @@ That passed the scripts of both bugs, but not the seed above, in which shards ha
 
 It was not kept. It took about 190 lines, a new part of the packet and two lists on the disk, and one more way to heed a disk that fails a mark. Such a row [has joined two histories](copy-owns-up-to-a-laggard.md), and this bug only costs a wait.
 
-Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged. To heed it, they would need the rule by shards above.
+Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged.
 
 **Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/operators/disks.md#a-disk-has-forked).
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
-`test/known/old-disk-forks-from-a-fellow` shows what is left, and is expected to fail.
+For the second fix, `TestRunThatOnlyOneFellowSawIsNoFork` and `TestCopyOfAFellowStopsNoOtherShard` there.

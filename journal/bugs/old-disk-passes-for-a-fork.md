@@ -1,6 +1,6 @@
 # old-disk-passes-for-a-fork
 
-**State.** Open. Nothing is lost.
+**State.** Fixed. Nothing was lost.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then a story in the simulator.
 
@@ -9,12 +9,15 @@ Their shards serve, but none can be placed on both.
 
 **Cause.** Two runs from one disk have both taken part, which is what a fork is. The voters never saw the lost run, so their word does not cover it.
 
-**Tried.** A disk with no replica gives way in this case. One with replicas must not: n4 could be from a copy in which it had become their fellow.
-Not built: to give way if the two share no shard, which takes a list of shards in the packet.
+But that run had reached none of its voters, so it can't have voted or acknowledged. It counted as taking part only because a second had passed since its start.
 
-[The ids of terms](copy-meets-only-new-disks.md) do not end this. They can prove a fork, but never that there is none: they cover only what was applied, in shards that both nodes hold, for 32 terms.
-These two share no shard, and a lost run may also have voted, acknowledged or edited the catalog. The script still fails with them.
+**Fix.** A run takes part only once a node that shares a shard with it has heard it (`hasAPart` in `core/standing.go`). That one is asked if the disk goes back. A run that only others saw stays idle, and a lost idle run is no fork.
+A node with no replica, or with a shard's only voter, does not wait.
 
-**Way out.** `status` names the two. [Start either on an empty disk](../../docs/operators/disks.md#a-disk-has-forked).
+**Cost.** A start may take one more round trip before its replicas vote. A node that starts while all its fellows are away says that it waits to hear from them, and no longer that it is cut off.
 
-**Test.** `test/known/old-disk-passes-for-a-fork`, which is expected to fail.
+**Tried.** [The ids of terms](copy-meets-only-new-disks.md) can't take the place of marks here. They can prove a fork, but never that there is none: these two nodes share no shard, and a lost run may also have voted, or edited the catalog.
+
+**Left.** The one fellow that heard the run may lose power before it has logged that, or lose its disk. That is as [what is left of old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md).
+
+**Test.** `TestRunThatOnlyABystanderSawIsNoFork` in `internal/verify/sim`.

@@ -104,12 +104,30 @@ func (c *Core) judge(from cluster.NodeID, h *liveness.Heartbeat) identity.Verdic
 		return identity.Forked
 	}
 	id, evidence := c.config.Identity, c.peers.Evidence(from, h)
-	evidence.Empty = !c.peers.InContact(from) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.replica != nil || s.replacing })
+	evidence.Empty = !c.peers.InContact(from) && c.holdsNothing()
+	evidence.Seconded = c.peers.Verdict(from) != identity.Sound && id.Doubted() && c.seconded(from, h.Mark)
 	verdict := id.Judge(evidence)
 	if verdict == identity.Behind || verdict == identity.Unsure {
 		c.doubt.verdict, c.doubt.evidence = verdict, evidence
 	}
 	return verdict
+}
+
+// seconded is that of identity.Evidence.
+func (c *Core) seconded(node cluster.NodeID, run identity.Mark) (some bool) {
+	for _, s := range c.slots {
+		if s.replacing {
+			return false
+		}
+		if s.replica != nil {
+			shared, seconded := s.replica.Seconds(node, run)
+			if shared && !seconded {
+				return false
+			}
+			some = some || shared
+		}
+	}
+	return some
 }
 
 // tendVerdict puts all replicas in doubt, if a peer's packet has called for that.

@@ -43,6 +43,25 @@ func (d *doubt) unweighed() (nodes []cluster.NodeID) {
 	return nodes
 }
 
+// Seconds reports whether the shard has a voter on a run's disk, and if so whether the replica has yet to go on, while all the other voters heed
+// that run with whole logs. In a copy the shard could have served only with some of those, which would then be behind or forked too.
+func (r *Replica) Seconds(node cluster.NodeID, run identity.Mark) (shared, seconded bool) {
+	q := r.doubt.inquiry()
+	witness, _ := q.group.On(node, run.Disk)
+	if !witness.Votes() {
+		return false, false
+	}
+	others := slices.DeleteFunc(slices.Clone(q.group.Members), func(m membership.Member) bool {
+		return !m.Votes() || m == witness || m.ID == r.state.Replica
+	})
+	objects := func(m membership.Member) bool {
+		w := q.words[m.ID.Node()]
+		i := slices.Index(w.Group.Nodes(), node)
+		return !q.spoke(m) || w.Cut || i < 0 || w.Agreed[i] != run.Boot.Nonce
+	}
+	return true, q.asking && len(others) > 0 && !slices.ContainsFunc(others, objects)
+}
+
 // Fork is a run of a node that is of another history.
 type Fork struct {
 	Node cluster.NodeID

@@ -34,6 +34,8 @@ type Evidence struct {
 	Trail Trail
 	// Empty is set if we hold no replica.
 	Empty bool
+	// Seconded is set if we share shards with the peer, each of which waits for its word, and their other voters heed it and have lost nothing.
+	Seconded bool
 }
 
 // Judge is the whole table. The first case that fits decides.
@@ -56,6 +58,8 @@ func (id *Identity) Judge(e Evidence) Verdict {
 		return Behind
 	case e.Passed && e.Empty && !id.provenSince(e.marks()):
 		return Behind
+	case e.Passed && e.Seconded && !skipped && id.askedAllSince(e.marks()):
+		return Behind // We have taken part only in shards whose voters saw nothing of what we lack.
 	case e.Passed && !skipped && !slices.ContainsFunc(e.Trail, lacksRun):
 		return Behind // It only saw further into a run than did the voters that we asked.
 	}
@@ -80,6 +84,15 @@ func (id *Identity) tookPartOnlyIn(t Trail) bool {
 		}
 	}
 	return true
+}
+
+// askedAllSince is like tookPartOnlyIn, but passes over later runs that began in doubt. No replica went on in those before it had asked all its voters.
+func (id *Identity) askedAllSince(t Trail) bool {
+	runs := slices.Clone(id.Runs)
+	for i, run := range runs {
+		runs[i].Idle = run.Idle || !run.Proven && !t.has(Mark{Disk: id.Disk, Boot: run.Boot})
+	}
+	return (&Identity{Disk: id.Disk, Runs: runs}).tookPartOnlyIn(t)
 }
 
 // provenSince reports whether the disk can't have gone back since the last of its runs that a trail names.

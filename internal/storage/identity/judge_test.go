@@ -53,6 +53,7 @@ func TestJudge(t *testing.T) {
 	with := func(e identity.Evidence, change func(*identity.Evidence)) identity.Evidence { change(&e); return e }
 	unpassed := func(e *identity.Evidence) { e.Passed = false }
 	empty := func(e *identity.Evidence) { e.Empty = true }
+	seconded := func(e *identity.Evidence) { e.Seconded = true }
 	original := disk(t, run{3, 150, false, false})
 
 	for name, c := range map[string]struct {
@@ -75,6 +76,10 @@ func TestJudge(t *testing.T) {
 		"more of a run that was made up for":      {madeUp(further), seenAt(disk(t), 102), identity.Behind},
 		"more of a run, from a skipped peer":      {skips(disk(t, rebooted)), further, identity.Forked},
 		"both have served":                        {disk(t, rebooted), served, identity.Forked},
+		"but in other shards":                     {disk(t, rebooted), with(served, seconded), identity.Behind},
+		"or after a start that asked nobody":      {disk(t, restarted), with(served, seconded), identity.Forked},
+		"or without that peer":                    {skips(disk(t, rebooted)), with(served, seconded), identity.Forked},
+		"or before the reboot":                    {disk(t, run{3, 150, false, true}), with(served, seconded), identity.Forked},
 		"a copy of a volume that still runs":      {disk(t), served, identity.Forked},
 		"a copy of a volume that ran on":          {original, served, identity.Forked},
 		"an old copy has caught up with that":     {original, seenAt(madeUp(further), 200), identity.Behind},

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// loseRun has a disk put back to before a run that only the witness has seen. That one is down while the disk
+// makes up for it. No node may then tell of a fork, and all must come to rest.
+func (s script) loseRun(victim, witness *machine) {
+	victim.backUp()
+	for _, m := range s.machines {
+		if m != victim && m != witness {
+			s.cut(victim, m, 4*time.Second)
+		}
+	}
+	victim.restart(killed, 0)
+	s.runFor(3 * time.Second)
+	witness.stop(killed)
+	victim.stop(powerCut)
+	s.runFor(time.Second)
+	s.putBack(victim)
+	victim.start()
+	s.runFor(5 * time.Second)
+	witness.start()
+	s.runFor(10 * time.Second)
+}
+
+func TestRunThatOnlyABystanderSawIsNoFork(t *testing.T) {
+	tell(t, 4, func(s script) {
+		_, _, victim := s.cast()
+		s.loseRun(victim, s.others()[0])
+	})
+}
+
+// overlap has n3 share one of its two shards with n4.
+func overlap(s script) {
+	s.place(0, 1, 3, 4)
+	s.place(1, 1, 2, 3)
+	s.rest()
+}
+
+func twoShards() shape {
+	shape := calmShape(4)
+	shape.shards = 2
+	return shape
+}
+
+func TestRunThatOnlyOneFellowSawIsNoFork(t *testing.T) {
+	tellOn(t, twoShards(), func(s script) {
+		overlap(s)
+		s.loseRun(s.machine(3), s.machine(4))
+	})
+}
+
+// To n3 alone this looks the same. But n1 does not heed the copy either, so neither gives way, and their other shard serves on.
+func TestCopyOfAFellowStopsNoOtherShard(t *testing.T) {
+	before := func(s script) {
+		overlap(s)
+		s.cutPower()
+	}
+	tellForkOn(t, twoShards(), before, rehearseOn(1, 2, 3, 4), func(s script, copied *world) {
+		n4 := s.machine(4)
+		n4.absent = true
+		s.startAll()
+		s.awaitThat("it serves", func() bool { return s.owner(1) != nil })
+		s.bringBack(n4, copied, true)
+		n4.start()
+		s.runFor(3 * timeout.Longest)
+		s.Equal(n4.id, s.machine(3).accuser())
+		s.insist(s.keys[1])
+		s.giveUp(n4)
+		s.awaitThat("the other does", func() bool { return !s.doWithout(func(m *machine) bool { return m == n4 }) && s.owner(0) != nil })
+	})
+}
