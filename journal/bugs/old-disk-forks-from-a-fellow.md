@@ -1,6 +1,6 @@
 # old-disk-forks-from-a-fellow
 
-**State.** Fixed, but for a case that no node can tell from a true fork. Nothing was lost.
+**State.** Fixed, unless the only fellow that heard the lost run crashed in that moment. Nothing is lost.
 
 **Found by** the simulator's seed 3000000000000990247, at 3cd7484e.
 
@@ -23,6 +23,7 @@ The last tells it from a copy of the witness. That has served with some of those
 
 **Left.** Only a node that shares no shard with the disk remembers a lost run which took part, as the fellow that heard it has forgotten that. The two still ignore each other.
 A copy in which this disk and that node served, and the fellow had an empty disk, leaves the same marks.
+To close that, a run would have to wait until a fellow has synced its mark, which adds a sync to every start. That is not built.
 
 **Tried** before that. The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
 That passed the scripts of both bugs, but not the seed above, in which shards had moved onto both nodes. We ran 4,000 seeds of five nodes with only old disks, crashes, cuts and moves:
@@ -42,3 +43,4 @@ Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree o
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
 For the second fix, `TestRunThatOnlyOneFellowSawIsNoFork` and `TestCopyOfAFellowStopsNoOtherShard` there.
+`test/known/old-disk-forks-from-a-fellow` shows what is left, and is expected to fail.
