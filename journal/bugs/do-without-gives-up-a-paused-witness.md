@@ -23,5 +23,7 @@ The verb exists for the second, so it can't refuse the first. If n1 returns afte
 One that takes no connections was [mended later](long-paused-node-passes-for-dead.md).
 `status` does not look for a paused process: only the command does.
 
+A second look found no choice in that proof but the verb itself. The nodes do wait in both histories, for ever if nobody gives it. Without it, the second would need a forced recovery, which loses the same write.
+
 **Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyARefusalShowsThatASilentNodeIsGone` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
 `test/known/do-without-gives-up-a-paused-witness` shows what is left, and is expected to fail.

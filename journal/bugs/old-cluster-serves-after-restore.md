@@ -33,5 +33,8 @@ In the first it must serve, and apply an id that it has not seen. So it does in 
 
 The operator must keep the old machines off, or clients away from them.
 
+A second look found one more way: every loss of power waits for an operator's word that no restore was made. That turns a common fault into an outage, and only moves the same duty to that word.
+A lineage in an id can't help an id that was made before the restore, as the script's is.
+
 **Test.** `TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore`, `TestARestoreStaysClosedIfTheOldClusterComesBack` and `TestRetiringNamesTheNodesThatMayNotKnow` in `test`.
 `test/known/old-cluster-serves-after-restore` plays the second history, and is expected to fail.

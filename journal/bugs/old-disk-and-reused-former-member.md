@@ -22,8 +22,20 @@ In both of these histories B has been down since before the snapshot, and then A
 1. D joins, the shard moves from C to D, and A and D acknowledge a write. A is put back, C's disk is lost, and D stays down.
 2. Power fails at the moment of the snapshot, and destroys C's disk. D never exists.
 
-A's and B's disks are the same in both, C's is empty, and no other node answers. The second is one loss of power and one bad disk, so the shard must serve.
+A's and B's disks are the same in both, C's is empty, and no other node answers. So the shard serves in both, or in neither.
 See [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md). An operator who does without C, while it is down, also gives up what it knew of the move.
+
+**That it serves is a choice.** [This patch](../runs/wait-for-a-lost-disk.patch) has it serve in neither. A rebooted replica then excuses a lost voter only if its own disk knew of the loss before, or an operator does without that node.
+
+| | As it is | With the wait |
+|---|---|---|
+| The first history, on real nodes | 40 for 80 | no answer |
+| The simulator's seeds 1 to 500, which harm only a minority | all mend | **68 do not mend**, 62 of them with a shard that has no owner |
+
+It was not kept. It stops shards for good after one bad disk and one reboot, which the fault tests forbid, and in Kubernetes every new pod is a reboot.
+And the operator's only way on is `do-without`, which gives the same 40. The brief does not force either choice: it promises that a write survives a minority, and here two of the shard's three disks were harmed.
+
+A move could also wait until B has heard of D. But a dead B must be replaceable, and the same two faults during that wait lose the write too.
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty`, `TestDiskGoesBackToAMapThatLacksTheHolder` and `TestAllRebootAndOneDiskIsEmptyWhileAStrangerIsDown` in `internal/verify/sim`,
 and the planted bugs `reboot-trusts-its-old-placement` and `reboot-takes-a-new-node-for-removed`.

@@ -23,4 +23,14 @@ Either way the id [gets `LOST`](recovery-changes-a-result.md). The reverse, [an 
 We tried dropping by default what the survivor had proposed and never answered. That lost the write of the first history, and [was undone](recovery-drops-a-write-it-holds.md).
 Dropping all that is in doubt would be worse: after a plain loss of power nearly every busy shard has acknowledged writes in doubt, while a refused one takes a cut-off survivor besides.
 
+**A second look** found three choices in that proof, and none that can go the other way:
+
+| Instead | Why not |
+|---|---|
+| n2 and n3 refuse no id while n1 is away, as it may hold that id. | A cancel or a failed condition would then stay `UNKNOWN` until one dead node is back, and so would its client's later writes to the shard. The brief gives a failover 10 s. |
+| They acknowledge only once a majority *knows* of the commit. | n1 need not be in that majority, so it is as unsure as before. |
+| The verb stops until the operator has chosen. | The operator knows no more than n1, and `--accept-loss` is promised to revive every shard. |
+
+To keep the write doubles nothing. If its client has issued it again under a new id, that was logged after n1's log ends, and is lost with the two disks.
+
 **Test.** `TestRecoveryListsTheWritesInDoubtAndCanDropThem` in `test`. `test/known/recovery-applies-a-refused-write` plays the second history without the flag, and is expected to fail.

@@ -14,5 +14,7 @@ Since format 5, the new program [refuses to run beside an old one](../upgrades.m
 
 **Cost.** That upgrade is an outage, of a few seconds with small stores.
 
+**No more is possible.** These two histories are the same until the write is lost: a node of 1.0.0 is stopped to be upgraded, and one is stopped to be restarted. Only 1.0.0 has run in either.
+
 **Test.** `test/known/rolling-upgrade-loses-writes`, which is expected to fail: it stops one node by hand, and sees the roll stall. With `CONTROL=1` it takes the documented way, and passes.
 `TestUpgradeWaitsForAllNodesAndChangesNothingMeanwhile` in `test`, and in `deploy/release` `TestPackageReplacesAnOldNodeOnlyOnceThatIsStopped` and `TestChartReplacesOldPodsOnlyOnceAllAreGone`.

@@ -19,4 +19,6 @@ A backup from before the second append has the events.
 
 **Cost.** Nothing tells such a gap from a lost trim. So a history that has only lost a trim now refuses reads without a position too, also in the console, until it is trimmed up to the position in the answer.
 
+A second look found no other source. 1.0.0 has no long log, all replicas lose the same stretch, and a client keeps no write that was acknowledged. The damage is done before the new program first starts.
+
 **Test.** `test/known/upgraded-record-loses-sound-events`, which is expected to fail. For the silence, `TestNoReadPassesOverEventsThatTheStoreLacks` in `owner`.
