@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Open in part. The case that showed it is fixed, unless the shard has had over 32 elections since the copy.
+**State.** Open in part. The case that showed it is fixed. What is left needs a copy that did without a node, or that made the same move.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -35,11 +35,15 @@ The first try left a real replica unready: the copy's heartbeats had told it of 
 **Cost.** Up to about 300 bytes in each summary, and so in each checkpoint of a shard, and about 30 in each question and word. A write pays two comparisons in each replica. We did not measure either.
 A copy's replica that a snapshot used to replace now waits for an operator.
 
+**Third fix.** After over 32 elections the lists no longer overlap, and that passed for agreement. A voter that none of its old peers' disks has weighed since its start now takes no such snapshot or removal (`lostWitnesses` in `shard/vouch.go`).
+It names those peers as waited for, and `do-without` lets it go on. A sound replica pays the same wait if it was away for 32 elections, and all its old peers are down or have lost their disks. Its shard serves meanwhile.
+
 **Left.** In each case a real disk has not seen the original since the copy, and the shard has moved.
 
 | Besides | Then |
 |---|---|
-| The disks that ran in both histories are gone. One history has had over 32 terms since the other's last entry, or that is from before format 6. | The snapshot replaces a history unasked. That is the real one's last replica, if the new members are the copy's. If the copy had done without a voter that stays, the histories can mix. |
+| The copy did without a voter that stays, and the disks that ran in both histories are gone. The original has had over 32 terms since. | That voter has no mark against the copy, which follows it. A snapshot may then replace the copy's history unasked, or the histories mix. |
+| The disks that ran in both are gone, and the copy last served before format 6. The original has had under 32 terms since its upgrade. | The copy has no ids, and a snapshot replaces its history unasked. |
 | Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
 | Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
 
@@ -47,10 +51,11 @@ The seeds are those of 11942f21. We did not play the last two rows again, and ta
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 
-**Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
+**Not built.** The third fix could demand every old peer, and cover appends too. But one dead node would then stop a shard whose other follower had only been away for long.
+Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
 A replica could instead compare lists with each member once after its start, before it hears it. That would close the last row, and cost every start a round trip.
 To look back further, a list could hold only the terms that began after an unproven start. But only the leader knows that, so it would take a new kind of entry.
-To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine.
+To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine, and not only after 32 elections.
 
 **Way out.** Wipe a copy's disks when it has done its work.
 

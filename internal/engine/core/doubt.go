@@ -319,6 +319,11 @@ func (c *Core) DoWithout(node cluster.NodeID) bool {
 		return false
 	}
 	c.waive(append(c.doubt.waived, node))
+	for _, s := range c.slots {
+		if s.replica != nil {
+			s.replica.DoWithout(node)
+		}
+	}
 	return true
 }
 

@@ -23,6 +23,9 @@ type strangers struct {
 	movedOn  bool
 	// misled is set when one may have proved to be of another history.
 	misled bool
+	// untraced is set while they can't look back as far as the replica. Excused are the nodes that an operator has done without since.
+	untraced bool
+	excused  []cluster.NodeID
 }
 
 func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id) }

@@ -77,12 +77,12 @@ func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
 	return forked
 }
 
-// Withstands reports whether a snapshot, or the news of the replica's removal, is of another history. It then asks
+// Withstands reports whether a snapshot, or the news of the replica's removal, is or may be of another history. If it is, it asks
 // those who may have sent it for their words, so that both sides learn of the fork. So does one that their word may vouch for.
 func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 	forked := r.forksFrom(theirs)
-	if !forked && r.doubt.isVouched() {
-		return false
+	if r.strangers.untraced = theirs.outruns(r.doubt.past()); !forked && r.doubt.isVouched() {
+		return len(r.lostWitnesses()) > 0
 	}
 	for _, node := range senders {
 		if node != r.state.Replica.Node() && r.roster.listed(node) {
@@ -90,6 +90,31 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 		}
 	}
 	return forked
+}
+
+// lostWitnesses returns the replica's other voters, if none of their disks has weighed ours, and the ids of terms can't make up for that.
+// Nothing then tells it from the last replica of another history, so only an operator may give it up.
+func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
+	if !r.strangers.untraced || !r.roster.votes() {
+		return nil
+	}
+	for _, m := range r.state.Group.Members {
+		switch {
+		case !m.Votes() || m.ID == r.state.Replica:
+		case r.doubt.agreesWith(m):
+			return nil
+		case !slices.Contains(r.strangers.excused, m.ID.Node()):
+			nodes = append(nodes, m.ID.Node())
+		}
+	}
+	return nodes
+}
+
+// DoWithout keeps an operator's leave until the next snapshot comes. The node's own ends at once if the other runs on a new disk.
+func (r *Replica) DoWithout(node cluster.NodeID) {
+	if slices.Contains(r.lostWitnesses(), node) {
+		r.strangers.excused = append(r.strangers.excused, node)
+	}
 }
 
 func (r *Replica) forksFrom(theirs Past) bool {

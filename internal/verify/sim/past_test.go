@@ -121,3 +121,55 @@ func TestCopyWithOneWriteKeepsItsHistory(t *testing.T) {
 		s.giveUp(n3)
 	})
 }
+
+// outrun has the shard go through more terms than a replica can look back on.
+func (s script) outrun() {
+	for range 40 {
+		s.awaitOwner()
+		s.owner(0).restart(killed, 0)
+		s.runFor(timeout.Longest)
+	}
+}
+
+func TestCopyThatNoTermLooksBackOnKeepsItsHistory(t *testing.T) {
+	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
+		for how, withItsMachine := range map[string]bool{"restarted": true, "rebooted": false} {
+			t.Run(how+" "+name, func(t *testing.T) {
+				tellFork(t, 6, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
+					n1, n2, n3 := s.cast()
+					s.moveAndWipe(to...)
+					s.outrun()
+					s.bringBack(n3, copied, withItsMachine)
+					n3.start()
+					last := n3.process.core.Replica(0).Log().Last()
+					s.runFor(4 * timeout.Longest)
+					s.NotNil(n3.process.core.Replica(0))
+					s.Equal(last, n3.process.core.Replica(0).Log().Last())
+					s.Equal([]cluster.Wait{{For: n1.id, Shards: []uint32{0}}, {For: n2.id, Shards: []uint32{0}}}, n3.process.core.Report().Waits)
+					s.giveUp(n3)
+				})
+			})
+		}
+	}
+}
+
+// A sound replica looks the same, so an operator must be able to let it go on.
+func TestReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
+	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
+		for how, end := range map[string]ending{"restarted": killed, "rebooted": powerCut} {
+			t.Run(how+" "+name, func(t *testing.T) {
+				tell(t, 6, func(s script) {
+					s.place(0, 1, 2, 3)
+					s.rest()
+					n1, n2, n3 := s.cast()
+					n3.stop(end)
+					s.moveAndWipe(to...)
+					s.outrun()
+					n3.start()
+					s.runFor(4 * timeout.Longest)
+					s.True(s.doWithout(func(m *machine) bool { return m == n1 || m == n2 }))
+				})
+			})
+		}
+	}
+}

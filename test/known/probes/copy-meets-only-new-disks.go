@@ -10,22 +10,19 @@ import (
 )
 
 func TestKnownCopyMeetsOnlyNewDisks(t *testing.T) {
-	tellFork(t, 5, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
-		n1, n2, n3 := s.cast()
-		s.serve()
-		s.place(0, 4, 5, 3)
-		s.until("both have left", func() bool { return n1.process.core.Replica(0) == nil && n2.process.core.Replica(0) == nil })
-		s.giveUp(n1)
-		s.giveUp(n2)
-		for i := 0; i < 32 && os.Getenv("CONTROL") == ""; i++ {
-			s.awaitOwner()
-			s.owner(0).restart(killed, 0)
-			s.runFor(timeout.Longest)
+	tellFork(t, 4, stopN3, rehearseOn(2, 3), func(s script, copied *world) {
+		n3 := s.machine(3)
+		s.moveAndWipe(1, 4, 3)
+		if os.Getenv("CONTROL") == "" {
+			s.outrun()
 		}
 		s.bringBack(n3, copied, true)
 		n3.start()
 		s.runFor(2 * timeout.Longest)
 		s.serve()
+		if leader, _ := n3.process.core.Replica(0).Leader(); leader != 0 {
+			s.violate(SameEntries, "n3 follows the real owner with a copy's log")
+		}
 		s.giveUp(n3)
 	})
 }
