@@ -39,5 +39,18 @@ An independent test found four new bugs: [a lasting hang](refusals-keep-a-token-
 and [longer waits with less goodput](refusals-lengthen-the-longest-wait.md). Mending the first three did not help the last, which is worse than this bug, so the refusals were taken out.
 The simulator's port showed none of the first three: it knows each request's true arrival, keeps pongs in order, and has no chores.
 
+Later we tried to have the Go library keep less out, once a notice shows a lap of 2 s or more. These are single runs of the 5,400:
+
+| Tried | A request lies for | A write waits for |
+|---|--:|--:|
+| Nothing | 13.2 s | 36 s |
+| The throttle may go down to 1 | 10.3 s | 43 s |
+| All of the client's throttles go to 2 at once | 12.7 s | 34 s |
+| They go to 1 at once | 10.1 s | 42 s |
+| The client stays with such a node for 14 s | 13.5 s | 34 s |
+| The last two together, also after a late notice | under 10 s | 39 s |
+
+None was kept. The last passes that seed, but one request on each connection is still 8 s of work, so a few more clients would miss again. It also keeps a client for 14 s at a node that alone is slow, which breaks the same promise in a commoner case. Goodput dipped to between 31 and 36% in all.
+
 **Test.** `TestAStreamThatHasWaitedLongIsReadWithinTheLap`, `TestAFloodIsOwedNoMoreThanItsWaitHasEarned` and `TestNoticesGetRarerAsAStreamWaits` in `server`, `TestCallsThatWaitShareTheirMemoryWithAllOthers`,
 and the simulator's `TestHardScenariosKeepTheLimitsThatAlwaysHold` and `TestThousandsOfHubServersInAnOverloadAreAllAnswered`. `test/known/overload-leaves-requests-unanswered` has the 5,400 hub servers, and is expected to fail.

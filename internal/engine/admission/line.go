@@ -15,6 +15,8 @@ const (
 	maxHeadStart = time.Second
 	// turnCost is how much of that a unit of work uses up. It comes back as time passes.
 	turnCost = time.Millisecond
+	// bytesPerTurn of a charge use up as much. A whole page is little work while it waits, but takes long to read.
+	bytesPerTurn = 32 << 10
 	// floorPlaces is how many floors are kept. Senders that share one lose at most their head start.
 	floorPlaces = 1 << 16
 )
@@ -46,8 +48,8 @@ func (fs floors) of(sender call.Sender) uint64 {
 	return fs[sender%floorPlaces]
 }
 
-// raise makes a line pay for the work that was admitted from it.
-func (fs *floors) raise(l *line, work int, now uint64) {
+// raise makes a line pay for what was admitted from it.
+func (fs *floors) raise(l *line, admitted call.Charge, now uint64) {
 	if l.sender == 0 {
 		return
 	}
@@ -55,7 +57,7 @@ func (fs *floors) raise(l *line, work int, now uint64) {
 		*fs = make(floors, floorPlaces)
 	}
 	floor := &(*fs)[l.sender%floorPlaces]
-	*floor = min(now, max(*floor, now-uint64(maxHeadStart.Microseconds()))+uint64(work)*uint64(turnCost.Microseconds()))
+	*floor = min(now, max(*floor, now-uint64(maxHeadStart.Microseconds()))+uint64(admitted.Work+admitted.Bytes/bytesPerTurn)*uint64(turnCost.Microseconds()))
 	l.floor = *floor
 }
 

@@ -105,3 +105,23 @@ func TestLongQueuesOfOtherShardsDoNotHoldUpANewcomer(t *testing.T) {
 	rounds(10)
 	r.True(slices.Contains(r.order, c))
 }
+
+func TestSlowPagesThatFillTheMemoryDoNotHoldUpANewcomer(t *testing.T) {
+	r := newRig(t, 25, 32<<20)
+	for n := range 500 {
+		c := call.New(page, r)
+		c.AllowPage()
+		r.offerCall(1, 1+n%24, c)
+	}
+	finishPages := func(count int) {
+		for range count {
+			r.finish(slices.IndexFunc(r.open, func(open []*call.Call) bool { return len(open) > 0 }), 1)
+			r.round(10 * time.Millisecond)
+		}
+	}
+	r.round(time.Millisecond)
+	finishPages(150)
+	c := r.offerAs(honest, 0, write(r.now.Cluster))
+	finishPages(60)
+	r.True(slices.Contains(r.order, c))
+}

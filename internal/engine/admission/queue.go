@@ -183,8 +183,11 @@ func (q *Queue) grant(room call.Charge, granted func(*Shard)) call.Charge {
 		}
 	}
 	// A busy sender's turns would give each of its shards the same, and so starve one that needs more.
-	kept := call.Charge{Work: room.Work - half}
-	room = q.grantBy((*Shard).since, first, room.Minus(kept), half, granted).Plus(kept)
+	// A large call may pass their half, and the other is kept all the same. Room that comes back one such call at a time would else be all theirs.
+	if kept := (call.Charge{Work: room.Work - half, Bytes: room.Bytes - room.Bytes/2}); hasRoom(room) {
+		left := q.grantBy((*Shard).since, first, room.Minus(kept), half, granted)
+		room = kept.Plus(call.Charge{Work: max(left.Work, 0), Bytes: max(left.Bytes, 0)})
+	}
 	room = q.grantBy((*Shard).rank, math.MaxUint64, room, half, granted)
 	if hasRoom(room) {
 		q.feedHotShards(room)
@@ -251,7 +254,7 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 		q.waiting -= other.charge.Work
 		w.call.Join(other.call)
 	}
-	q.floors.raise(l, w.charge.Work, q.now.Cluster)
+	q.floors.raise(l, w.charge, q.now.Cluster)
 	s.settle(l)
 	s.granted = append(s.granted, w.call)
 	s.begin(w.charge, q.now.Mono)

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -15,12 +17,14 @@ const (
 	oneHead effort = iota
 	// fewPacks is for pages of histories, completion records and follow-ups.
 	fewPacks
+	// manyPages is for a record with the events of many histories. Each keeps a processor busy for long: see load_long.go.
+	manyPages
 	// scan may read megabytes in order. No call waits for it.
 	scan
 	efforts
 )
 
-var loadsPerJob = [efforts]int{oneHead: 64, fewPacks: 16, scan: 8}
+var loadsPerJob = [efforts]int{oneHead: 64, fewPacks: 16, manyPages: 16, scan: 8}
 
 // maxScanJobs leaves most of the host's threads to the calls.
 const maxScanJobs = 8
@@ -31,24 +35,30 @@ type load struct {
 	effort effort
 	read   func(state.Reader) error
 	done   func()
+	// These are set for manyPages.
+	sender call.Sender
+	pages  int
+	wanted func() bool
 }
 
 // loads are those of all lanes that are in no job yet.
 type loads struct {
 	waiting [efforts][]load
 	jobs    [efforts]int
+	// long has those of manyPages, until their turns come.
+	long fair.Lines[*load]
 }
 
 func (l *lane) queueHead(shard uint32, read func(state.Reader) error, done func()) {
-	l.queue(load{l.slot(shard), oneHead, read, done})
+	l.queue(load{slot: l.slot(shard), effort: oneHead, read: read, done: done})
 }
 
 func (l *lane) queueLoad(shard uint32, read func(state.Reader) error, done func()) {
-	l.queue(load{l.slot(shard), fewPacks, read, done})
+	l.queue(load{slot: l.slot(shard), effort: fewPacks, read: read, done: done})
 }
 
 func (l *lane) queueScan(shard uint32, read func(state.Reader) error, done func()) {
-	l.queue(load{l.slot(shard), scan, read, done})
+	l.queue(load{slot: l.slot(shard), effort: scan, read: read, done: done})
 }
 
 func (l *lane) queue(load load) {
@@ -60,12 +70,17 @@ func (l *lane) queue(load load) {
 func (l *lane) collectLoads() {
 	waiting := &l.core.loads.waiting
 	for _, load := range l.loads {
-		waiting[load.effort] = append(waiting[load.effort], load)
+		if load.effort == manyPages {
+			l.core.loads.long.Push(load.sender, new(load))
+		} else {
+			waiting[load.effort] = append(waiting[load.effort], load)
+		}
 	}
 	l.loads = emptied(l.loads)
 }
 
 func (c *Core) startLoads() {
+	c.startLongLoads()
 	for effort := range efforts {
 		waiting, started := c.loads.waiting[effort], 0
 		for job := range slices.Chunk(waiting, loadsPerJob[effort]) {
@@ -91,10 +106,17 @@ func (c *Core) startLoadJob(effort effort, job []load) {
 		}
 		c.loads.jobs[effort]--
 		for _, load := range job {
-			l := load.slot.lane
-			l.loaded = append(l.loaded, load)
+			c.endLoad(load)
 		}
 	})
+}
+
+func (c *Core) endLoad(load load) {
+	if load.effort == manyPages {
+		c.loads.long.Done(load.sender)
+	}
+	l := load.slot.lane
+	l.loaded = append(l.loaded, load)
 }
 
 // finishLoads gives the owners what has been read for them.

@@ -43,6 +43,10 @@ func (h staleHost) Load(shard uint32, read func(state.Reader) error, done func()
 	h.queueLoad(shard, read, done)
 }
 
+func (h staleHost) LoadLong(shard uint32, sender call.Sender, pages int, wanted func() bool, read func(state.Reader) error, done func()) {
+	h.queueLong(shard, sender, pages, wanted, read, done)
+}
+
 func (h staleHost) ReadStrongly(shard uint32, c *call.Call) {
 	h.slot(shard).router.Submit(c)
 	h.slot(shard).touch()

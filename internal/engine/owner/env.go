@@ -29,6 +29,8 @@ type Env struct {
 	// Load runs read on another goroutine, and later done on this one. LoadHead is for a
 	// single head, and Scan for long reads that no call waits for. None waits for another kind.
 	Load, LoadHead, Scan func(shard uint32, read func(state.Reader) error, done func())
+	// LoadLong is Load for a read of many pages, at which senders take turns. It skips one that is no longer wanted.
+	LoadLong func(shard uint32, sender call.Sender, pages int, wanted func() bool, read func(state.Reader) error, done func())
 	// Lacks is state.Store's.
 	Lacks func(shard uint32, key string) bool
 	// Route describes an owned shard.

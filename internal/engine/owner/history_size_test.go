@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 func TestShortHistoryHoldsLittleRoomAndNoAnswerPassesItsCharge(t *testing.T) {
@@ -36,4 +39,26 @@ func TestShortHistoryHoldsLittleRoomAndNoAnswerPassesItsCharge(t *testing.T) {
 			require.Less(t, read.response.SizeVT(), charge.Bytes)
 		}
 	}
+}
+
+func TestTheEventsOfManyHistoriesAreReadOnceAndInTurn(t *testing.T) {
+	r := newRig(t)
+	var ops []client.Op
+	for n := range 20 {
+		ops = append(ops, client.Append(fmt.Sprint("h", n), "x"))
+	}
+	for i := range uint64(150) {
+		r.settled(r.apply(start+i, ops...))
+	}
+	var costs []int
+	r.env.LoadLong = func(shard uint32, _ call.Sender, pages int, _ func() bool, read func(state.Reader) error, done func()) {
+		costs = append(costs, pages)
+		r.env.Load(shard, read, done)
+	}
+	read := r.submit(&api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: "hub", Last: 1000}}})
+	r.settle()
+	r.owner.Submit(r.owner.TakeWoken()[0])
+	r.settle()
+	require.Len(t, read.response.GetWithEvents().Events["h19"].Events, 150)
+	require.Equal(t, []int{2 * len(ops)}, costs)
 }

@@ -65,6 +65,9 @@ func newRig(t testing.TB) *rig {
 		},
 	}
 	r.env.LoadHead, r.env.Scan = r.env.Load, r.env.Load
+	r.env.LoadLong = func(shard uint32, _ call.Sender, _ int, _ func() bool, read func(state.Reader) error, done func()) {
+		r.env.Load(shard, read, done)
+	}
 	r.owner = owner.New(r.env, 0, r.applied)
 	return r
 }

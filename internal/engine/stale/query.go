@@ -16,6 +16,9 @@ type query struct {
 	history *api.HistoryRequest
 	// skipped is the shard's, and odometer the most that it may show by now.
 	skipped, odometer uint64
+	// manyPages is set if the read is long. It then reads no events, unless it has waited for its turn.
+	manyPages int
+	hasTurn   bool
 
 	record   []byte
 	response *api.Response
@@ -42,12 +45,17 @@ func (q *query) run(store state.Reader) error {
 
 func (q *query) readWithEvents(store state.Reader, head []byte) error {
 	whole := record.ShowWithPages(q.key, head, q.skipped, q.history.Last)
+	if q.manyPages = record.ManyPages(whole); q.needsTurn() {
+		return nil
+	}
 	gapped, err := state.FillPages(store, q.shard, whole)
 	if !gapped && err == nil {
 		q.response = &api.Response{Response: &api.Response_WithEvents{WithEvents: whole}}
 	}
 	return err
 }
+
+func (q *query) needsTurn() bool { return q.manyPages > 0 && !q.hasTurn }
 
 func (q *query) readPage(store state.Reader, history record.History) (err error) {
 	if q.history.From != 0 && q.history.From < history.First {

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -21,6 +22,8 @@ type Host interface {
 	Proves(shard uint32, maxStale time.Duration) (entry.Times, bool)
 	// Load runs read on another goroutine, and later done on this one. The replica's data stays until then.
 	Load(shard uint32, read func(state.Reader) error, done func())
+	// LoadLong is Load for a read of many pages, at which senders take turns. It skips one that is no longer wanted.
+	LoadLong(shard uint32, sender call.Sender, pages int, wanted func() bool, read func(state.Reader) error, done func())
 	// ReadStrongly takes a call back.
 	ReadStrongly(shard uint32, c *call.Call)
 }
@@ -34,9 +37,10 @@ type Reader struct {
 	// Served counts the reads that it has answered, and Declined those that it has not.
 	Served, Declined uint64
 
-	// open is in order of arrival. The reads from started on wait for room.
-	open           []*read
-	started, taken int
+	// open is in order of arrival. Waiting has those of them that lack room.
+	open    []*read
+	waiting fair.Lines[*read]
+	taken   int
 	// paging has, by shard, the reads of events that are under way.
 	paging map[uint32][]*read
 	write  entry.Write
@@ -45,37 +49,45 @@ type Reader struct {
 type read struct {
 	query
 	// call is nil once it has been answered or given back.
-	call  *call.Call
-	bytes int
-	until time.Duration
+	call   *call.Call
+	sender call.Sender
+	// waited is set if it has been in a line.
+	waited bool
+	bytes  int
+	until  time.Duration
 	// spoilt is set if positions of its record's histories may have been used again while it read them.
 	spoilt bool
 }
 
 // Submit takes a read that has a max_stale, or returns false if that must go to the owner.
 func (r *Reader) Submit(shard uint32, c *call.Call) bool {
-	if _, proven := r.Host.Proves(shard, c.MaxStale()); !proven || len(r.open)-r.started >= maxWaiting {
+	if _, proven := r.Host.Proves(shard, c.MaxStale()); !proven || r.waiting.Len() >= maxWaiting {
 		r.Declined++
 		return false
 	}
 	q := query{shard: shard, key: string(c.Brief().Key()), history: c.History().CloneVT()}
-	r.open = append(r.open, &read{query: q, call: c, bytes: c.MostBytes(), until: r.Now.Mono + timeout.Contact})
-	r.startMore()
+	rd := &read{query: q, call: c, sender: c.Sender, waited: r.taken > r.Room, bytes: c.MostBytes(), until: r.Now.Mono + timeout.Contact}
+	if r.open = append(r.open, rd); rd.waited {
+		r.waiting.Push(rd.sender, rd)
+	} else {
+		r.start(rd)
+	}
 	return true
 }
 
 // LacksRoom reports whether reads wait for others to end.
-func (r *Reader) LacksRoom() bool { return r.started < len(r.open) }
+func (r *Reader) LacksRoom() bool { return r.waiting.Len() > 0 }
 
 func (r *Reader) startMore() {
-	for r.started < len(r.open) && r.taken <= r.Room {
-		r.started++
-		if next := r.open[r.started-1]; next.call != nil {
-			r.start(next)
-		}
+	for r.waiting.Len() > 0 && r.taken <= r.Room {
+		r.start(r.waiting.Pop())
 	}
-	for r.started > 0 && r.open[0].call == nil {
-		r.open[0], r.open, r.started = nil, r.open[1:], r.started-1
+	r.dropEnded()
+}
+
+func (r *Reader) dropEnded() {
+	for len(r.open) > 0 && r.open[0].call == nil {
+		r.open[0], r.open = nil, r.open[1:]
 	}
 }
 
@@ -83,6 +95,7 @@ func (r *Reader) startMore() {
 func (r *Reader) start(rd *read) {
 	times, proven := r.Host.Proves(rd.shard, rd.call.MaxStale())
 	if !proven {
+		r.endTurn(rd)
 		r.giveBack(rd)
 		return
 	}
@@ -98,6 +111,12 @@ func (r *Reader) start(rd *read) {
 }
 
 func (r *Reader) finish(rd *read) {
+	if rd.call != nil && rd.needsTurn() {
+		rd.hasTurn = true
+		r.Host.LoadLong(rd.shard, rd.sender, rd.manyPages, func() bool { return rd.call != nil }, rd.run, func() { r.finish(rd) })
+		return
+	}
+	r.endTurn(rd)
 	r.taken -= rd.bytes
 	if rd.history != nil {
 		if r.paging[rd.shard] = slices.DeleteFunc(r.paging[rd.shard], func(other *read) bool { return other == rd }); len(r.paging[rd.shard]) == 0 {
@@ -118,6 +137,12 @@ func (r *Reader) finish(rd *read) {
 	r.startMore()
 }
 
+func (r *Reader) endTurn(rd *read) {
+	if rd.waited {
+		r.waiting.Done(rd.sender)
+	}
+}
+
 func (r *Reader) giveBack(rd *read) {
 	c := rd.call
 	rd.call = nil
@@ -132,12 +157,11 @@ func (r *Reader) Poll() {
 	}
 	for _, rd := range r.open {
 		if rd.call != nil && r.Now.Mono >= rd.until {
+			r.waiting.Remove(rd.sender, rd)
 			r.giveBack(rd)
 		}
 	}
-	for len(r.open) > 0 && r.open[0].call == nil {
-		r.open[0], r.open, r.started = nil, r.open[1:], max(r.started-1, 0)
-	}
+	r.dropEnded()
 }
 
 // Applied must be told of every entry of writes that the shards apply.

@@ -1,6 +1,7 @@
 package stale
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,10 +69,16 @@ func (r *rig) Load(_ uint32, read func(state.Reader) error, done func()) {
 	})
 }
 
+func (r *rig) LoadLong(shard uint32, _ call.Sender, _ int, _ func() bool, read func(state.Reader) error, done func()) {
+	r.Load(shard, read, done)
+}
+
 func (r *rig) read(keys ...string) {
 	for _, key := range keys {
 		history := &api.HistoryRequest{Key: key, Field: "h", MaxStaleMillis: 1000}
-		r.Submit(0, call.New(&api.Request{Request: &api.Request_History{History: history}}, r))
+		c := call.New(&api.Request{Request: &api.Request_History{History: history}}, r)
+		c.Sender = call.SenderOf(key)
+		r.Submit(0, c)
 	}
 }
 
@@ -110,6 +117,19 @@ func TestReadsWaitForRoomAndNeedTheirProofAgain(t *testing.T) {
 	r.read("a", "b", "c")
 	r.proven = false
 	r.ends(t, 4, 2)
+}
+
+func TestAFloodOfReadsKeepsNoOtherNameWaiting(t *testing.T) {
+	r := newRig(0)
+	r.read(slices.Repeat([]string{"scanner"}, 100)...)
+	r.read("hub")
+	other := r.open[100]
+	for i := range 3 {
+		r.loads[i]()
+	}
+	require.Nil(t, other.call)
+	r.loads = r.loads[3:]
+	r.ends(t, 101, 0)
 }
 
 func TestReadsLeaveASlowDisk(t *testing.T) {

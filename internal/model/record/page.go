@@ -33,3 +33,14 @@ func ShowWithPages(key string, head []byte, skipped uint64, last uint32) *api.Ke
 	}
 	return whole
 }
+
+// ManyPages returns about how many pages of the usual size it takes to fill in what ShowWithPages gave, or 0 if that is only a few.
+func ManyPages(whole *api.KeyedRecord) (pages int) {
+	for field, page := range whole.Events {
+		pages += 1 + int(whole.Histories[field]-page.Next)/api.DefaultPageEvents
+	}
+	if pages <= api.MaxPageEvents/api.DefaultPageEvents {
+		return 0
+	}
+	return pages
+}
