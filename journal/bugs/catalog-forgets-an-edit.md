@@ -1,6 +1,6 @@
 # catalog-forgets-an-edit
 
-**State.** Fixed, unless the member that has the edit is given up. 1.0.0 has it.
+**State.** Fixed. 1.0.0 has it.
 
 **Found by** reading the code after [old-catalog-member-votes](old-catalog-member-votes.md), and then shown in one run of four.
 
@@ -16,10 +16,18 @@ It starts once the catalog works without it, or at its turn, which is 5 s for ea
 
 **Cost.** If such a member is needed for a majority, the catalog returns up to 15 s later, or 25 s with five seats. It stays down while the only member with the last edit can't start, though its files are sound: mend that, or stop its node.
 
-**Left.** If that member's node is done without, the edit is lost, as the operator has accepted. But if another node has its map, the catalog then stays down until `catalog rebuild`.
-The same can happen if the member runs and wins no election within a turn, as nothing tells one that has forgotten from one that was only away.
-To write the later map back was weighed, and not built. The member that has the edit counts an entry as committed that the others have overwritten, so it can run on with other contents, and pass a compare that they fail.
-It must be gone before any edit, and every editor would first have to ask every seat for its map, also a silent one. A new charter would replace all members at once, but the nodes would need a rule for leaving a working catalog that more of them follow.
+**Third fix.** If that member's node was done without, the others vouched for a map without the edit. Their nodes had it from a fourth, and so called the catalog down until `catalog rebuild`. If the election came first, the edit was lost though that node ran.
 
-**Test.** `TestMembersThatAreBehindDoNotElectEachOther` and `TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart` in `internal/control/catalog`.
-`test/known/catalog-forgets-an-edit` shows what is left, and is expected to fail.
+- After an unproven start, and while a sound member is missing, a seated node first asks all nodes for their maps (`seekLastEdit`).
+- If a majority vouches for a state that the maps of most seated nodes are past, one of them rebuilds the catalog from its map (`catalog/forgotten.go`).
+  It first swaps the old catalog's state for its own name. So only one rebuilds, also if it restarts meanwhile, and the old catalog works for nobody, which is what makes nodes leave it.
+- An edit that was waiting for the catalog goes by the node's map as it is then. Our first try missed that: such an edit took the forgotten one's revision.
+
+To write the later map back was weighed, and not built. The member that has the edit counts an entry as committed that the others have overwritten, so it can run on with other contents, and pass a compare that they fail.
+Nor may one node's later map end the catalog, as its disk may be from a copy at the same addresses.
+
+The cost is up to 2 s more for a silent member, and as much for every 64 silent nodes, before such a member starts. A rebuilt catalog has one member for some seconds.
+
+**Left.** The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
+
+**Test.** `TestMembersThatAreBehindDoNotElectEachOther`, `TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart` and those of `forgotten_test.go` in `internal/control/catalog`.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -95,4 +96,18 @@ func TestStatusNamesANodeThatHasGivenItsShardsAway(t *testing.T) {
 	seen.Add(cluster.Report{Node: 1})
 	seen.Add(cluster.Report{Node: 2, Slow: true, SlowBecause: "its links are late"})
 	require.Equal(t, map[string]string{"n2": "its links are late"}, sumUp(state, seen, catalog.Health{}).Slow)
+}
+
+func TestStatusAdvisesARebuildOnlyIfMostMembersAreLost(t *testing.T) {
+	state := &catalog.State{Seats: []cluster.NodeID{1, 2, 3}}
+	state.Nodes = []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}
+	seen := survey.New(&state.Map)
+	problems := func(voters ...cluster.NodeID) string {
+		return strings.Join(sumUp(state, seen, catalog.Health{Voters: voters}).Problems, "\n")
+	}
+	seen.Add(cluster.Report{Node: 1, Member: cluster.NoMember})
+	require.NotContains(t, problems(), "rebuild", "the silent ones may return")
+	seen.Add(cluster.Report{Node: 2, Member: cluster.NoMember})
+	require.Regexp(t, "no member on n1,n2.*waybill catalog rebuild", problems())
+	require.NotContains(t, problems(3), "rebuild", "it is growing")
 }

@@ -155,6 +155,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 	}
 	status.Problems = append(disputes(state, seen), status.problems()...)
+	status.Problems = append(status.Problems, lostMembers(state, seen, health)...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if status.Waits = describeWaits(state, seen); status.Waits != "" {
@@ -216,6 +217,16 @@ func disputes(state *catalog.State, seen *survey.Survey) []string {
 		return nil
 	}
 	return []string{strings.Join(stopped, ",") + " stopped serving: " + reason}
+}
+
+// lostMembers names the seats that have no member, if the rest are no majority. Only a working catalog could give them new ones.
+func lostMembers(state *catalog.State, seen *survey.Survey, health catalog.Health) []string {
+	lost := slices.DeleteFunc(slices.Clone(state.Seats), func(id cluster.NodeID) bool { return seen.Reports[id].Member != cluster.NoMember })
+	if len(health.Voters) > 0 || len(lost) == 0 || 2*len(lost) < len(state.Seats) {
+		return nil
+	}
+	return []string{fmt.Sprintf("the catalog has no member on %s, as after a disk was lost or put back: if it stays down, run `waybill catalog rebuild`",
+		strings.Join(names(state, lost), ","))}
 }
 
 // failedDisks names the nodes that can't start, with the reason of the last.

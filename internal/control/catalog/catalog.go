@@ -14,6 +14,7 @@
 //	dispute.go when only an operator can tell      ready.go   the votes that a node waits for
 //	upgrade.go the upgrade that stops all nodes    stranded.go a rebuild that was cut short
 //	provisional.go a number that an empty disk has found in a map
+//	standback.go, forgotten.go  members that may have forgotten an edit, and a catalog that has
 package catalog
 
 import (

@@ -55,7 +55,13 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		conn, err := c.connect(ctx, known, 0)
 		if err == nil {
-			err = e.try(ctx, conn)
+			// The node may have learnt meanwhile of an edit that the catalog has forgotten. Another in its place would hide that.
+			if latest := c.State(); latest != nil && latest.Charter.ID == known.Charter.ID && latest.Revision > conn.state.Revision {
+				err = conn.read(ctx, latest)
+			}
+			if err == nil {
+				err = e.try(ctx, conn)
+			}
 			conn.Close()
 		}
 		if err == nil {
@@ -189,14 +195,20 @@ func (c *conn) read(ctx context.Context, known *State) error {
 	if len(resp.Kvs) == 0 {
 		return fmt.Errorf("%w: none", errBadValue)
 	}
+	if heir, is := bytes.CutPrefix(resp.Kvs[0].Value, []byte(heirPrefix)); is {
+		return fmt.Errorf("%w: %w", errBadValue, heirError(heir))
+	}
 	s := known
 	if value := resp.Kvs[0].Value; string(value) != string(known.encoded) {
 		if s, err = decodeState(value); err != nil {
 			return fmt.Errorf("%w: %v", errBadValue, err)
 		}
 	}
-	if s.Charter.ID != known.Charter.ID || s.Revision < known.Revision {
+	if s.Charter.ID != known.Charter.ID {
 		return fmt.Errorf("%w: revision %d of %s, after %d of %s", errBadValue, s.Revision, s.Charter.ID, known.Revision, known.Charter.ID)
+	}
+	if s.Revision < known.Revision {
+		return fmt.Errorf("%w: %w", errBadValue, behindError{s.Revision, known.Revision, resp.Kvs[0].ModRevision})
 	}
 	c.state, c.version = s, resp.Kvs[0].ModRevision
 	return nil

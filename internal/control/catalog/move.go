@@ -9,6 +9,7 @@ package catalog
 // they meet at the addresses in --founders, and the first of them rebuilds it.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -168,6 +169,7 @@ func (c *Catalog) checkVacant(ctx context.Context, s *State) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	sightings := make([]sighting, 1+len(s.Seats))
+	garbled := make([]error, len(s.Seats))
 	var calls sync.WaitGroup
 	calls.Go(func() { sightings[0] = c.knock(ctx, s, c.cfg.Name) })
 	for i, id := range s.Seats {
@@ -175,7 +177,7 @@ func (c *Catalog) checkVacant(ctx context.Context, s *State) error {
 			calls.Go(func() {
 				path := "/catalog/knock?cluster=" + s.ID + "&name=" + c.cfg.Name
 				if body, err := c.call(ctx, http.MethodGet, node.ClientAddr, path); err == nil {
-					_ = json.Unmarshal(body, &sightings[1+i])
+					garbled[i] = json.Unmarshal(body, &sightings[1+i])
 				}
 			})
 		}
@@ -186,6 +188,9 @@ func (c *Catalog) checkVacant(ctx context.Context, s *State) error {
 	}
 	if i := slices.IndexFunc(sightings, func(seen sighting) bool { return seen.Mute }); i >= 0 {
 		return fmt.Errorf("%s may still run at %s, where something takes connections and does not answer", c.cfg.Name, sightings[i].Addr)
+	}
+	if err := cmp.Or(garbled...); err != nil {
+		return fmt.Errorf("can't read whether another node has found %s running: %w", c.cfg.Name, err)
 	}
 	return nil
 }

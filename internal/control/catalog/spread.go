@@ -5,6 +5,7 @@ package catalog
 // So no node serves more than a few others, whatever the size of the cluster.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,12 @@ var errNothingNewer = errors.New("no map there yet")
 
 // serveState answers with a state newer than ?after=, or of another ?charter= or ?lineage=, waiting up to ?wait=.
 func (c *Catalog) serveState(w http.ResponseWriter, r *http.Request) {
-	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
-	wait, _ := time.ParseDuration(r.FormValue("wait"))
+	after, badAfter := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
+	wait, badWait := time.ParseDuration(cmp.Or(r.FormValue("wait"), "0"))
+	if err := cmp.Or(badAfter, badWait); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
 	charter, lineage := r.FormValue("charter"), r.FormValue("lineage")
 	c.NoteCaller(r)
 	timeout := time.After(min(wait, holdFor))

@@ -10,8 +10,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
@@ -25,6 +26,7 @@ func (s *seat) standBack(ctx context.Context) {
 	if had == nil || !c.startedUnproven() {
 		return
 	}
+	c.seekLastEdit(ctx, had)
 	me, _ := c.self(had)
 	turn := time.Duration(slices.Index(had.Seats, me.ID)+1) * cmp.Or(c.cfg.turnTime, turnTime)
 	holders, running := c.countHolders(ctx, had)
@@ -50,20 +52,52 @@ func (c *Catalog) startedUnproven() bool {
 }
 
 // countHolders counts the other members that have a later map of the same catalog, and those of them that run.
-func (c *Catalog) countHolders(ctx context.Context, had *State) (holders, running int32) {
-	var holding, runs atomic.Int32
+func (c *Catalog) countHolders(ctx context.Context, had *State) (holders, running int) {
+	for _, h := range c.greetSeats(ctx, had) {
+		if h.MemberHas > had.Revision {
+			if holders++; h.MemberRuns {
+				running++
+			}
+		}
+	}
+	return holders, running
+}
+
+// greetSeats returns the answers of the other seated nodes that run on the same catalog.
+func (c *Catalog) greetSeats(ctx context.Context, s *State) []hello {
+	answers := make([]hello, len(s.Seats))
 	var calls sync.WaitGroup
-	for _, n := range had.Nodes {
-		if had.Seated(n.ID) && n.Name != c.cfg.Name {
+	for i, id := range s.Seats {
+		if n, _ := s.Node(id); n.Name != c.cfg.Name {
 			calls.Go(func() {
-				if h, err := c.greetAndVet(ctx, n.ClientAddr); err == nil && h.Charter == had.Charter.ID && h.MemberHas > had.Revision {
-					if holding.Add(1); h.MemberRuns {
-						runs.Add(1)
-					}
+				if h, err := c.greetAndVet(ctx, n.ClientAddr); err == nil && h.Name != c.cfg.Name {
+					answers[i] = h
 				}
 			})
 		}
 	}
 	calls.Wait()
-	return holding.Load(), runs.Load()
+	return slices.DeleteFunc(answers, func(h hello) bool { return h.Charter != s.Charter.ID })
+}
+
+// seekLastEdit asks all nodes for their maps, if a member is missing that may alone have had the last edit.
+// Once the catalog works, a map that it has not made is refused.
+func (c *Catalog) seekLastEdit(ctx context.Context, had *State) {
+	sound := slices.DeleteFunc(c.greetSeats(ctx, had), func(h hello) bool { return h.MemberHas == 0 })
+	if !c.seated(had) || len(sound) == len(had.Seats)-1 {
+		return
+	}
+	var calls errgroup.Group
+	calls.SetLimit(64)
+	for _, n := range c.State().Nodes {
+		calls.Go(func() error {
+			// A caller that waits at all is not given the map of a disk that nobody has vouched for.
+			later, err := c.fetch(ctx, n.ClientAddr, c.State(), time.Millisecond)
+			if err != nil {
+				return err
+			}
+			return c.consider(ctx, later)
+		})
+	}
+	_ = calls.Wait() // Most have nothing newer.
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -100,6 +101,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 			if err := s.secondOpinion(ctx, err, &strikes); err != nil {
 				return err
 			}
+			s.warnOf(ctx, "rebuild the catalog", s.c.mendForgotten(ctx, own, known, err))
 			_ = sleep.For(ctx, recheckEvery)
 			continue
 		}
@@ -202,8 +204,12 @@ func (s *seat) makeRoom(ctx context.Context, own *conn, alarms []*etcdserverpb.A
 		return
 	}
 	s.c.log.Warn("the catalog is over its quota; compacting it")
-	_, _ = own.Compact(ctx, status.Header.Revision, clientv3.WithCompactPhysical())
+	// Another member may have come first.
+	if _, err := own.Compact(ctx, status.Header.Revision, clientv3.WithCompactPhysical()); !errors.Is(err, rpctypes.ErrCompacted) {
+		s.warnOf(ctx, "compact the catalog", err)
+	}
 	if _, err := own.Defragment(ctx, own.Endpoints()[0]); err != nil {
+		s.warnOf(ctx, "shrink the catalog's file", err)
 		return
 	}
 	list, err := own.MemberList(ctx)
@@ -215,7 +221,8 @@ func (s *seat) makeRoom(ctx context.Context, own *conn, alarms []*etcdserverpb.A
 			return m.ID == alarm.MemberID && !s.isMine(m) && s.c.memberWorksOn(ctx, s.c.nodeOf(own.state, m))
 		}
 		if !slices.ContainsFunc(list.Members, itsOwnTask) {
-			_, _ = own.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm))
+			_, err := own.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm))
+			s.warnOf(ctx, "let the catalog take edits again", err)
 		}
 	}
 }
@@ -251,6 +258,14 @@ func (s *seat) removeUnseated(ctx context.Context, own *conn, members []*etcdser
 // correctURL tells etcd if this node has come back at a new address.
 func (s *seat) correctURL(ctx context.Context, via *conn, mine *etcdserverpb.Member) {
 	if !mine.IsLearner && !slices.Contains(mine.PeerURLs, s.peerURL()) {
-		_, _ = via.MemberUpdate(ctx, mine.ID, []string{s.peerURL()})
+		_, err := via.MemberUpdate(ctx, mine.ID, []string{s.peerURL()})
+		s.warnOf(ctx, "tell the catalog's members of this one's new address", err)
+	}
+}
+
+// warnOf logs the failure of a chore, unless the member is being stopped.
+func (s *seat) warnOf(ctx context.Context, chore string, err error) {
+	if err != nil && ctx.Err() != context.Canceled {
+		s.c.log.Warn("can't "+chore+" yet", "error", err)
 	}
 }

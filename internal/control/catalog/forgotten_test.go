@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+func TestCatalogThatForgotAnEditIsRebuiltWithIt(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 4)
+	at := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })
+	bystander, members := nodes[at], slices.Delete(slices.Clone(nodes), at, at+1)
+	forgetful, away, holder := members[0], members[1], members[2]
+	for _, n := range members {
+		n.voterID()
+	}
+	away.stop()
+	forgetful.stop()
+	old := t.TempDir()
+	require.NoError(t, os.CopyFS(old, os.DirFS(forgetful.cfg.Dir)))
+	start(forgetful)
+	eventually(t, func(t *assert.CollectT) {
+		_, err := holder.Edit(context.Background(), func(s *State) error { s.LastCut = 42; return nil })
+		require.NoError(t, err)
+	})
+	awaitRevision(holder.State().Revision, bystander)
+	forgetful.stop()
+	holder.stop()
+	require.NoError(t, os.RemoveAll(forgetful.cfg.Dir))
+	require.NoError(t, os.CopyFS(forgetful.cfg.Dir, os.DirFS(old)))
+
+	acquaint(forgetful, away)
+	trusted := make(chan struct{})
+	for _, n := range []*testNode{forgetful, away} {
+		n.cfg.Disks.(*testDisks).runs, n.cfg.Trusted, n.cfg.turnTime = make([]identity.Run, 1), trusted, time.Millisecond
+	}
+	start(forgetful, away)
+	close(trusted)
+	awaitRevision(away.touch(), forgetful, bystander)
+	require.EqualValues(t, 42, away.State().LastCut)
+
+	start(holder)
+	awaitRevision(bystander.touch(), nodes...)
+	for _, n := range nodes {
+		require.EqualValues(t, 42, n.State().LastCut)
+		require.Len(t, n.State().Charter.Earlier, 1, "one node rebuilds it, once")
+	}
+}
+
+func TestOneLaterMapEndsNoCatalog(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	n := nodes[0]
+	n.voterID()
+	awaitRevision(n.touch(), nodes...)
+	later := n.State().draft()
+	later.Revision += 10
+	client, err := n.net.dialEtcd(n.cfg.Listen)
+	require.NoError(t, err)
+	defer client.Close()
+	own := &conn{Client: client}
+	eventually(t, func(c *assert.CollectT) {
+		err = own.read(t.Context(), later.seal())
+		require.ErrorAs(c, err, new(behindError))
+	})
+	// It passes its map to nobody, so only its own word is weighed.
+	stray := &Catalog{cfg: n.Catalog.cfg, log: n.log, net: n.net}
+	stray.state.Store(later)
+	stray.dispute.Store(new(dispute))
+	require.NoError(t, stray.mendForgotten(t.Context(), own, later, err))
+	nodes[1].touch()
+	require.Equal(t, later.Charter.ID, nodes[1].State().Charter.ID)
+}
+
+func TestHeirThatWasStoppedRebuildsTheCatalogWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	for _, n := range nodes {
+		n.voterID()
+	}
+	heir, other := nodes[0], nodes[1]
+	heir.stop()
+	client, err := other.net.dialEtcd(other.cfg.Listen)
+	require.NoError(t, err)
+	defer client.Close()
+	eventually(t, func(c *assert.CollectT) {
+		_, err := client.Put(t.Context(), stateKey, heirPrefix+heir.cfg.Name)
+		require.NoError(c, err)
+	})
+	require.ErrorIs(t, other.Check(t.Context()), ErrDown)
+	start(heir)
+	other.touch()
+	require.True(t, heir.beganHere(other.State().Charter))
+}
+
+func TestMalformedRequestForTheMapIsRefused(t *testing.T) {
+	t.Parallel()
+	n := found(t, 1)[0]
+	for _, query := range []string{"after=x", "wait=x"} {
+		_, err := n.call(t.Context(), http.MethodGet, n.cfg.Listen, "/catalog/state?"+query)
+		require.ErrorContains(t, err, "400 Bad Request")
+	}
+}
