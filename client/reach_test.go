@@ -54,6 +54,31 @@ func TestAClientFollowsMostOfItsAddressesToARestoredCluster(t *testing.T) {
 	})
 }
 
+func TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere(t *testing.T) {
+	for last := range 3 {
+		t.Run(fmt.Sprint("n", last), func(t *testing.T) {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				config.Addrs = []string{"n0:7400", "n1:7400", "n2:7400"}
+				c := f.dial(config)
+				// Each break sends the client round its addresses again.
+				for range 8 {
+					f.killAll()
+					f.with(func() {
+						for i, n := range f.nodes[:3] {
+							if n.health = healthy; i != last {
+								n.cluster = "theirs"
+							}
+						}
+					})
+					time.Sleep(time.Millisecond)
+					issue(t.Context(), c, key, "a").applied(t)
+				}
+				f.with(func() { require.Zero(t, f.nodes[(last+1)%3].writes+f.nodes[(last+2)%3].writes) })
+			})
+		})
+	}
+}
+
 func TestAGatewayDoesNotWaitForEveryNodeThatIsOutOfReach(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		for range 30 {

@@ -20,7 +20,7 @@ type node struct {
 	seed      bool   // from Config.Addrs, and so kept even if no map lists it
 	listed    bool   // in the latest map
 	wasListed bool   // in any map
-	cluster   string // that it last said it was of
+	cluster   string // that its last dial found, if any. It is taken for the client's own until then.
 
 	place *place
 

@@ -8,9 +8,9 @@ func (s *Session) recognize(d *Dial) bool {
 	m := &s.cluster
 	d.node.cluster = d.Cluster
 	switch {
-	case d.Cluster == "" || d.Cluster == m.id:
+	case d.Cluster == "":
 		return true
-	case m.id == "":
+	case m.id == "" || d.Cluster == m.id:
 	case m.hasGoneTo(d.Cluster):
 		s.links.cancelDials()
 		for len(s.links.open) > 0 {
@@ -23,11 +23,16 @@ func (s *Session) recognize(d *Dial) bool {
 		return false
 	}
 	m.id = d.Cluster
+	// The cluster is there, so what was found before is no sign that it has gone.
+	for _, n := range m.nodes {
+		n.cluster = m.id
+	}
 	return true
 }
 
 // hasGoneTo reports whether most of the addresses that the program gave lead to a cluster. That is the operator's word
 // if they are gateways or other names. A node's own address may only have been reused, so then most nodes must have gone too.
+// Each of the other addresses must have failed since the client's own cluster last answered.
 func (m *clusterMap) hasGoneTo(cluster string) bool {
 	var seeds, goneSeeds, goneNames, listed, goneListed int
 	count := func(total *int, counts bool) {
@@ -36,6 +41,9 @@ func (m *clusterMap) hasGoneTo(cluster string) bool {
 		}
 	}
 	for _, n := range m.nodes {
+		if n.seed && n.cluster == m.id {
+			return false
+		}
 		gone := n.cluster == cluster
 		count(&seeds, n.seed)
 		count(&goneSeeds, n.seed && gone)

@@ -68,7 +68,7 @@ func gatewayAnswers(t *testing.T, r *rig) {
 	}
 }
 
-// anotherCluster gives the address that the device uses to another cluster. Then it gives that all addresses, as a restore would.
+// anotherCluster gives the address that the device uses to another cluster, and then all but one. At last it gives that all addresses, as a restore would.
 func anotherCluster(t *testing.T, r *rig) {
 	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
 	require.NoError(t, err)
@@ -99,6 +99,10 @@ func anotherCluster(t *testing.T, r *rig) {
 	})
 	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
 	r.requireStored(parcel, "first", "second")
+
+	// The one that is left has failed before, so the device comes to it last.
+	giveAway(func(host string) bool { return next.Load() != host })
+	requireApplied(t, d.write(parcel, collect("third")...), collected(3)...)
 
 	giveAway(func(string) bool { return true })
 	moved := d.write(parcel, collect("moved")...)

@@ -56,8 +56,9 @@ class Link:
         self._busy: set[socket.socket] = set()
         self._slow = self._closed = False
         self._wary_until = -math.inf
-        # The cluster that requests are meant for, and the one that each address has last named.
+        # The cluster that requests are meant for, and the one that each address has named since that last answered.
         self._cluster, self._named = "", [""] * len(self._nodes)
+        self._outvoted_at: int | None = None  # The visit at which most had named another.
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
@@ -112,13 +113,18 @@ class Link:
             self._give_back(visit, sock, reusable, own)
 
     def hear(self, visit: int, cluster: str, token: str) -> None:
-        """An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore."""
+        """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none."""
         self._survey_if_due(token)
         if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
-                if not self._cluster or 2 * self._named.count(cluster) > len(self._nodes):
-                    self._cluster = cluster
+                votes, count = self._named.count(cluster), len(self._nodes)
+                went_round = False
+                if 2 * votes > count:
+                    self._outvoted_at = visit if self._outvoted_at is None else self._outvoted_at
+                    went_round = visit > self._outvoted_at and (visit - self._outvoted_at) % count == 0
+                if self._cluster in ("", cluster) or votes == count or went_round:
+                    self._cluster, self._named, self._outvoted_at = cluster, [""] * count, None
 
     def leave(self, visit: int) -> bool:
         """Goes on to another address, or returns False if only an old connection has broken."""

@@ -40,9 +40,11 @@ export class Link {
   #waryUntil = -Infinity;
   /** The last answer's connection could not be used again. Whoever closes first keeps a port taken for a minute, so the other end is asked to. */
   #singleUse = false;
-  // The cluster that requests are meant for, and the one that each address has last named.
+  // The cluster that requests are meant for, and the one that each address has named since that last answered.
   #cluster = "";
   readonly #named: string[] = [];
+  /** The visit at which most had named another. */
+  #outvotedAt: number | undefined;
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions) {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
@@ -150,15 +152,24 @@ export class Link {
     }
   }
 
-  /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
+  /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. */
   hear(visit: number, cluster: string, token: string): void {
     if (!this.#surveying && this.#compass.isDue()) {
       void this.#survey(this.visit, token);
     }
     if (/^[!-~]+$/.test(cluster)) {
       this.#named[visit % this.#nodes.length] = cluster;
-      if (!this.#cluster || 2 * this.#named.filter((named) => named === cluster).length > this.#nodes.length) {
+      const votes = this.#named.filter((named) => named === cluster).length;
+      const count = this.#nodes.length;
+      let wentRound = false;
+      if (2 * votes > count) {
+        this.#outvotedAt ??= visit;
+        wentRound = visit > this.#outvotedAt && (visit - this.#outvotedAt) % count === 0;
+      }
+      if (!this.#cluster || this.#cluster === cluster || votes === count || wentRound) {
         this.#cluster = cluster;
+        this.#named.fill("");
+        this.#outvotedAt = undefined;
       }
     }
   }

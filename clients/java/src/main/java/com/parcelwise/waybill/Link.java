@@ -39,9 +39,11 @@ final class Link {
     private final Deque<Connection> idle = new ArrayDeque<>();
     private volatile boolean slow;
     private volatile long waryUntil = Long.MIN_VALUE;
-    /** The cluster that requests are meant for, and the one that each address has last named. */
+    /** The cluster that requests are meant for, and the one that each address has named since that last answered. */
     private volatile String cluster = "";
     private final String[] named;
+    /** The visit at which most had named another, or -1. */
+    private long outvotedAt = -1;
 
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
@@ -108,7 +110,7 @@ final class Link {
         }
     }
 
-    /** An address may be given to another cluster. That becomes ours only if it has most of them, as after a restore. */
+    /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. */
     synchronized void hear(long visit, String told, String token) {
         if (!surveying && compass.isDue()) {
             long from = this.visit;
@@ -117,8 +119,16 @@ final class Link {
         }
         if (told != null && told.matches("[!-~]+")) {
             named[addressOf(visit)] = told;
-            if (cluster.isEmpty() || 2 * Collections.frequency(Arrays.asList(named), told) > named.length) {
+            int votes = Collections.frequency(Arrays.asList(named), told);
+            boolean wentRound = false;
+            if (2 * votes > named.length) {
+                outvotedAt = outvotedAt < 0 ? visit : outvotedAt;
+                wentRound = visit > outvotedAt && addressOf(visit) == addressOf(outvotedAt);
+            }
+            if (cluster.isEmpty() || cluster.equals(told) || votes == named.length || wentRound) {
                 cluster = told;
+                Arrays.fill(named, null);
+                outvotedAt = -1;
             }
         }
     }

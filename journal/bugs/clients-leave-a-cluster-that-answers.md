@@ -1,0 +1,19 @@
+# clients-leave-a-cluster-that-answers
+
+**State.** Fixed.
+
+**Found by** following up [an independent test of the rules of trust](../runs/trust.md), in which a second cluster had taken the ports of two stopped nodes.
+
+**How it showed.** Two of a client's three addresses come to lead to another cluster, while the third serves. All four libraries went over to the other. Their writes were confirmed there, with a total of 4,000 for 12,000.
+
+**Cause.** A library [follows over half of its addresses](learned-address-other-cluster.md), as it must after a restore. It did so at the moment that the count was reached, without trying the rest.
+And the count never lapsed, so addresses that had been lent at different times added up.
+
+**Fix.** Each answer of the client's own cluster starts the count afresh, or in Go each new connection to it. The library changes cluster only once it has also tried every other address since.
+
+**Cost.** After a restore that leaves some addresses dead, a client follows one round of its addresses later: a dial's time-out for each that is silent. It does not follow while an old node answers at one of them, unless that is retired.
+
+**Left.** The first answer still tells a new client which cluster is its own, and a stranger on most addresses while the rest are down is just what a restore looks like. Clusters with keys of their own are told apart by TLS.
+A client of plain HTTP is safe only if it sends `Waybill-Cluster`.
+
+**Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` in `client`, and the case `another-cluster` of `clients/conformance`.
