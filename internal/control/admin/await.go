@@ -42,9 +42,11 @@ func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error
 
 // AwaitReady returns once a new cluster has lacked nothing for timeout.Behind, which a replica that can't keep up takes to show.
 // It also waits for as long as shards are passing to their preferred owners, as a new owner can't vouch for its followers at once.
+// It fails once the cluster has got no further for outageLimit.
 func (c *Client) AwaitReady(ctx context.Context) error {
 	fewestLent, passedAt := math.MaxInt, time.Now()
 	var wholeSince time.Time
+	seen, newsAt := map[string]bool{}, time.Now()
 	return c.await(ctx, func() (string, bool, error) {
 		s, err := c.Status(ctx)
 		lack := s.lack()
@@ -55,6 +57,11 @@ func (c *Client) AwaitReady(ctx context.Context) error {
 		}
 		if lack == "" && s.ShardsLent > 0 && time.Since(passedAt) <= transferWait {
 			lack = fmt.Sprintf("%d of %d shards are passing to their owners", s.ShardsLent, s.Shards)
+		}
+		if !seen[lack] {
+			seen[lack], newsAt = true, time.Now()
+		} else if err == nil && s.lack() != "" && time.Since(newsAt) > outageLimit {
+			return "", false, final{fmt.Errorf("the cluster is founded, but has got no further for %v: %s. See `waybill node list` and the nodes' logs", outageLimit, lack)}
 		}
 		if lack != "" || err != nil {
 			wholeSince = time.Time{}

@@ -1,11 +1,14 @@
 package admin_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +57,33 @@ func TestInitWaitsForAllThatStatusWouldMiss(t *testing.T) {
 func TestNobodyWaitsForReplicasThatThereAreNoNodesFor(t *testing.T) {
 	t.Parallel()
 	awaitReady(t, admin.Status{Nodes: 1, NodesReady: 1, Replicas: 3, Shards: 3, ShardsOwned: 3, ShardsDegraded: 3})
+}
+
+// statusAt is a node whose status depends on the time alone.
+type statusAt func() admin.Status
+
+func (f statusAt) RoundTrip(*http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	err := json.NewEncoder(w).Encode(f())
+	return w.Result(), err
+}
+
+func TestInitGivesUpOnlyOnAClusterThatGetsNoFurther(t *testing.T) {
+	await := func(spoil func(s *admin.Status, seconds int)) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			began := time.Now()
+			node := statusAt(func() admin.Status {
+				s := wholeStatus()
+				spoil(&s, int(time.Since(began).Seconds()))
+				return s
+			})
+			err = (&admin.Client{Addr: "n1:7400", HTTP: &http.Client{Transport: node}}).AwaitReady(ctx)
+		})
+		return err
+	}
+	require.ErrorContains(t, await(func(s *admin.Status, _ int) { s.Catalog.Down = []string{"n3"} }), "member is starting on n3")
+	require.ErrorContains(t, await(func(s *admin.Status, seconds int) { s.Catalog.Down, s.NodesReady = []string{"n3"}, 2+seconds%2 }), "no further")
+	require.NoError(t, await(func(s *admin.Status, seconds int) { s.ShardsOwned = min(3, seconds/50) }))
 }
