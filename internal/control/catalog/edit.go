@@ -130,8 +130,8 @@ type conn struct {
 // connect returns a connection to whichever seated node, other than except,
 // first gives a state that a majority vouches for.
 func (c *Catalog) connect(ctx context.Context, known *State, except cluster.NodeID) (*conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	type result struct {
 		conn *conn
 		err  error
@@ -151,16 +151,22 @@ func (c *Catalog) connect(ctx context.Context, known *State, except cluster.Node
 	err := errors.New("no other member")
 	for range asked {
 		switch r := <-results; {
+		case errors.As(r.err, new(heirError)):
+			// No member can do better, so a silent one is not waited for.
+			cancel(r.err)
 		case r.err != nil:
 			err = r.err
 		case winner == nil:
 			winner = r.conn
-			cancel()
+			cancel(nil)
 		default:
 			r.conn.Close()
 		}
 	}
 	if winner == nil {
+		if heir, is := errors.AsType[heirError](context.Cause(ctx)); is {
+			err = heir
+		}
 		return nil, fmt.Errorf("%w: %v", ErrDown, err)
 	}
 	if err := c.adopt(winner.state); err != nil {
