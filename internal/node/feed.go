@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type transfer struct {
 	patience time.Duration
 	// begun is set once the response has.
 	begun bool
+	// numbers are those of the query.
+	numbers map[string]uint64
 }
 
 func (t *transfer) run(serve func(*transfer) error) error {
@@ -71,6 +74,9 @@ func (t *transfer) run(serve func(*transfer) error) error {
 	// A backup of another program would not say what format it holds, and no program would then read its series.
 	if t.query(feed.Protocol) != peer.Protocol && t.request.URL.Path != admin.Prefix+feed.RecordsPath {
 		return &admin.Error{Status: http.StatusBadRequest, Message: "the cluster runs another version of Waybill: use the program that its nodes run"}
+	}
+	if err := t.readNumbers(); err != nil {
+		return err
 	}
 	// The port's limit is on a whole request. Ours is on silence.
 	_ = t.control.SetReadDeadline(time.Time{})
@@ -95,10 +101,18 @@ func (t *transfer) ctx() context.Context { return t.request.Context() }
 
 func (t *transfer) query(name string) string { return t.request.URL.Query().Get(name) }
 
-func (t *transfer) number(name string) uint64 {
-	n, _ := strconv.ParseUint(t.query(name), 10, 64)
-	return n
+// readNumbers refuses a malformed one. Taken for 0, it could have a recovery drop a replica's entries.
+func (t *transfer) readNumbers() (err error) {
+	t.numbers = map[string]uint64{}
+	for _, name := range []string{"generation", feed.Committed, feed.DropAfter, feed.WasAhead} {
+		if t.numbers[name], err = strconv.ParseUint(cmp.Or(t.query(name), "0"), 10, 64); err != nil {
+			return &admin.Error{Status: http.StatusBadRequest, Message: fmt.Sprintf("%s: want a number, and not %q", name, t.query(name))}
+		}
+	}
+	return nil
 }
+
+func (t *transfer) number(name string) uint64 { return t.numbers[name] }
 
 func (t *transfer) shard() (uint32, error) {
 	shard, err := strconv.ParseUint(t.query("shard"), 10, 32)
