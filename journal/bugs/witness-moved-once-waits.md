@@ -18,7 +18,7 @@ but is ignored, is cut off or takes no part, and the command refuses that (`admi
 **What is left.** The wait. A run on copied files counts against n1 even if its disk never left doubt. To pass over such a run was considered, and not built: replicas leave doubt one by one,
 so a rehearsal with some of the nodes may have taken writes on such a disk. It would take a note on disk before any replica goes on.
 The advice for a witness that is paused or down was [mended later](do-without-gives-up-a-paused-witness.md).
-`/readyz` and `node list` have each node's own words, which may still offer the command that is then refused.
+`/readyz` and `node list` had each node's own words, which could offer the command that was then refused. The list now has those of `status` in that case, and `/readyz`, which can't know, says to ask `status` first (`TestNodeListOffersNoDoingWithoutANodeThatRuns`).
 
 **Way out.** Start the rolled-back node on an empty disk, and keep its directory. `status` then advises `do-without` for that node alone, which loses nothing.
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,10 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 			"`waybill node do-without %s` is likely to lose acknowledged writes, and refuses", text, strings.Join(accusers, " and "), strings.Join(accusers, " "))
 	}
 	text += fmt.Sprintf(", or if that is gone for good or damaged too, give up any such writes with `waybill node do-without %s --accept-loss`", strings.Join(names, " "))
+	if slices.ContainsFunc(waits, func(w Wait) bool { return w.Silent }) {
+		// One node can't tell a peer that is gone from one that is ignored or cut off.
+		text += ". Ask `waybill status` first, as that is refused for a node that runs unheard"
+	}
 	if witness != 0 {
 		text += fmt.Sprintf(". %s remembers more of a waiting disk than that does, and its history would prevail: if it is from a copy of the cluster, first stop it, and do without it too", m.NameOf(witness))
 	}

@@ -111,3 +111,15 @@ func TestStatusAdvisesARebuildOnlyIfMostMembersAreLost(t *testing.T) {
 	require.Regexp(t, "no member on n1,n2.*waybill catalog rebuild", problems())
 	require.NotContains(t, problems(3), "rebuild", "it is growing")
 }
+
+func TestNodeListOffersNoDoingWithoutANodeThatRuns(t *testing.T) {
+	state := new(catalog.State)
+	state.Nodes = []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}}
+	waits := []cluster.Wait{{For: 2, Silent: true}}
+	seen := survey.New(&state.Map)
+	seen.Add(cluster.Report{Node: 1, Waits: waits, Reason: state.DescribeWaits(waits)})
+	require.Regexp(t, "do-without n2.*Ask `waybill status` first", listNodes(state, seen)[0].Reason)
+	seen.Add(cluster.Report{Node: 2})
+	require.Contains(t, listNodes(state, seen)[0].Reason, "others wait for n2")
+	require.NotContains(t, listNodes(state, seen)[0].Reason, "do-without")
+}

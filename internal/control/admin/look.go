@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -80,6 +81,7 @@ func (h *handler) nodes(r *http.Request) (any, error) {
 func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 	// A shard with no owner can't say whom it needs.
 	needed, allKnown := seen.Needed(), seen.Ownerless() == 0
+	unheard, waits := runUnheard(state, seen), describeWaits(state, seen)
 	var list []Node
 	for _, n := range state.Nodes {
 		report := seen.Reports[n.ID]
@@ -88,6 +90,9 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 			Up: seen.Answered(n.ID), Ready: report.Readiness == cluster.Ready, Reason: cmp.Or(report.Reason, string(seen.Failed[n.ID])),
 			Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
+		}
+		if slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return slices.Contains(unheard, w.For) }) && report.Readiness == cluster.NotReady {
+			row.Reason = waits // The node's own words would offer to do without one that runs.
 		}
 		for _, shard := range report.Owned {
 			row.Load += shard.Load
