@@ -88,6 +88,8 @@ func (n *Node) Ready() error {
 		return errMissed
 	case err == nil:
 		return n.catalog.Ready()
+	case n.spared.Load():
+		return errSpared
 	}
 	return err
 }

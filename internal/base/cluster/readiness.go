@@ -11,6 +11,8 @@ const (
 	Retired
 	// Disputing nodes serve nobody, until an operator has decided about a rival map.
 	Disputing
+	// Spare nodes serve, but their stores are unchecked, and enough others can take the traffic.
+	Spare
 	// TakesTraffic is enough for a load balancer, but not for whoever waits to take another node away.
 	TakesTraffic
 	// Ready nodes serve, their replicas have caught up and vote, and so does their member of a catalog that works.
@@ -38,7 +40,7 @@ func ReadinessOf(reason error) Readiness {
 }
 
 // Serves reports whether a load balancer should send clients to the node.
-func (r Readiness) Serves() bool { return r >= TakesTraffic }
+func (r Readiness) Serves() bool { return r >= Spare }
 
 // ErrRetired is why a node of a retired cluster is not ready.
 var ErrRetired = Retired.Because("the cluster is retired")

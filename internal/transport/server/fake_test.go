@@ -42,14 +42,14 @@ const (
 
 // fakeBackend gives every call to submit.
 type fakeBackend struct {
-	lap                 atomic.Int64
-	submit              func(*call.Call)
-	starting, searching atomic.Bool
-	unfounded, retired  atomic.Bool
-	gather              atomic.Int64
-	overloaded, halted  atomic.Bool
-	lineage             atomic.Value
-	submits             atomic.Int64
+	lap                           atomic.Int64
+	submit                        func(*call.Call)
+	starting, searching, standsIn atomic.Bool
+	unfounded, retired            atomic.Bool
+	gather                        atomic.Int64
+	overloaded, halted            atomic.Bool
+	lineage                       atomic.Value
+	submits                       atomic.Int64
 }
 
 func (b *fakeBackend) Submit(calls ...*call.Call) {
@@ -80,8 +80,11 @@ func (b *fakeBackend) Ready() error {
 	if b.retired.Load() {
 		return cluster.ErrRetired
 	}
-	if b.searching.Load() {
+	if b.standsIn.Load() {
 		return cluster.TakesTraffic.Because("searching")
+	}
+	if b.searching.Load() {
+		return cluster.Spare.Because("searching")
 	}
 	return nil
 }

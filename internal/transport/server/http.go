@@ -234,7 +234,8 @@ func serveLive(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	err := s.ready()
-	if is := cluster.ReadinessOf(err); is != cluster.Ready && !(is.Serves() && r.URL.Query().Has("traffic")) {
+	is, query := cluster.ReadinessOf(err), r.URL.Query()
+	if enough := is == cluster.Ready || is == cluster.TakesTraffic && query.Has("pod") || is.Serves() && query.Has("traffic"); !enough {
 		if is == cluster.Retired {
 			w.Header().Set(cluster.RetiredHeader, "true")
 		}

@@ -173,6 +173,11 @@ func TestPagesOfTheNode(t *testing.T) {
 
 	r.backend.searching.Store(true)
 	require.Equal(t, 503, r.fetch("/readyz", "").status)
+	require.Equal(t, 503, r.fetch("/readyz?pod", "").status)
+	require.Equal(t, 200, r.fetch("/readyz?traffic", "").status)
+	r.backend.standsIn.Store(true)
+	require.Equal(t, 503, r.fetch("/readyz", "").status)
+	require.Equal(t, 200, r.fetch("/readyz?pod", "").status)
 	require.Equal(t, 200, r.fetch("/readyz?traffic", "").status)
 
 	r.backend.starting.Store(true)

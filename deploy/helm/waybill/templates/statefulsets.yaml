@@ -89,7 +89,7 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 12
           readinessProbe:
-            httpGet: {path: "/readyz?traffic", port: client, scheme: {{ include "waybill.scheme" . | upper }}}
+            httpGet: {path: "/readyz?pod", port: client, scheme: {{ include "waybill.scheme" . | upper }}}
             periodSeconds: 2
             timeoutSeconds: 2
           resources: {{ toJson .Values.resources }}

@@ -1,0 +1,61 @@
+package node
+
+// A node that searches its store serves, but is no sound copy yet. Kubernetes has one readiness both for its load balancer and for
+// whoever takes the next pod away. So its pod is ready only as a stand-in, while under half of its group are otherwise.
+// Clients then find nodes after a start of all, and yet all pods are ready only once all stores are checked.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// groupSize bounds the nodes that stand in for each other, and so the reports that each asks for.
+const groupSize = 8
+
+var errSpared = cluster.Spare.Because(errChecking.Error())
+
+// standIn keeps spared true to the others' reports, until the store is checked.
+func (n *Node) standIn(ctx context.Context) {
+	for pause := timeout.Heartbeat; sleep.For(ctx, pause) == nil && !n.store.Checked(); {
+		if why := n.Ready(); why != errChecking && why != errSpared {
+			n.spared.Store(true)
+			continue
+		}
+		mates := *n.catalog.Map()
+		self, _ := mates.NodeNamed(n.config.Catalog.Name)
+		mates.Nodes = matesOf(self.ID, mates.Nodes)
+		seen := survey.Take(ctx, n.catalog, &mates)
+		n.spared.Store(isSpared(self.ID, n.spared.Load(), len(mates.Nodes), seen.Reports))
+		pause = surveyPeriod
+	}
+}
+
+// matesOf returns the other nodes of a node's group.
+func matesOf(self cluster.NodeID, nodes []cluster.Node) (mates []cluster.Node) {
+	groups := (len(nodes) + groupSize - 1) / groupSize
+	at := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == self })
+	for i, n := range nodes {
+		if i != at && i%groups == at%groups {
+			mates = append(mates, n)
+		}
+	}
+	return mates
+}
+
+// isSpared reports whether half of a group take traffic without this node. Of those that search, the lowest ids go first,
+// but none joins a stand-in that has begun: both would then be ready for a moment.
+func isSpared(self cluster.NodeID, wasSpared bool, mates int, reports map[cluster.NodeID]cluster.Report) bool {
+	others := 0
+	for id, r := range reports {
+		goesFirst := id < self && r.Reason == errChecking.Error()
+		if goesFirst || r.Readiness >= cluster.TakesTraffic && (wasSpared || !r.Searching) {
+			others++
+		}
+	}
+	return 2*others > mates
+}
