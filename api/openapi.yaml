@@ -282,6 +282,10 @@ paths:
           in: query
           description: For a load balancer. Do not wait for votes in the catalog, nor for the search for damage.
           schema: {type: string}
+        - name: pod
+          in: query
+          description: For Kubernetes. As traffic, but wait for the search unless under half of the nodes would then be ready.
+          schema: {type: string}
       responses:
         "200":
           description: It is ready.

@@ -14,5 +14,15 @@ So that a real recovery stops no sound node, that verb issues a generation only 
 **Cost.** Availability: one disk from a rehearsed recovery stops all nodes that hear of it, and every old disk needs that step after a real one.
 A working catalog with two nodes on it counted as proof for a while. Since [the lineage](../lineage.md), only a node's own answer to the recovery does.
 
+**Why the stop stays.** Take two histories. In both, n1 and n2 run on, while on another network two empty machines take their names and addresses, and the shard is recovered from n3's data. That disk then meets n1 and n2.
+In the first this was a rehearsal. In the second n1 and n2 were cut off and given up, and the new machines go on serving the real clients. Every disk and packet is the same in both, and only the operator knows which side the clients mean.
+If n1 and n2 serve on in the first, they do in the second, and lose each write that they confirm. Three ways round that were weighed:
+
+| Serve on if | Fails because |
+|---|---|
+| we are most nodes, and never stopped | so are machines behind a cut. |
+| the other lineage has taken no write | its lone disk can't know that. The two machines that it left are a majority, and may take one at any time. |
+| the recovery was flagged as a rehearsal | it helps only an operator who did not forget the flag, and loses writes if a copy with the flag is later made the real cluster. |
+
 **Test.** `TestRehearsedDiskOverrulesNobody` in `test`. `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` and its story in `internal/control/catalog`.
 `test/known/rehearsed-disk-overrules-sound-nodes` shows that the sound nodes stop, and is expected to fail.

@@ -10,6 +10,8 @@ No data is lost, and `waybill catalog decide rehearsal` ends it.
 **Cause.** A node halts for any map whose [lineage](../lineage.md) has a recovery that it did not answer, also a caller's (`callersOffer` in `catalog/spread.go`).
 
 **Fix.** None. To the nodes that it calls, such a copy looks just like the survivor of a real recovery that has moved since. They used to ignore both, and lost the writes that they then acknowledged.
+Nor does it help that the original of the survivor's disk runs too: [a real recovery may start from a copy](old-machines-refute-restored-survivor.md), and all three old machines return.
+To have the copy stop in their place would let old machines stop a real recovery. [The other ways](rehearsed-disk-overrules-sound-nodes.md) fail as for a single disk.
 Keep a copy on a network that can't reach the cluster.
 
 **Test.** `test/known/running-copy-stops-real-nodes` is expected to fail.

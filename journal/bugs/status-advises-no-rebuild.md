@@ -10,7 +10,7 @@
 
 **Fix.** If the rest are no majority, it names them and `waybill catalog rebuild`. The rebuild stays an operator's act, as the right disks may only be unmounted.
 
-The catalog's chores failed in silence too. A failure to compact it, to end its alarm or to record a member's address is now logged. A request for the map with a malformed number is refused,
+The catalog's chores failed in silence too. A failure to compact it, to end its alarm or to record a member's address is now logged. A request for the map, or for a recovery or a restore, is refused if it has a malformed number,
 and a node at a new address waits if it can't read another's word on the old one, which it used to take for "vacant".
 
 **Test.** `TestStatusAdvisesARebuildOnlyIfMostMembersAreLost` in `internal/control/admin`, and `TestMalformedRequestForTheMapIsRefused` in `internal/control/catalog`.

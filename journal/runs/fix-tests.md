@@ -31,6 +31,5 @@ All are from reading, unless they say otherwise.
 - One entry with many adds to a long field may grow a page past gRPC's 4 MiB.
 - A stuck plain write may move its client's link onto silent nodes.
 - Python raises `UnicodeError` for a long host name of one label.
-- `init` waits without limit for a catalog member that never starts.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
 - Any 403 from S3 skips the check of a backup's key.
