@@ -21,9 +21,9 @@ type link struct {
 	// Until slowUntil it carries only rate bytes a second, and those so far take it until busyUntil.
 	rate                 int
 	slowUntil, busyUntil time.Duration
-	// behind, if set, is another link whose rate and queue this one shares.
+	// behind, if set, is another link whose rate and queue this one shares. Only runs under load heed it.
 	behind *link
-	// late is added to each packet's way. Only runs under load heed it, and behind.
+	// late is added to each packet's way.
 	late time.Duration
 }
 
@@ -98,6 +98,8 @@ func (w *world) send(from, to *machine, packet []byte) {
 	if l := &w.network[from.id][to.id]; w.now < l.slowUntil {
 		l.busyUntil = max(l.busyUntil, w.now) + time.Duration(len(packet))*time.Second/time.Duration(l.rate)
 		w.after(min(l.busyUntil, l.slowUntil)-w.now, func() { w.carry(arrive) })
+	} else if l.late != 0 {
+		w.after(l.late, func() { w.carry(arrive) })
 	} else {
 		w.carry(arrive)
 	}

@@ -1,0 +1,16 @@
+# slow-link-puts-off-deadlines
+
+**State.** Fixed.
+
+**Found by** an independent record of requests, under moves and one link of 600 kbit/s.
+
+**How it showed.** A shard put its deadlines off by 0.4 s, and another by 1 s, while only one node of five was in trouble.
+
+**Cause.** A new owner on a slow link gets the last entry late. [The votes say how old that is](laggard-puts-off-deadlines.md), but they come just as late, and their time on the way was lost.
+
+**Fix.** A vote also says at what cluster time it was sent. The receiver counts from then, if it has itself kept the time since, with no jump, leap or pause, and for 4 s at most (`Now.SentAt`).
+The odometer never counts more than cluster time has run. So a difference between the two nodes' times can only make up for a loss.
+
+**Cost.** 8 bytes in a vote. An entry that reaches all the voters late, from an owner that then dies, still loses its time on the way.
+
+**Test.** `TestAMoveToANodeOnSlowLinksPutsOffNoDeadline` in `internal/verify/sim`.
