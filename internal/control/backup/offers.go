@@ -57,6 +57,10 @@ func (t *taker) readOffers(ctx context.Context) error {
 		}
 		reading.Go(func() error {
 			image, err := t.series.Offered(ctx, name)
+			// What has lain there since an earlier run may have been damaged. One that follows reads all back later.
+			if err == nil && t.seenOffers == nil && !t.Follow {
+				err = t.series.CheckImage(ctx, image)
+			}
 			if err == nil && int(image.Shard) < len(t.shards) {
 				found[i] = offer{name: name, image: image, inherited: t.seenOffers == nil}
 			} else if errors.Is(err, archive.ErrBroken) || errors.Is(err, archive.ErrKey) {

@@ -42,6 +42,16 @@ func (s Series) Offered(ctx context.Context, name string) (*Image, error) {
 	return image, json.Unmarshal(data, image)
 }
 
+// CheckImage reads all of an image's parts.
+func (s Series) CheckImage(ctx context.Context, image *Image) error {
+	for _, name := range image.Parts {
+		if _, err := s.CheckPart(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Withdraw deletes offers.
 func (s Series) Withdraw(ctx context.Context, names []string) error {
 	return each(ctx, len(names), func(ctx context.Context, i int) error { return s.Bucket.Delete(ctx, s.path(offersFolder, names[i])) })
