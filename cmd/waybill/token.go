@@ -69,7 +69,7 @@ func newTokenIssueCommand() *cobra.Command {
 			// The revocation still covers today's date.
 			claims.Issued, claims.Made = claims.Follows, now
 		}
-		claims.Expires = claims.Issued.Add(*lifetime)
+		claims.Expires = now.Add(*lifetime)
 		text, err := token.Issue(key, claims)
 		if err != nil {
 			return usageError(cmd, err)

@@ -140,3 +140,13 @@ func TestRenewalsFollowTheLastReplacement(t *testing.T) {
 	require.Equal(t, replaced.Follows, i.issue("van 7").Follows)
 	require.Zero(t, i.issue("7").Follows)
 }
+
+func TestAReplacementLastsNoLongerThanItWasMadeFor(t *testing.T) {
+	t.Parallel()
+	i := newIssuer(t)
+	i.revoke("van")
+	for _, life := range []time.Duration{10 * time.Second, time.Hour} {
+		replaced := i.issue("van", "--replace", "--for", life.String())
+		require.Equal(t, life, replaced.Expires.Sub(replaced.Made))
+	}
+}

@@ -96,10 +96,10 @@ func CheckName(name string) error {
 }
 
 func (c Claims) check() error {
-	switch life := c.Expires.Sub(c.Issued); {
+	switch {
 	case c.Role < Read || c.Role > Admin:
 		return errors.New("a token needs a role")
-	case life <= 0 || life > MaxLifetime:
+	case !c.Expires.After(cmp.Or(c.Made, c.Issued)) || c.Expires.Sub(c.Issued) > MaxLifetime:
 		return fmt.Errorf("a token must last for some time, and at most %.0f days", MaxLifetime.Hours()/24)
 	case c.Clients < 0 || c.Clients > MaxClients:
 		return fmt.Errorf("1 to %d clients may share a token", MaxClients)
