@@ -41,4 +41,16 @@ func TestNoFaultLetsABackupPastTheCheckOfItsKey(t *testing.T) {
 	require.NoError(t, os.Symlink("gone", filepath.Join(dir, "c", archive.JobPrefix+"away")))
 	require.ErrorIs(t, checkKey(t.Context(), to, nil, "c"), archive.ErrKey)
 	require.NoError(t, checkKey(t.Context(), to, key, "c"))
+
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "c", archive.Following)))
+	require.ErrorContains(t, checkKey(t.Context(), to, nil, "c"), "leads to no folder", "what is away may be encrypted")
+	require.NoError(t, checkKey(t.Context(), to, key, "c"))
+	_, err = archive.Series{Bucket: to, Cluster: "c", Name: archive.Following}.Commit(t.Context(), archive.Manifest{Cut: 2}, 1)
+	require.NoError(t, err)
+	require.NoError(t, checkKey(t.Context(), to, nil, "c"), "another shows that they are not")
+
+	_, err = archive.Series{Bucket: to, Cluster: "d", Name: archive.Following, Key: key}.Put(t.Context(), 1, []byte("part"))
+	require.NoError(t, err)
+	require.ErrorIs(t, checkKey(t.Context(), to, nil, "d"), archive.ErrKey, "it has no sound manifest")
+	require.NoError(t, checkKey(t.Context(), to, key, "d"))
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"errors"
+	"io/fs"
 	"net/http"
 	"syscall"
 
@@ -19,8 +20,11 @@ func MayBeDamage(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-// IsArchived reports whether a read failed because the object has been moved to an archive.
-func IsArchived(err error) bool {
-	refusal, ok := errors.AsType[minio.ErrorResponse](err)
-	return ok && refusal.Code == "InvalidObjectState"
+// IsWithheld reports whether a read failed because the reader lacks the right, or the object has been moved to an archive.
+// S3 gives the same status for credentials that have expired and for a wrong clock, which may pass before the next write.
+func IsWithheld(err error) bool {
+	if refusal, ok := errors.AsType[minio.ErrorResponse](err); ok {
+		return refusal.Code == "AccessDenied" || refusal.Code == "InvalidObjectState"
+	}
+	return errors.Is(err, fs.ErrPermission)
 }

@@ -67,3 +67,14 @@ func TestOnlyARefusalOfTheObjectItselfMayBeDamage(t *testing.T) {
 		require.Equal(t, want, MayBeDamage(err), err)
 	}
 }
+
+func TestCredentialsThatFailForAWhileAreNoLackOfRights(t *testing.T) {
+	for code, want := range map[string]bool{"AccessDenied": true, "RequestTimeTooSkewed": false, "InvalidAccessKeyId": false} {
+		b := served(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+		})
+		_, err := b.List(t.Context(), "")
+		require.Equal(t, want, IsWithheld(err), err)
+	}
+}
