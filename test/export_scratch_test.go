@@ -24,7 +24,7 @@ func TestAnExportThatIsCutShortLeavesNothingInTheClear(t *testing.T) {
 	signal.Notify(hangUps, syscall.SIGHUP)
 	defer signal.Stop(hangUps)
 
-	for _, end := range []syscall.Signal{syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGTERM} {
+	for _, end := range []syscall.Signal{syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
 		// The pipe is full, so the export cannot end by itself.
 		reader, writer, err := os.Pipe()
 		require.NoError(t, err)
@@ -47,7 +47,9 @@ func TestAnExportThatIsCutShortLeavesNothingInTheClear(t *testing.T) {
 			return err == nil && len(entries) == 0
 		}
 		export := exec.CommandContext(ctx, binary, "export", "--from", dir, "--scratch", scratch)
-		export.Stdout = writer
+		if export.Stdout = writer; end == syscall.SIGTERM {
+			export.Stderr = writer
+		}
 		require.NoError(t, export.Start())
 		require.NoError(t, writer.Close())
 		require.Eventually(t, func() bool { return !isEmpty() }, patience, 10*time.Millisecond)
@@ -56,7 +58,12 @@ func TestAnExportThatIsCutShortLeavesNothingInTheClear(t *testing.T) {
 		} else {
 			require.NoError(t, export.Process.Signal(end))
 		}
+		if end == syscall.SIGINT {
+			time.Sleep(100 * time.Millisecond) // Two signals at once count as one.
+			require.NoError(t, export.Process.Signal(syscall.SIGTERM))
+		}
 		require.Error(t, export.Wait())
+		require.NoError(t, ctx.Err(), "it did not end at %v", end)
 		require.True(t, isEmpty(), "after %v", end)
 	}
 }

@@ -27,7 +27,7 @@ func main() {
 	}
 	if err != nil {
 		if !errors.Is(err, errReported) {
-			fmt.Fprintln(os.Stderr, strings.TrimSpace(fmt.Sprintf("waybill: %v\n%s", err, adviceOn(err))))
+			fmt.Fprintln(cmd.ErrOrStderr(), strings.TrimSpace(fmt.Sprintf("waybill: %v\n%s", err, adviceOn(err))))
 		}
 		if exit, ok := errors.AsType[*exitError](err); ok {
 			os.Exit(exit.status)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -12,10 +13,18 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// tidyingTime is how long after a signal another does not yet end the process.
+const tidyingTime = 10 * time.Second
+
 // runTidily runs a verb that prints, and must remove files before the program ends. So it gets to return
-// if its reader goes away or stalls, or its terminal hangs up.
+// if its reader goes away or stalls, its terminal hangs up, or a signal comes twice.
 func runTidily(cmd *cobra.Command, run func(context.Context, io.Writer) error) error {
 	signal.Ignore(syscall.SIGPIPE)
+	// The program timeout signals the process, and then its group.
+	repeats := make(chan os.Signal, 1)
+	signal.Notify(repeats, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(cmd.Context(), func() { time.AfterFunc(tidyingTime, func() { signal.Stop(repeats) }) })
+	cmd.SetErr(impatientWriter{cmd.Context(), cmd.ErrOrStderr()})
 	ctx, stop := cmd.Context(), func() {}
 	// Asking for the signal would undo nohup.
 	if !signal.Ignored(syscall.SIGHUP) {

@@ -1,13 +1,16 @@
 # stopped-export-leaves-plain-text
 
-**State.** Open. It is a remnant of [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md).
+**State.** Fixed.
 
-**Found by** an independent test of that fix.
+**Found by** an independent test of the fix of [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md).
 
-**How it showed.** `timeout … waybill export --from` left decrypted shards in 24 of 180 runs on busy cores, and in none of 120 on idle ones. With `2>&1` into a stalled pipe, SIGTERM also does not end the export, though its stores are gone by then.
+**How it showed.** `timeout … waybill export --from` left decrypted shards in 24 of 180 runs on busy cores, and in none of 120 on idle ones. With `2>&1` into a stalled pipe, SIGTERM also did not end the export.
 
-**Cause.** `timeout` sends SIGTERM to the process and then to its group, and a second signal ends the program at once.
+**Cause.** `timeout` sends SIGTERM to the process and then to its group, and a second signal ended the program at once. Only writes to the standard output were given up.
 
-**Tried.** To overlook repeats for 250 ms left none in 60 runs. It changes every verb, and has yet to meet the project's tests.
+**Fix.** `runTidily` overlooks further signals for 10 s after the first, and gives up blocked writes to the standard error too.
+To overlook them for 250 ms in `main` had left none in 60 runs, but changed every verb.
 
-**Test.** None: it shows only on busy cores.
+**Cost.** Only SIGKILL ends such an export sooner.
+
+**Test.** `TestAnExportThatIsCutShortLeavesNothingInTheClear` in `test`.
