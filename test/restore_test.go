@@ -234,19 +234,25 @@ func TestOnlyAdminsCopyData(t *testing.T) {
 	require.Equal(t, `{"key":"parcel/1","counters":{"cod_cents":"4000"}}`, strings.TrimSpace(as(fresh, token.Admin, "export").succeeds()))
 }
 
+func (c cluster) withSameKeys(config devcluster.Config) cluster {
+	config.Secure, config.Dir = true, c.t.TempDir()
+	require.NoError(c.t, exec.Command("cp", "-pR", c.KeysDir(), config.Dir).Run())
+	return c.another(config)
+}
+
+func (c cluster) asAdmin(name string, args ...string) *verb {
+	issued, err := c.Token(name, token.Admin, 1)
+	require.NoError(c.t, err)
+	return begin(c.t, []string{"WAYBILL_TOKEN=" + issued}, append(args, "--ca", filepath.Join(c.KeysDir(), "ca.pem"), c.addr())...)
+}
+
 func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	old := start(t, devcluster.Config{Secure: true, Window: shortWindow})
 	rekeyed := old.another(devcluster.Config{Secure: true, Nodes: 1, Shards: 8})
-	dir := t.TempDir()
-	require.NoError(t, exec.Command("cp", "-pR", old.KeysDir(), dir).Run())
-	fresh := old.another(devcluster.Config{Secure: true, Shards: 8, Dir: dir})
+	fresh := old.withSameKeys(devcluster.Config{Shards: 8})
 	archive := t.TempDir()
-	as := func(c cluster, name string, args ...string) *verb {
-		issued, err := c.Token(name, token.Admin, 1)
-		require.NoError(t, err)
-		return begin(t, []string{"WAYBILL_TOKEN=" + issued}, append(args, "--ca", filepath.Join(c.KeysDir(), "ca.pem"), c.addr())...)
-	}
+	as := cluster.asAdmin
 	as(old, "operator", "token", "revoke", "early").succeeds()
 	as(old, "operator", "backup", "--to", archive).succeeds()
 	at := time.Now().UTC().Format(time.RFC3339Nano)

@@ -31,6 +31,12 @@ func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
 		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
 		ClusterTime: n.Witnessed,
+		Owed: func() revocation.Entries {
+			if layout := n.catalog.Map(); layout != nil && layout.Restore != nil {
+				return layout.Restore.Revokes
+			}
+			return nil
+		},
 		Others: func() []cluster.Node {
 			if n.catalog.Map() == nil {
 				return nil

@@ -1,13 +1,17 @@
 # restore-forgets-revoked-certificates
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** reasoning about [the revocation of certificates](../access.md).
 
-**How it shows.** A node's certificate is revoked, and the cluster is later restored into one with the same keys. That one has no entry for the certificate, and so takes it.
+**How it showed.** A node's certificate was revoked, and the cluster was later restored into one with the same keys. That one took the certificate.
 
-**Cause.** Only the nodes keep the list. A manifest has the revoked tokens, but no certificates. Nor does a client ever see the list: it trusts all that `ca.pem` has signed.
+**Cause.** Only the nodes kept the list.
 
-**To try.** Put the list into the manifest, beside that of the tokens. Until then, [revoke them again](../../docs/operators/certificates.md#limits), or give the new cluster new keys.
+**Fix.** Each manifest has the revoked certificates, and a restore revokes them again before it sends any data (`backup/certificates.go`).
+It spares, and names, one that a node of the new cluster is using: to cut that off would stop the restore.
+Clients still never see the list, and trust all that `ca.pem` has signed.
 
-**Test.** `test/known/restore-forgets-revoked-certificates`, which is expected to fail. The clients' part has none.
+**Cost.** One more request for each cut of a cluster with TLS.
+
+**Test.** `TestWhatWasRevokedStaysSoThoughTheRestoreIsKilledAsItOpens` in `test`.

@@ -12,7 +12,7 @@
 Otherwise the restore's own token may still be on it. Then that name's older tokens are revoked at once, and the rest as the last step (`backup/revoked.go`).
 
 **Cost.** One more request for each cut, while any name is revoked. Nodes of 1.0.0 don't tell their keys, and the list is then carried over. So it is for all keys of a cluster that has both old and new ones.
-If the restore is killed between opening the cluster and its last step, its own token stays good until it is revoked by hand.
+It left [killed-restore-keeps-its-token](killed-restore-keeps-its-token.md).
 
 **Test.** `TestRevokedTokensStaySoAfterARestore` in `test`. It used to demand revocations across keys, and now restores once with the old keys and once with new ones.
 `TestRevocationsAreCarriedOverUnlessAllKeysAreNew` and `TestARestoreRevokesItsOwnTokenLast` in `internal/control/backup`.

@@ -67,6 +67,14 @@ func (cs Certificates) Of(node string) Certificates {
 	return own
 }
 
+// With returns a new list, which has those of both.
+func (cs Certificates) With(others Certificates) Certificates {
+	both := Certificates{}
+	maps.Copy(both, cs)
+	maps.Copy(both, others)
+	return both
+}
+
 // Known returns the certificates that this node has seen or heard of. The caller must not change them.
 func (c *Credentials) Known() Certificates { return c.trust.Load().known }
 

@@ -55,6 +55,8 @@ type Restore struct {
 	Last  uint64 `json:"last,omitempty"`
 	// Fence is set once, when every shard is whole. The restore cannot be undone after that.
 	Fence uint64 `json:"fence,omitempty"`
+	// Revokes are entries for the list of revoked tokens. They end the restore's own, so nodes add them a while after it has opened the cluster.
+	Revokes map[string]int64 `json:"revokes,omitempty"`
 }
 
 // Restoring reports whether the cluster is closed to clients for a restore.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -69,6 +70,16 @@ func (h *handler) listCertificates(r *http.Request) (any, error) {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), a.Expires.Compare(b.Expires), cmp.Compare(a.Serial, b.Serial))
 	})
 	return list, nil
+}
+
+// revokedCertificates asks no other node, so that one which is down delays no cut of a backup.
+func (h *handler) revokedCertificates(*http.Request) (any, error) {
+	if h.certificates == nil {
+		return nil, errNoCertificates
+	}
+	revoked := maps.Clone(h.certificates.Credentials.Known())
+	maps.DeleteFunc(revoked, func(_ string, c pki.Certificate) bool { return c.Standing == pki.Good })
+	return revoked, nil
 }
 
 func (h *handler) revokeCertificate(r *http.Request) (any, error) {

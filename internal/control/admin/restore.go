@@ -13,10 +13,11 @@ import (
 
 // A restore is these steps. Each may be taken again.
 //
+//	replicas the cluster gets as many as the cut had, if that is more
 //	close    no shard serves any more; undone if some node then turns out to hold data
 //	issue    shards get a new generation, which one node then founds from the backup
 //	fence    all are whole; this only names a fence, for the verb to wait out
-//	open     the shards get that fence, and serve; only this one cannot be undone
+//	open     the shards get that fence and the cut's other settings, and serve; only this one cannot be undone
 
 // Origin is what is restored.
 type Origin struct {
@@ -44,6 +45,8 @@ type RestoreRequest struct {
 	Fence uint64 `json:"fence,omitempty"`
 	// Unmeasured says that it rests on wall clocks alone.
 	Unmeasured bool `json:"unmeasured,omitempty"`
+	// Revokes is for the catalog's record.
+	Revokes map[string]int64 `json:"revokes,omitempty"`
 }
 
 // Issued answers the step "issue".
@@ -227,7 +230,8 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 	}
 	o := &req.Origin
 	_, seen := h.look()
-	return h.edit(r, func(s *catalog.State) error {
+	var answer Reconfigured
+	_, err := h.edit(r, func(s *catalog.State) error {
 		if !o.Began(s.Restore) || s.Restore.First == 0 {
 			return refuse(http.StatusConflict, "another restore has taken over")
 		}
@@ -241,7 +245,10 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if restore.Fence = req.Fence; req.Unmeasured {
 			s.AddUnmeasured(restore.First, req.Fence)
 		}
-		s.Restore = &restore
+		s.Restore, restore.Revokes = &restore, req.Revokes
+		// In an edit of their own, they would outlast a restore that is interrupted or taken over.
+		answer = o.configure(&s.Map, func(name string) bool { return name != "replicas" })
 		return nil
 	})
+	return answer, err
 }

@@ -95,9 +95,9 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
 	m.Boot = dateByBoot(view)
 	if err := t.readRevoked(ctx); err != nil {
-		return false, fmt.Errorf("reading the list of revoked tokens: %w", err)
+		return false, fmt.Errorf("reading what is revoked: %w", err)
 	}
-	m.Revoked, m.TokenKeys = t.revoked, t.tokenKeys
+	m.Revoked, m.TokenKeys, m.RevokedCertificates = t.revoked, t.tokenKeys, t.certificates
 	last, err := t.series.Commit(ctx, m, needs)
 	if err == nil || errors.Is(err, archive.ErrBroken) {
 		_ = t.series.Withdraw(ctx, t.offersOf(m.Images)) // What stays is dropped with its parts.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
@@ -47,8 +48,10 @@ type restorer struct {
 	revokedAt uint64
 	// oldKeys are the keys of those tokens, if they are known.
 	oldKeys []string
-	// revokeLast is what would revoke the restore's own token.
-	revokeLast revocation.Entries
+	// revokeLast is what would revoke the restore's own token, and owed what the nodes revoke by themselves in case it does not get to that.
+	revokeLast, owed revocation.Entries
+	// certificates are those that the old cluster had revoked.
+	certificates pki.Certificates
 	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
 	lastCut  uint64
 	wasAhead time.Duration
@@ -88,6 +91,9 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.revokeAgain(ctx); err != nil {
 		return Summary{}, fmt.Errorf("revoking the tokens that the old cluster had revoked: %w", err)
 	}
+	if err := r.revokeCertificates(ctx); err != nil {
+		return Summary{}, fmt.Errorf("revoking the certificates that the old cluster had revoked: %w", err)
+	}
 	if err := r.restoreReplicas(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -102,10 +108,8 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.checkOldIsGone(ctx); err != nil { // It may have come back meanwhile.
 		return summary, fmt.Errorf("%w\nThe cluster stays closed until a restore ends", err)
 	}
-	if err := r.restoreOtherSettings(ctx); err != nil {
-		return summary, err
-	}
-	if err := r.step(ctx, "open", nil, new(admin.Edited)); err != nil {
+	r.owed = r.ownTokensEnd(time.UnixMicro(int64(r.fence)))
+	if err := r.stepWithSettings(ctx, "open"); err != nil {
 		return summary, err
 	}
 	defer r.cluster.askToVouch(r.Say)
@@ -121,7 +125,7 @@ func (r *restorer) show(line func() string) { r.stage.Store(&line) }
 func (r *restorer) step(ctx context.Context, name string, shards []uint32, answer any) error {
 	shownAt := time.Now()
 	return r.cluster.persist(ctx, func() error {
-		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Unmeasured: r.unmeasured}, answer)
+		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Unmeasured: r.unmeasured, Revokes: r.owed}, answer)
 		if err != nil && !isFinal(err) && time.Since(shownAt) > progressEvery {
 			shownAt = time.Now()
 			r.Say("trying again: " + err.Error())

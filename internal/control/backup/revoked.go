@@ -53,6 +53,11 @@ func (t *taker) readRevoked(ctx context.Context) error {
 	if t.tokenless = entries == nil; t.tokenless {
 		return nil
 	}
+	certificates, err := t.cluster.revokedCertificates(ctx, timeout.Longest)
+	if err != nil {
+		return err
+	}
+	t.certificates = t.certificates.With(certificates)
 	if t.revoked = t.revoked.With(entries); len(t.revoked) == 0 {
 		return nil
 	}
@@ -77,6 +82,7 @@ func (r *restorer) readLatest(ctx context.Context, series []archive.Series) erro
 		if m != nil && m.Revoked != nil {
 			r.revoked, r.revokedAt = r.revoked.With(m.Revoked), max(r.revokedAt, m.Cut)
 			r.oldKeys = union(r.oldKeys, m.TokenKeys)
+			r.certificates = r.certificates.With(m.RevokedCertificates)
 		}
 	}
 	return nil
@@ -124,6 +130,19 @@ func (r *restorer) revokeAgain(ctx context.Context) error {
 		r.Say(fmt.Sprintf("revoked names in the backup: %d. It knows of no tokens that were revoked after %s. %s", r.revoked.Names(), archive.Describe(r.revokedAt), advice))
 	}
 	return nil
+}
+
+// ownTokensEnd is revokeLast without dates in the future, which would lock the name out. A node adds it unchecked.
+func (r *restorer) ownTokensEnd(now time.Time) (entries revocation.Entries) {
+	own, _ := token.Peek(r.Client.Token) // Without one, nothing is left to revoke.
+	for _, last := range r.revokeLast.Revocations() {
+		last.Until = time.Unix(min(last.Until.Unix(), max(now.Unix(), own.Issued.Unix())), 0)
+		if last.Made.After(now) {
+			last.Made = now
+		}
+		entries = entries.With(last.Entries())
+	}
+	return entries
 }
 
 // revoke carries over as much as the cluster takes, and says what is left. No list may keep the data from being restored.

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -26,39 +25,20 @@ func (c *RestoreConfig) checkSettings(old, now cluster.Settings) error {
 	return nil
 }
 
-// restoreReplicas comes before the shards are sent, so that they have all when the cluster opens. It never lowers their number.
+// restoreReplicas comes before the shards are sent, so that they have all when the cluster opens. The other settings come with the opening.
 func (r *restorer) restoreReplicas(ctx context.Context) error {
-	return r.restoreSettings(ctx, func(name string) bool {
-		return name == "replicas" && r.origin.Settings.Replicas > r.cluster.view().Settings.Replicas
-	})
-}
-
-// restoreOtherSettings comes last, so that a run that is interrupted leaves no setting of its cut.
-func (r *restorer) restoreOtherSettings(ctx context.Context) error {
-	return r.restoreSettings(ctx, func(name string) bool { return name != "replicas" })
-}
-
-func (r *restorer) restoreSettings(ctx context.Context, picks func(name string) bool) error {
-	now := r.cluster.view().Settings
-	for _, option := range cluster.Options {
-		was, is := option.Get(&r.origin.Settings), option.Get(&now)
-		if was == is || !picks(option.Name) || !option.Chosen(&r.origin.Settings) && !option.Chosen(&now) {
-			continue
-		}
-		stays := fmt.Sprintf("%s was %s at the cut, and stays %s", option.Name, was, is)
-		if option.Chosen(&now) {
-			r.Say(stays + ", as this cluster was given that")
-			continue
-		}
-		request := admin.SetRequest{Name: option.Name, Value: was, KeepLess: true}
-		switch err := r.cluster.persist(ctx, func() error { return r.cluster.call(ctx, "config", request, new(admin.Edited)) }); {
-		case refusedWith(err, http.StatusBadRequest):
-			r.Say(fmt.Sprintf("%s: %v", stays, err))
-		case err != nil:
-			return fmt.Errorf("setting %s: %w", option.Name, err)
-		default:
-			r.Say(fmt.Sprintf("%s is now %s, as at the cut", option.Name, was))
-		}
+	if r.origin.Settings.Replicas <= r.cluster.view().Settings.Replicas {
+		return nil
 	}
-	return nil
+	return r.stepWithSettings(ctx, "replicas")
+}
+
+// stepWithSettings names each setting that the step has changed or left.
+func (r *restorer) stepWithSettings(ctx context.Context, name string) error {
+	var answer admin.Reconfigured
+	err := r.step(ctx, name, nil, &answer)
+	for _, note := range answer.Notes {
+		r.Say(note)
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -64,10 +65,11 @@ type taker struct {
 	mark       string
 	recap      archive.Recap
 	seenOffers map[string]bool
-	// revoked and tokenKeys are those of the last manifest, unless the cluster is tokenless. Only the cuts use these.
-	revoked   revocation.Entries
-	tokenKeys []string
-	tokenless bool
+	// revoked, tokenKeys and certificates are those of the last manifest, unless the cluster is tokenless. Only the cuts use these.
+	revoked      revocation.Entries
+	tokenKeys    []string
+	certificates pki.Certificates
+	tokenless    bool
 
 	mu       sync.Mutex
 	limiters map[cluster.NodeID]*rate.Limiter

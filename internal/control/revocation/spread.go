@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
 
@@ -19,6 +20,8 @@ const (
 	catchUpNodes = 8
 	catchUpTime  = time.Second
 	maxPushes    = 64
+	// owedAfter lets a restore see its cluster serve, before its token ends.
+	owedAfter = timeout.Stuck
 )
 
 // Spreader keeps a List in step with those of other nodes. News is pushed to
@@ -31,6 +34,8 @@ type Spreader struct {
 	Client *http.Client
 	// ClusterTime, if set, returns one that has surely passed, in microseconds since 1970, or 0.
 	ClusterTime func() uint64
+	// Owed, if set, returns entries that a verb is about to add. Run adds them after owedAfter, in case that was killed.
+	Owed func() Entries
 }
 
 // now returns a time that has surely come. By a fast clock alone, the node would forget revocations that still matter.
@@ -78,6 +83,7 @@ func (s *Spreader) CatchUp(ctx context.Context) {
 func (s *Spreader) Run(ctx context.Context) {
 	ticker := time.NewTicker(pullEvery)
 	defer ticker.Stop()
+	var owedFor time.Duration
 	for failing := false; ; {
 		select {
 		case <-ticker.C:
@@ -85,6 +91,11 @@ func (s *Spreader) Run(ctx context.Context) {
 			return
 		}
 		s.pull(ctx, 1)
+		if s.Owed != nil && len(s.Owed()) > 0 {
+			if owedFor += pullEvery; owedFor == owedAfter {
+				_ = s.List.merge(s.Owed(), maxMerged, s.now()) // A failure to save shows below.
+			}
+		}
 		err := s.List.save()
 		if err != nil && !failing {
 			s.List.logger.Warn("revocations hold, but a restart would need other nodes to recall them", "error", err)

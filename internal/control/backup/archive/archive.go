@@ -27,6 +27,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/auth/pki"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -88,6 +89,8 @@ type Manifest struct {
 	Revoked revocation.Entries `json:"revoked,omitzero"`
 	// TokenKeys are the public keys that the cluster took tokens of, in base64. There are none if nothing is revoked, or in a backup of 1.0.0.
 	TokenKeys []string `json:"token_keys,omitempty"`
+	// RevokedCertificates are nodes'. Backups below format 7 have none.
+	RevokedCertificates pki.Certificates `json:"revoked_certificates,omitempty"`
 }
 
 // Boot is one life of a machine.
