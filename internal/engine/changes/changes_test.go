@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,13 +65,27 @@ func askAmong(t *testing.T, nodes []Source, layout *cluster.Map, now uint64, req
 	return askInPasses(t, 3, nodes, layout, now, request)
 }
 
+// voter is in contact with all the others.
+type voter struct {
+	Source
+	all []cluster.NodeID
+}
+
+func (v voter) Tips(shards, starts []uint32, until uint64) ([]Tip, error) {
+	tips, err := v.Source.Tips(shards, starts, until)
+	for i := range tips {
+		tips[i].Keepers = func(time.Duration) []cluster.NodeID { return v.all }
+	}
+	return tips, err
+}
+
 func askInPasses(t *testing.T, passes int, nodes []Source, layout *cluster.Map, now uint64, request *api.ChangesRequest) (*api.ChangePage, api.Cause) {
 	reader, refusal := Open(request, layout, now)
 	for ; refusal == nil && passes > 0; passes-- {
 		refusal = reader.Pass(layout, make(Owners, layout.Shards), now, 1<<20, func(exchanges []*Exchange) {
 			for _, e := range exchanges {
 				var err error
-				e.Reply, err = Serve(e.Query, layout, nodes[e.Node-1])
+				e.Reply, err = Serve(e.Query, layout, voter{nodes[e.Node-1], layout.Placements[0].Nodes})
 				require.NoError(t, err)
 			}
 		})
@@ -149,14 +164,6 @@ func TestAllThatFollowsAnAcceptedLossComes(t *testing.T) {
 		next, _ := askAmong(t, []Source{node}, oneShard(), 55, &api.ChangesRequest{Cursor: told.Cursor})
 		require.Len(t, next.Changes, 1, name)
 	}
-}
-
-func TestTheFirstCursorOfAWholeLogSkipsNothing(t *testing.T) {
-	log := expiries{10, 20, 30}
-	page, _ := askInPasses(t, 1, []Source{log}, oneShard(), 35, &api.ChangesRequest{})
-	require.Empty(t, page.Changes)
-	_, cause := askAmong(t, []Source{replica{log, 4, true}}, oneShard(), 50, &api.ChangesRequest{Cursor: page.Cursor})
-	require.Equal(t, api.Cause_TRIMMED, cause)
 }
 
 // replaced takes itself for the owner, and gets no proof.

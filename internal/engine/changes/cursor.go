@@ -17,8 +17,7 @@ type mode uint8
 const (
 	// exact goes on at the index.
 	exact mode = iota
-	// oldest goes on at the first entry that is kept, which must not be after the index. Unless the log is
-	// still whole, that is settled only when the shard has its first turn, since the oldest entries keep ageing out until then.
+	// oldest goes on at the first entry that is kept, which must not be after the index. A consumer's first passes make it exact.
 	oldest
 	// copying is exact for the keys up to after. The later ones' records are still to come.
 	// Until it has a key, it goes on at the end of any log that has come as far as the index.
@@ -88,11 +87,15 @@ type cursor struct {
 	span int
 	// began is when the consumer started in this lineage, and no entry before any place has a time after latest.
 	began, latest uint64
+	// stride, unless 0, is how much of a log's time one run may cover. It doubles with each round, so a
+	// consumer that starts just ahead of the trimming takes all shards away from there before it stays long with any.
+	stride uint64
 	// atEnd is set if the last pass found no more.
 	atEnd bool
 }
 
-const cursorVersion = 1
+// Version 1 had no stride.
+const cursorVersion = 2
 
 var cursorEncoding = base64.RawURLEncoding
 
@@ -106,13 +109,14 @@ func (c *cursor) text() string {
 	for i := range c.places {
 		buf, neighbour = c.places[i].append(buf, neighbour), c.places[i].next
 	}
+	buf = codec.AppendUint(buf, c.stride)
 	return cursorEncoding.EncodeToString(binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(buf)))
 }
 
 func parseCursor(text string) (c cursor, ok bool) {
 	data, err := cursorEncoding.DecodeString(text)
 	end := len(data) - crc32.Size
-	if err != nil || end < 1 || data[0] != cursorVersion || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	if err != nil || end < 1 || data[0] == 0 || data[0] > cursorVersion || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return c, false
 	}
 	r := codec.NewReader(data[1:end])
@@ -125,6 +129,9 @@ func parseCursor(text string) (c cursor, ok bool) {
 	for i := range c.places {
 		c.places[i] = readPlace(&r, neighbour)
 		neighbour = c.places[i].next
+	}
+	if data[0] > 1 {
+		c.stride = r.Uint()
 	}
 	return c, r.Err() == nil && !r.More() && c.first < c.step && c.step <= math.MaxUint32 && c.turn < len(c.places)
 }

@@ -14,8 +14,11 @@
 //   - A place moves only with the run that moved it. A run is taken whole or not at all.
 //   - Nothing is skipped unasked. A place that the replicas no longer have is TRIMMED. A cursor of another lineage is REWOUND,
 //     and so is one that the logs contradict, as after all disks were put back. A page that lists a loss has the shard's new place.
-//   - The oldest changes are those of any replica that answers. So if the owner's log is cut short, the others are asked too.
-//     Those that are about to be deleted are left out, or a consumer would lose its place as soon as it had one.
+//   - One replica's word shows that an entry is kept, but only the word of all shows that it is not. So one that lacks entries names the other
+//     voters, and no place is called oldest or gone until each has said what it keeps. A failed query, or "elsewhere", says nothing.
+//     Only the replicas' own heartbeats excuse a voter: from a start as soon as it has stopped, and from a loss after restartTime (oldest.go).
+//   - A consumer's oldest places are fixed when it starts, and not at their turns. Entries that are about to be deleted are left out,
+//     or it would lose its place as soon as it had one.
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
 //     So each change is in its key's record or follows it, and never both. Shards that nobody serves leave their turns to others (copies.go).

@@ -12,12 +12,12 @@ import (
 type Owners []atomic.Uint32
 
 // next returns the node to ask for a shard, or 0 if all have been tried.
-func (o Owners) next(layout *cluster.Map, shard uint32, tried []cluster.NodeID) cluster.NodeID {
-	if guess := cluster.NodeID(o[shard].Load()); guess != 0 && !slices.Contains(tried, guess) {
+func (o Owners) next(layout *cluster.Map, shard uint32, s *search) cluster.NodeID {
+	if guess := cluster.NodeID(o[shard].Load()); guess != 0 && !slices.Contains(s.tried, guess) {
 		return guess
 	}
-	for _, node := range layout.Placements[shard].Nodes {
-		if !slices.Contains(tried, node) {
+	for _, node := range slices.Concat(layout.Placements[shard].Nodes, s.keepers) {
+		if !slices.Contains(s.tried, node) {
 			return node
 		}
 	}

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -30,14 +31,12 @@ type Exchange struct {
 // A search is for one shard's run, in one pass.
 type search struct {
 	found *run
-	tried []cluster.NodeID
-	// gone counts the replicas that no longer have the place, and first is the next that any has.
-	gone  uint8
+	// Of the nodes that were tried, those in heard have said what they keep. They have named the keepers, which may have more.
+	tried, heard, keepers []cluster.NodeID
+	// first, if replicas no longer have the place, is the next that any of them has.
 	first uint64
-	// silent is set if a node did not answer.
-	silent bool
-	// copies gives the shard its next piece of records, and skipped leaves it out of the pass.
-	copies, skipped bool
+	// copies gives the shard its next piece of records, settles its oldest place, and skipped leaves it out of the pass.
+	copies, settles, skipped bool
 	// probed is set if it awaits its copy, and was asked only to see whether anybody serves it.
 	probed bool
 }
@@ -63,9 +62,10 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 	}
 	p := &pass{Reader: r, layout: layout, owners: owners, searches: make([]search, len(c.places)), room: size - r.size, send: send}
 	keys := p.chooseCopies()
+	p.chooseStarts()
 	open := make([]int, 0, len(c.places))
 	for n := range c.places {
-		if i := (c.turn + n) % len(c.places); c.span != 0 && n >= c.span && c.places[i].follows == 0 {
+		if i := (c.turn + n) % len(c.places); c.span != 0 && n >= c.span && c.places[i].follows == 0 && !p.searches[i].settles {
 			p.searches[i].skipped = true
 		} else if !p.awaitsCopy(i) {
 			open = append(open, i)
@@ -77,6 +77,7 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 		}
 		return r.Pass(layout, owners, now, size, send) // No log can contradict the new places, and the page must have them.
 	}
+	p.judgeStarts(now)
 	if refusal := p.merge(now, size); refusal != nil {
 		return refusal
 	}
@@ -114,16 +115,16 @@ func (p *pass) search(open []int) bool {
 func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 	c, byNode := &p.cursor, map[cluster.NodeID]*Exchange{}
 	for _, i := range open {
-		node := p.owners.next(p.layout, c.shard(i), p.searches[i].tried)
+		node := p.owners.next(p.layout, c.shard(i), &p.searches[i])
 		if node == 0 {
 			continue
 		}
 		e := byNode[node]
 		if e == nil {
-			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest}}
+			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest, stride: c.stride}}
 			byNode[node], exchanges = e, append(exchanges, e)
 		}
-		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies}), append(e.places, i)
+		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles}), append(e.places, i)
 	}
 	for _, e := range exchanges {
 		e.Query.Room = max(room/len(exchanges), 1)
@@ -134,23 +135,20 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 // hear takes what an exchange says of its nth shard, and reports whether it is the owner's last word. Others' are kept in case that never comes.
 func (p *pass) hear(i int, e *Exchange, n int) bool {
 	s, shard := &p.searches[i], p.cursor.shard(i)
-	switch {
-	case e.Reply == nil:
-		s.silent = s.silent || slices.Contains(p.layout.Placements[shard].Nodes, e.Node)
-	case e.Reply.runs[n].status == gone:
-		if first := e.Reply.runs[n].next; s.gone == 0 || first < s.first {
-			s.first = first
-		}
-		s.gone++
-	case e.Reply.runs[n].status != elsewhere:
+	if e.Reply != nil && e.Reply.runs[n].status != elsewhere {
 		r := &e.Reply.runs[n]
-		final := r.owned && !r.cutShort
-		if s.found == nil || final || r.beats(s.found) {
-			s.found = r
+		if r.status == gone {
+			s.first = min(cmp.Or(s.first, r.next), r.next)
+		} else {
+			if s.found == nil || r.beats(s.found) {
+				s.found = r
+			}
+			if p.owners.note(shard, r.leader); r.owned && len(r.keepers) == 0 {
+				s.keepers = nil
+				return true
+			}
 		}
-		if p.owners.note(shard, r.leader); final {
-			return true
-		}
+		s.heard, s.keepers = append(s.heard, e.Node), append(s.keepers, r.keepers...)
 	}
 	s.tried = append(s.tried, e.Node)
 	return false
@@ -204,6 +202,9 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 			c.swept, c.turn, passed = min(c.swept, through), (i+1)%len(c.places), passed+1
 			if c.turn == 0 {
 				c.through, c.swept = max(c.through, c.swept), math.MaxUint64
+				if c.stride *= 2; c.stride > uint64(p.layout.KeepLog.Microseconds()) {
+					c.stride = 0
+				}
 			}
 		}
 	}
@@ -240,10 +241,10 @@ func (p *pass) take(i int, now uint64) (through uint64) {
 func (p *pass) miss(i int) *api.Answer {
 	c, s := &p.cursor, &p.searches[i]
 	at, shard := &c.places[i], c.shard(i)
-	switch trimmed := s.gone > 0 && !s.silent || int(s.gone) > len(p.layout.Placements[shard].Nodes)/2; {
-	case !trimmed:
+	switch {
+	case s.first == 0 || !s.heardAll():
 		if p.noteStuck(shard); at.next == 0 && at.mode != copying {
-			return api.Refusal(api.Cause_NO_OWNER, fmt.Sprintf("no replica of shard %d answers, so a consumer can't start there", shard))
+			return api.Refusal(api.Cause_NO_OWNER, fmt.Sprintf("too few replicas of shard %d answer, so a consumer can't start there", shard))
 		}
 		return nil
 	case p.moved[i]:

@@ -12,16 +12,16 @@ type Query struct {
 
 	lineage cluster.LineageName
 	prefix  string
-	// until is the request's, and latest the cursor's.
-	until, latest uint64
-	asks          []ask
+	// until is the request's, and latest and stride the cursor's.
+	until, latest, stride uint64
+	asks                  []ask
 }
 
 type ask struct {
 	place
 	shard uint32
-	// copies lets a place that is copying have its next piece.
-	copies bool
+	// copies lets a place that is copying have its next piece, and settles makes one that is oldest exact.
+	copies, settles bool
 }
 
 // A Reply has a run for each shard of a query.
@@ -39,7 +39,7 @@ const (
 	// gone means that the replica no longer has the place. The run's is the next that it has.
 	gone
 	rewound
-	// crowdedOut means that the shard has more, and that the query had no room for any.
+	// crowdedOut means that the shard has more, and that the query had no room for its turn.
 	crowdedOut
 	// partial and whole say whether the run reaches the end of the replica's log.
 	partial
@@ -52,9 +52,10 @@ type run struct {
 	status status
 	owned  bool
 	leader cluster.NodeID
-	// first is where the replica would start a place that is oldest. If cutShort is set, another may start earlier.
-	first    uint64
-	cutShort bool
+	// first is where the replica has settled a place that was oldest.
+	first uint64
+	// keepers are the nodes that may have earlier entries than that, or a place that is gone here.
+	keepers []cluster.NodeID
 	// time is that of the last entry before the place, or 0 if it is not known.
 	time uint64
 	// through is the tip's, if the run is whole.
@@ -66,11 +67,11 @@ type run struct {
 
 // Encode returns the query as it is sent.
 func (q *Query) Encode() []byte {
-	buf := codec.AppendUints(make([]byte, 0, 1024+8*len(q.asks)), uint64(q.Room), q.lineage.Cluster, q.lineage.Recovery, q.until, q.latest)
+	buf := codec.AppendUints(make([]byte, 0, 1024+8*len(q.asks)), uint64(q.Room), q.lineage.Cluster, q.lineage.Recovery, q.until, q.latest, q.stride)
 	buf = codec.AppendUint(codec.AppendBytes(buf, q.prefix), len(q.asks))
 	for i := range q.asks {
 		a := &q.asks[i]
-		buf = codec.AppendBool(codec.AppendUint(a.append(buf, 0), a.shard), a.copies)
+		buf = codec.AppendBool(codec.AppendBool(codec.AppendUint(a.append(buf, 0), a.shard), a.copies), a.settles)
 	}
 	return buf
 }
@@ -80,10 +81,10 @@ func DecodeQuery(data []byte) (*Query, error) {
 	r := codec.NewReader(data)
 	q := &Query{
 		Room: int(uint32(r.Uint())), lineage: cluster.LineageName{Cluster: r.Uint(), Recovery: r.Uint()}, until: r.Uint(), latest: r.Uint(),
-		prefix: string(r.Bytes()), asks: make([]ask, r.Count()),
+		stride: r.Uint(), prefix: string(r.Bytes()), asks: make([]ask, r.Count()),
 	}
 	for i := range q.asks {
-		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), copies: r.Bool()}
+		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), copies: r.Bool(), settles: r.Bool()}
 	}
 	return q, r.Err()
 }
@@ -98,7 +99,10 @@ func (reply *Reply) Encode() []byte {
 	for i := range reply.runs {
 		r := &reply.runs[i]
 		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, r.through, uint64(r.count))
-		buf = codec.AppendBytes(codec.AppendBool(codec.AppendUint(buf, r.first), r.cutShort), r.changes)
+		buf = codec.AppendUint(codec.AppendBytes(codec.AppendUint(buf, r.first), r.changes), len(r.keepers))
+		for _, node := range r.keepers {
+			buf = codec.AppendUint(buf, uint64(node))
+		}
 	}
 	return buf
 }
@@ -110,7 +114,10 @@ func (q *Query) DecodeReply(data []byte) (*Reply, error) {
 	for i := range runs {
 		runs[i] = run{
 			place: readPlace(&r, 0), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
-			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), cutShort: r.Bool(), changes: r.Bytes(),
+			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), changes: r.Bytes(), keepers: make([]cluster.NodeID, r.Count()),
+		}
+		for n := range runs[i].keepers {
+			runs[i].keepers[n] = cluster.NodeID(r.Uint())
 		}
 	}
 	if r.Err() != nil || r.More() {

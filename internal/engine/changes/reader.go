@@ -96,7 +96,7 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 		}
 	}
 	if descends {
-		c.latest = old.latest
+		c.latest, c.stride = old.latest, old.stride
 	}
 	if c.lineage == old.lineage {
 		c.began = old.began

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -23,6 +25,8 @@ type Tip struct {
 	// Current is set if it has one for a moment after the query came.
 	Through uint64
 	Current bool
+	// Keepers returns the other nodes that may have entries which this one lacks, less those that have been silent for longer than given.
+	Keepers func(silence time.Duration) []cluster.NodeID
 }
 
 // Records are a shard's, as they were after one entry.
@@ -77,7 +81,7 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	if err := s.readLogs(s.judgeTips()); err != nil {
 		return nil, err
 	}
-	s.settleWholeLogs()
+	s.settle()
 	reply := &Reply{runs: s.runs}
 	for i := range s.runs {
 		r, tip := &s.runs[i], &s.tips[i]
@@ -117,7 +121,8 @@ func (s *serving) judgeTips() (toRead []int) {
 			r.next, r.mode = tip.Index+1, exact
 		case r.next == 0:
 			r.next = tip.Index + 1
-		case r.next <= tip.Index || r.follows != 0 || r.mode == oldest:
+		case r.mode == oldest:
+		case r.next <= tip.Index || r.follows != 0:
 			toRead = append(toRead, i)
 		}
 	}
@@ -137,80 +142,21 @@ func (s *serving) readLogs(toRead []int) error {
 		if !s.hasRoom() {
 			toRead = slices.DeleteFunc(toRead, func(i int) bool { return s.runs[i].follows == 0 })
 		}
-		cursors := s.starts(toRead[:min(len(toRead), readAtOnce)])
+		cursors := make([]longlog.Cursor, min(len(toRead), readAtOnce))
+		for n := range cursors {
+			cursors[n] = s.cursor(toRead[n])
+		}
 		logs := s.source.Read(cursors, s.room())
-		s.out.buf = slices.Grow(s.out.buf, longlog.SizeOf(logs))
-		for n, at := range cursors {
-			i, log := toRead[n], &logs[n]
-			r := &s.runs[i]
-			if r.mode == oldest && (len(log.Entries) > 0 && s.hasRoom() || at.Next == r.next) {
-				r.next, r.mode = at.Next, exact
-			}
-			if r.mode == oldest {
-				if at.Next == 0 || at.Next > log.Last {
-					r.status = elsewhere
-				}
-				continue
-			}
-			if err := s.take(i, log, log.Last); err != nil {
+		before, size := s.read, longlog.SizeOf(logs)
+		s.out.buf = slices.Grow(s.out.buf, size)
+		for n := range logs {
+			if err := s.take(toRead[n], &logs[n], logs[n].Last); err != nil {
 				return err
 			}
 		}
-		toRead = toRead[len(cursors):]
+		toRead, s.read = toRead[len(cursors):], max(s.read, before+size)
 	}
 	return nil
-}
-
-// No log has an entry before this index.
-const firstEntry = 2
-
-// settleWholeLogs gives a new consumer exact places in the logs that still have their first entries, so that it is told if those go before their turn.
-// That is a search for each, unless some show that the node's logs are too old for it.
-func (s *serving) settleWholeLogs() {
-	var fresh []int
-	for i := range s.runs {
-		if r := &s.runs[i]; r.mode == oldest && s.asks[i].next == 0 && r.status == crowdedOut {
-			fresh = append(fresh, i)
-		}
-	}
-	sample := min(len(fresh), readAtOnce)
-	if s.settle(fresh[:sample]) {
-		s.settle(fresh[sample:])
-	}
-}
-
-// settle reports whether any of the runs' logs was whole.
-func (s *serving) settle(runs []int) (some bool) {
-	for n, log := range s.seekOldest(runs) {
-		if r := &s.runs[runs[n]]; log.First == firstEntry {
-			r.next, r.mode, some = firstEntry, exact, true
-		}
-	}
-	return some
-}
-
-// seekOldest tells where some runs' logs begin. To ask for an entry that never was gives the oldest.
-func (s *serving) seekOldest(runs []int) []longlog.Run {
-	sought := make([]longlog.Cursor, len(runs))
-	for n, i := range runs {
-		sought[n] = s.cursor(i)
-		sought[n].Next, sought[n].Lasting = firstEntry-1, true
-	}
-	return s.source.Read(sought, 1)
-}
-
-// starts returns where some runs are to be read from.
-func (s *serving) starts(runs []int) (cursors []longlog.Cursor) {
-	found := s.seekOldest(slices.DeleteFunc(slices.Clone(runs), func(i int) bool { return s.runs[i].mode != oldest }))
-	for n, i := range runs {
-		cursors = append(cursors, s.cursor(i))
-		if r := &s.runs[i]; r.mode == oldest {
-			r.first = min(found[0].First, cursors[n].Next)
-			r.cutShort = r.first > firstEntry && !found[0].Aging
-			cursors[n].Next, found = r.first, found[1:]
-		}
-	}
-	return cursors
 }
 
 // take adds entries to a run, up to an index.
@@ -223,16 +169,24 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		r.status = rewound
 	case log.Status == longlog.Gone:
 		r.status, r.next = gone, log.First
+		if log.Aging {
+			r.keepers = s.tips[i].Keepers(0) // No replica has to keep the place any more.
+		} else {
+			r.keepers = s.tips[i].Keepers(restartTime)
+		}
 	}
 	var taken *longlog.Entry
-	for n := 0; n < len(log.Entries) && r.next <= last && s.hasRoom(); n++ {
+	end := uint64(math.MaxUint64)
+	for n := 0; n < len(log.Entries) && r.next <= last && r.time < end && s.hasRoom(); n++ {
 		taken = &log.Entries[n]
 		if data := taken.Writes(); len(data) > 0 {
 			count, time, err := s.out.addEntry(s.asks[i].shard, &r.place, data)
 			if err != nil {
 				return fmt.Errorf("entry %d of shard %d: %w", r.next, s.asks[i].shard, err)
 			}
-			r.count, r.time = r.count+count, time
+			if r.count, r.time = r.count+count, time; s.stride != 0 {
+				end = min(end, time+s.stride)
+			}
 		}
 		r.next, s.read = r.next+1, s.read+len(taken.Stored)
 	}
@@ -241,7 +195,9 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		if len(taken.Writes()) > 0 {
 			r.follows = taken.Checksum()
 		}
-		s.claim(r, start)
+		if s.claim(r, start); s.stride != 0 && start > 0 && !s.hasRoom() {
+			r.status = crowdedOut // What room the others left may be too little to last it a round.
+		}
 	}
 	return nil
 }

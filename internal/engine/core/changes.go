@@ -1,9 +1,12 @@
 package core
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/changes"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
 // OutOfContact reports whether a node is known to be silent.
@@ -11,7 +14,7 @@ func (c *Core) OutOfContact(node cluster.NodeID) bool { return c.peers.OutOfCont
 
 // Tips is changes.Source.Tips, between two rounds. Proving is for the shards at which a consumer starts.
 func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.Tip {
-	tips := make([]changes.Tip, len(shards))
+	tips, others := make([]changes.Tip, len(shards)), c.sightings()
 	for i, id := range shards {
 		replica := c.Source(id)
 		if replica == nil {
@@ -25,6 +28,8 @@ func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.T
 		tip, summary := &tips[i], replica.Summary()
 		tip.Index, tip.Time, tip.Owned = summary.Applied.Index, summary.Times.Time, replica.Owns()
 		tip.Generation, tip.Leader = summary.Replica.Generation(), leader
+		group := summary.Group
+		tip.Keepers = func(silence time.Duration) []cluster.NodeID { return others.keepers(group, silence) }
 		proven := replica.ProvenAt()
 		tip.Through, tip.Current = c.proofClock.Before(proven), proving.since != 0 && proven >= proving.since
 		// However often consumers ask, they get a shard to log the time only so often.
@@ -34,4 +39,35 @@ func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.T
 		}
 	}
 	return tips
+}
+
+// A sighting is what a node knew of another at some moment.
+type sighting struct {
+	silence time.Duration
+	disk    cluster.DiskID
+}
+
+// sightings has one for each other node of the cluster. Any goroutine may read them.
+type sightings map[cluster.NodeID]sighting
+
+func (c *Core) sightings() sightings {
+	others := sightings{}
+	for _, node := range c.layout.Nodes {
+		if node.ID != c.config.Self {
+			others[node.ID] = sighting{c.peers.Silence(node.ID), c.peers.Disk(node.ID)}
+		}
+	}
+	return others
+}
+
+// keepers is changes.Tip.Keepers. A node that hears no majority may be the one that is cut off, so it takes nobody for stopped.
+func (others sightings) keepers(group membership.Group, silence time.Duration) (nodes []cluster.NodeID) {
+	cutOff := !group.HasMajority(func(m membership.Member) bool { return others[m.ID.Node()].silence == 0 })
+	for _, m := range group.Members {
+		seen, listed := others[m.ID.Node()]
+		if listed && m.Votes() && (seen.disk == 0 || seen.disk == m.Disk) && (cutOff || seen.silence <= silence) {
+			nodes = append(nodes, m.ID.Node())
+		}
+	}
+	return nodes
 }

@@ -95,3 +95,19 @@ func TestAStartFromTheRecordsLeavesOutThoseThatHaveExpired(t *testing.T) {
 		s.Equal([]string{s.keys[1]}, keys)
 	})
 }
+
+func TestAStoppedReplicaIsAwaitedForAWhile(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, stopped := s.cast()
+		s.apply(owner)
+		keepers := func(silence time.Duration) int {
+			return len(owner.process.core.Tips([]uint32{s.listedShard()}, 0, new(core.Proving))[0].Keepers(silence))
+		}
+		s.Equal(2, keepers(0))
+		stopped.process.pause(20 * time.Second)
+		s.runFor(10 * time.Second)
+		s.Equal(1, keepers(0))
+		s.Equal(1, keepers(5*time.Second))
+		s.Equal(2, keepers(time.Minute))
+	})
+}

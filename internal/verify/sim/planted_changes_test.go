@@ -39,9 +39,9 @@ var plantedChangeBugs = []plantedBug{
 		old:  "record.Lapsed(head, &records.Times)", new: "record.Expired(head, 1<<63)",
 	},
 	{
-		name: "oldest-ages-past-the-start", breaks: ChangesOnce, seeds: ChangeSeeds,
+		name: "gap-passed-in-silence", breaks: ChangesOnce, seeds: ChangeSeeds,
 		file: "engine/changes/serve.go",
-		old:  "min(found[0].First, cursors[n].Next)", new: "found[0].First",
+		old:  "r.status, r.next = gone, log.First", new: "r.next = log.First",
 	},
 	{
 		name: "through-passes-a-stuck-shard", breaks: ChangesOnce, seeds: ChangeSeeds,
