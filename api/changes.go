@@ -11,7 +11,7 @@ const (
 	ChangesPath  = "/v1/changes"
 	ProtobufType = "application/x-protobuf"
 
-	// DefaultChangesSize and MaxChangesSize are for a page. It can be up to a log entry larger, which gRPC's usual 4 MiB leave room for.
+	// DefaultChangesSize and MaxChangesSize are for a page. It can be 256 KiB larger, or one log entry, which gRPC's usual 4 MiB leave room for.
 	DefaultChangesSize, MaxChangesSize = 1 << 20, 3 << 20
 	// MaxChangesWait is the longest that a node keeps a request for changes.
 	MaxChangesWait = 30 * time.Second

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// overshoot is by how much a page may pass its size. Each node's reply may pass its share by one entry.
+	// overshoot is by how much a page may pass its size. So may each node's reply its share. Only a single entry may be larger.
 	overshoot = 256 << 10
 	// A pass asks for so many times the places that the last one had room for.
 	spanGrowth = 4

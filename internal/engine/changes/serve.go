@@ -178,16 +178,22 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 	var taken *longlog.Entry
 	end := uint64(math.MaxUint64)
 	for n := 0; n < len(log.Entries) && r.next <= last && r.time < end && s.hasRoom(); n++ {
-		taken = &log.Entries[n]
-		if data := taken.Writes(); len(data) > 0 {
+		if data := log.Entries[n].Writes(); len(data) > 0 {
+			before := len(s.out.buf)
 			count, time, err := s.out.addEntry(s.asks[i].shard, &r.place, data)
 			if err != nil {
 				return fmt.Errorf("entry %d of shard %d: %w", r.next, s.asks[i].shard, err)
+			}
+			// An entry can be ten times as large as changes. Such a one comes first in a later reply.
+			if before > 0 && len(s.out.buf) > s.Room+overshoot {
+				s.out.buf, s.read = s.out.buf[:before], s.Room
+				break
 			}
 			if r.count, r.time = r.count+count, time; s.stride != 0 {
 				end = min(end, time+s.stride)
 			}
 		}
+		taken = &log.Entries[n]
 		r.next, s.read = r.next+1, s.read+len(taken.Stored)
 	}
 	if taken != nil {
