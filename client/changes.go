@@ -56,25 +56,29 @@ func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// One page is fetched, and one decoded, while the caller deals with a third.
-		pages := make(chan func() (*api.ChangePage, error), 1)
+		pages := make(chan fetchedPage, 1)
 		var failure error
 		work.Go(func() { c.watchNodes(ctx) })
 		work.Go(func() {
 			defer close(pages)
-			failure = c.fetchChanges(ctx, &options, func(body []byte) {
+			failure = c.fetchChanges(ctx, &options, func(body []byte, await bool) {
 				decoded := sync.OnceValues(func() (*api.ChangePage, error) {
 					page := new(api.ChangePage)
 					return page, page.UnmarshalVT(body)
 				})
 				work.Go(func() { _, _ = decoded() })
+				dealtWith, done := context.WithCancel(ctx)
 				select {
-				case pages <- decoded:
+				case pages <- fetchedPage{decoded, done}:
 				case <-ctx.Done():
+				}
+				if await {
+					<-dealtWith.Done()
 				}
 			})
 		})
-		for decoded := range pages {
-			page, err := decoded()
+		for fetched := range pages {
+			page, err := fetched.decoded()
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(nil, unansweredRead(err))
 				return
@@ -82,11 +86,18 @@ func (c *Client) Changes(ctx context.Context, options ChangeOptions) iter.Seq2[*
 			if !yield(page, nil) {
 				return
 			}
+			fetched.done()
 		}
 		if failure != nil {
 			yield(nil, failure)
 		}
 	}
+}
+
+// A fetchedPage is on its way to the caller.
+type fetchedPage struct {
+	decoded func() (*api.ChangePage, error)
+	done    func()
 }
 
 // watchNodes keeps the client's list of nodes fresh. Pages tell of no others, so a consumer would be stranded if all that it knows were replaced.
@@ -101,8 +112,8 @@ func (c *Client) watchNodes(ctx context.Context) {
 	}
 }
 
-// fetchChanges gives take each page, encoded.
-func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func([]byte)) error {
+// fetchChanges gives take each page, encoded, and says whether to wait until the caller has dealt with it.
+func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take func(body []byte, await bool)) error {
 	source := newPageSource(c, options.OnTrouble)
 	defer source.http.CloseIdleConnections()
 	var leaving sync.WaitGroup
@@ -117,17 +128,19 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 	if refusal := request.Check(); refusal != nil {
 		return refused(refusal)
 	}
-	// carried is the size that the link allows.
-	for carried := api.MaxChangesSize; ; {
+	// carried is the size that the link allows, and wanted the one that the caller last named.
+	for carried, wanted := firstPageSize, 0; ; {
 		var page *api.ChangePage
 		var body []byte
+		wantedBefore := wanted
 		err := source.retry(ctx, func(token string) (err error) {
 			if options.Follow {
 				leaveHome()
 			}
 			size := carried
 			if options.PageSize != nil {
-				size = min(size, max(options.PageSize(), 1))
+				wanted = max(options.PageSize(), 1)
+				size = min(size, wanted)
 			}
 			request.MaxBytes = uint32(size)
 			page, body, err = source.askForChanges(ctx, request, token, &carried)
@@ -136,7 +149,8 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 		if err != nil {
 			return err
 		}
-		if take(body); ctx.Err() != nil {
+		// While the caller is still finding its size, pages that were asked for ahead would have the wrong one.
+		if take(body, wanted != wantedBefore); ctx.Err() != nil {
 			return unansweredRead(ctx.Err())
 		}
 		if !options.Follow {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// After a slow page, pages are asked to be smaller, down to leastPageSize.
-	leastPageSize = 16 << 10
+	// A page is of no use until all of it has come, and the caller may not wait long. So pages start at firstPageSize, and grow while they
+	// come quickly. After a slow one, they are asked to be smaller, down to leastPageSize.
+	firstPageSize, leastPageSize = 64 << 10, 16 << 10
 	// maxPageSize bounds what is read.
 	maxPageSize = 2 * api.MaxChangesSize
 )
@@ -33,8 +34,8 @@ func (s *pageSource) askForChanges(ctx context.Context, request *api.ChangesRequ
 	_, err = body.ReadFrom(io.LimitReader(response.Body, maxPageSize))
 	if took := time.Since(began); took > pageTime/3 {
 		*carried = max(request.Size()/4, leastPageSize)
-	} else if took < quickPage && body.Len() > *carried/2 {
-		*carried = min(*carried*2, api.MaxChangesSize)
+	} else if took < quickPage {
+		*carried = min(max(*carried, pageStep*body.Len()), api.MaxChangesSize)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -27,6 +27,14 @@ func (c peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 // dialForPages returns a client whose requests for changes get the status that the node's function gives, and no answer for 0.
 func (f *fakeCluster) dialForPages(config Config, status func(*fakeNode) int) *Client {
+	return f.dialWithPages(config, func(n *fakeNode) func(peekedConn) {
+		code := status(n)
+		return func(conn peekedConn) { answerForPages(conn, code) }
+	})
+}
+
+// dialWithPages calls choose under the lock, for each connection that is no stream.
+func (f *fakeCluster) dialWithPages(config Config, choose func(*fakeNode) (serve func(peekedConn))) *Client {
 	config = f.complete(config)
 	config.Dialer = func(_ context.Context, addr string) (net.Conn, error) {
 		near, far := net.Pipe()
@@ -40,9 +48,9 @@ func (f *fakeCluster) dialForPages(config Config, status func(*fakeNode) int) *C
 				f.mu.Unlock()
 				return
 			}
-			code := status(n)
+			serve := choose(n)
 			f.mu.Unlock()
-			answerForPages(conn, code)
+			serve(conn)
 		})
 		return near, nil
 	}

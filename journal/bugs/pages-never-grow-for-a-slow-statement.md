@@ -1,6 +1,6 @@
 # pages-never-grow-for-a-slow-statement
 
-**State.** Fixed in part. The case that showed it takes 169 s, where 11942f21 took 22, as pages still start small.
+**State.** Fixed.
 
 **Found by** an independent test of the fixes of changes and backups.
 
@@ -9,9 +9,10 @@
 **Cause.** A page grew only after one that took under 20 s, as if all time went on rows.
 
 **Fix.** The first full page, after the start or an error, sets the time allowed to at least four times what it took. A page may then be as large as would take two thirds of that time if all went on rows, and at most four times one that was put.
+While the size changes, Go's library asks for no page ahead. Without that, three pages had each size, and the case took 169 s.
 
 **Not chosen.** Raising the 20 s to 40 s: three pages are under way, so growth from the size last asked for would overshoot the minute. And a trigger of 41 s would have the same bug.
 
-**Cost.** Pages still start small, and three are asked for at once, so 20,000 changes take seven pages where one did before the pace. A transaction may last longer. An open destination keeps its first time limit, so a page may fail once before the longer one holds.
+**Cost.** Pages still start small, so the case takes 86 s where 11942f21 took 22. A transaction may last longer. An open destination keeps its first time limit, so a page may fail once before the longer one holds.
 
-**Test.** `TestPagesComeToFitAnyDestination`.
+**Tests.** `TestPagesComeToFitAnyDestination` and `TestNoPageIsAskedForAheadWhileTheCallerFindsItsSize`.

@@ -51,7 +51,7 @@ func (p *Pace) Note(page *api.ChangePage, took time.Duration, err error) (moreTi
 			// What a small page takes may be the cost of any page, as with a trigger for each statement. It must leave room to grow.
 			p.time, p.measured = min(max(p.Time(), 4*took), mostTime), true
 		}
-		// Even if all the time goes on rows, a third is left. This goes by the page that was put, as three are asked for before the first is.
+		// Even if all the time goes on rows, a third is left. This goes by the page that was put, as others may have been asked for meanwhile.
 		growth := min(p.Time().Seconds()*2/3/max(took, time.Millisecond).Seconds(), mostGrowth)
 		size = max(size, min(int(growth*float64(page.SizeVT())), api.MaxChangesSize))
 	}
