@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -49,10 +50,13 @@ func byShard(changes []*api.Change) []*api.Change {
 	return changes
 }
 
+// printedLineage is what the verb adds to a change from its page.
+var printedLineage = regexp.MustCompile(`,"lineage":"[^"]+"}\s*$`)
+
 func parseChanges(t *testing.T, lines string) (changes []*api.Change) {
 	for line := range strings.Lines(lines) {
 		changes = append(changes, new(api.Change))
-		require.NoError(t, protojson.Unmarshal([]byte(line), changes[len(changes)-1]), line)
+		require.NoError(t, protojson.Unmarshal([]byte(printedLineage.ReplaceAllString(line, "}")), changes[len(changes)-1]), line)
 	}
 	return byShard(changes)
 }

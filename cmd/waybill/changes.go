@@ -41,7 +41,7 @@ func newChangesCommand() *cobra.Command {
 		Long: "Changes gives every applied write, follow-up and expiry, in order for each key. Without --follow, it ends\n" +
 			"once it has all that were acknowledged before it began. The next run goes on from there.\n\n" +
 			"With --to, the destination keeps the cursor, and has each change once through any crash.\n" +
-			"Otherwise each is a line of JSON. A crash can then print the last lines again, with the same key and position.",
+			"Otherwise each is a line of JSON. A crash can then print the last lines again, with the same key, position and lineage.",
 		Example: "  waybill changes --cursor-file billing.cursor --prefix parcel/\n" +
 			"  waybill changes --follow --from records --to 'postgres://waybill@db/warehouse?table=parcel_changes'\n" +
 			"  waybill changes --follow --part 1/4 --to kafka://broker1:9092,broker2:9092/parcel-changes",
@@ -184,6 +184,10 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 }
 
 func (c *changesCommand) put(ctx context.Context, out sink.Sink, page *api.ChangePage) error {
+	// A put that fails may have saved the cursor all the same, and no later page lists these.
+	if len(page.Lost) > 0 {
+		c.say(fmt.Sprintf("accepted a loss in these shards: %v", page.Lost))
+	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, c.pace.Time())
 	defer cancel()
@@ -195,9 +199,6 @@ func (c *changesCommand) put(ctx context.Context, out sink.Sink, page *api.Chang
 		return err
 	}
 	c.lastPut, c.options.AcceptLoss = time.Now(), c.options.AcceptLoss && page.More
-	if len(page.Lost) > 0 {
-		c.say(fmt.Sprintf("accepted a loss in these shards: %v", page.Lost))
-	}
 	const idleLag = 5 * timeout.Tick
 	if len(page.Stuck) > 0 && page.Through+uint64((idleLag+timeout.Ownerless).Microseconds()) < page.Now {
 		c.warn("the owners of these shards, and perhaps of others, are away or lack their next changes: %v", page.Stuck)

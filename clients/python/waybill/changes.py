@@ -43,6 +43,8 @@ class ChangePage:
     through: int
     # The shards in which this page has accepted a loss.
     lost: list[int]
+    # Another after each recovery or restore, when positions may go back.
+    lineage: str = ""
 
 
 def pages(transport: Callable[[], Transport], request: dict[str, Any], follow: bool) -> Iterator[ChangePage]:
@@ -58,7 +60,8 @@ def pages(transport: Callable[[], Transport], request: dict[str, Any], follow: b
             continue
         if uptime() - began < _QUICK and body.get("more"):
             size = min(2 * size, wanted)
-        page = ChangePage([_change_of(change) for change in body["changes"]], body["cursor"], int(body.get("through", 0)), body.get("lost", []))
+        changes = [_change_of(change) for change in body["changes"]]
+        page = ChangePage(changes, body["cursor"], int(body.get("through", 0)), body.get("lost", []), body.get("lineage", ""))
         yield page
         if not follow and page.through >= request.setdefault("until", int(body["now"]) + 1):
             return

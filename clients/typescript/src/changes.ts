@@ -53,6 +53,8 @@ export interface ChangePage {
   through: bigint;
   /** The shards in which this page has accepted a loss. */
   lost: number[];
+  /** Another after each recovery or restore, when positions may go back. */
+  lineage: string;
 }
 
 /** A node holds a request for so long, which is well within the silence that a link allows. */
@@ -96,7 +98,7 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
       size = Math.min(2 * size, wanted);
     }
     const through = BigInt(body.through ?? 0);
-    yield { changes: body.changes.map(changeOf), cursor: body.cursor, through, lost: body.lost ?? [] };
+    yield { changes: body.changes.map(changeOf), cursor: body.cursor, through, lost: body.lost ?? [], lineage: body.lineage ?? "" };
     if (!follow && through >= BigInt(request.until ??= String(BigInt(body.now) + 1n))) {
       return;
     }

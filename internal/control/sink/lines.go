@@ -63,8 +63,11 @@ func (l *lines) Cursor() string { return l.cursor }
 
 func (l *lines) Put(_ context.Context, page *api.ChangePage) (err error) {
 	l.buf, l.cursor = l.buf[:0], page.Cursor
+	// After a restore or a recovery, positions are given out again.
+	end := fmt.Sprintf(`,"lineage":%q}`+"\n", page.Lineage)
 	for _, change := range page.Changes {
-		l.buf = append(change.AppendJSON(l.buf), '\n')
+		l.buf = change.AppendJSON(l.buf)
+		l.buf = append(l.buf[:len(l.buf)-1], end...)
 	}
 	text := escape.JSON(l.buf)
 	if l.file != "" && len(text) > 0 {

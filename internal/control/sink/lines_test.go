@@ -23,10 +23,11 @@ func TestThePageThatWasBeingPrintedIsPrintedAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first", out.Cursor())
 	record := &api.Change{Key: "van/17", Kind: api.Change_RECORD, Record: &api.Record{States: map[string]string{"stop": "a\nb"}}}
-	require.Error(t, out.Put(t.Context(), &api.ChangePage{Cursor: "second", Changes: []*api.Change{record, record}}))
+	require.Error(t, out.Put(t.Context(), &api.ChangePage{Cursor: "second", Lineage: "a.1", Changes: []*api.Change{record, record}}))
 	out.Close()
 
-	for _, want := range []string{"\n" + strings.Repeat(string(record.AppendJSON(nil))+"\n", 2), ""} {
+	line := strings.TrimSuffix(string(record.AppendJSON(nil)), "}") + `,"lineage":"a.1"}`
+	for _, want := range []string{"\n" + strings.Repeat(line+"\n", 2), ""} {
 		var printed strings.Builder
 		out, err = OpenLines(&printed, file)
 		require.NoError(t, err)

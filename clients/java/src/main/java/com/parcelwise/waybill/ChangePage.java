@@ -14,12 +14,15 @@ public final class ChangePage {
     public final long through;
     /** The shards in which this page has accepted a loss. */
     public final List<Integer> lost = new ArrayList<>();
+    /** Another after each recovery or restore, when positions may go back. */
+    public final String lineage;
 
     ChangePage(JSONObject body) {
         for (JSONObject change : Json.objects(body, "changes")) {
             changes.add(new Change(change));
         }
         cursor = body.optString("cursor");
+        lineage = body.optString("lineage");
         through = Json.number(body, "through");
         JSONArray shards = Json.list(body, "lost");
         for (int i = 0; i < shards.length(); i++) {
