@@ -27,8 +27,6 @@ All are from reading, unless they say otherwise.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
 - `restore --cluster A` ignores what A's successor has revoked.
 - A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
-- Printed changes have no lineage, so to skip repeats by position may drop some after a recovery.
-- One entry with many adds to a long field may grow a page past gRPC's 4 MiB.
 - A stuck plain write may move its client's link onto silent nodes.
 - Python raises `UnicodeError` for a long host name of one label.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
