@@ -3271,7 +3271,9 @@ type RefusedRequest struct {
 	ClearThrough uint64 `protobuf:"varint,3,opt,name=clear_through,json=clearThrough,proto3" json:"clear_through,omitempty"`
 	// If set, none is read. The answer comes once these shards agree with this one on the follow-ups
 	// that they have done for it, and so have listed all that a forced recovery has cost.
-	Reconcile     []uint32 `protobuf:"varint,4,rep,packed,name=reconcile,proto3" json:"reconcile,omitempty"`
+	Reconcile []uint32 `protobuf:"varint,4,rep,packed,name=reconcile,proto3" json:"reconcile,omitempty"`
+	// If set, none is read. The page has a gap for each of these shards, which have no replica left, that this one has done follow-ups for.
+	Gone          []uint32 `protobuf:"varint,5,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3330,6 +3332,13 @@ func (x *RefusedRequest) GetClearThrough() uint64 {
 func (x *RefusedRequest) GetReconcile() []uint32 {
 	if x != nil {
 		return x.Reconcile
+	}
+	return nil
+}
+
+func (x *RefusedRequest) GetGone() []uint32 {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -4667,12 +4676,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
 	"\x04sign\x18\x03 \x01(\x04R\x04sign\x12\x1b\n" +
-	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\"}\n" +
+	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\"\x91\x01\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rclear_through\x18\x03 \x01(\x04R\fclearThrough\x12\x1c\n" +
-	"\treconcile\x18\x04 \x03(\rR\treconcile\"\xfc\x01\n" +
+	"\treconcile\x18\x04 \x03(\rR\treconcile\x12\x12\n" +
+	"\x04gone\x18\x05 \x03(\rR\x04gone\"\xfc\x01\n" +
 	"\x0fRefusedFollowUp\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +

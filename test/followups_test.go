@@ -96,18 +96,21 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 
 	survivor.Kill()
 	driver := keyIn(1, 3, "driver/")
-	_, err = library.WriteThen(t.Context(), keyIn(0, 3, "parcel/"), []client.Op{client.Add("cod_cents", 1)}, client.Then(driver, client.Add("cash", 1)))
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return c.record(asked, driver).Counters["cash"] == "1" }, patience, 10*time.Millisecond)
+	for _, source := range []uint32{0, 2} {
+		_, err = library.WriteThen(t.Context(), keyIn(source, 3, "parcel/"), []client.Op{client.Add("cod_cents", 1)}, client.Then(driver, client.Add("cash", 1)))
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool { return c.record(asked, driver).Counters["cash"] == "2" }, patience, 10*time.Millisecond)
 	c.loseDisks(lost)
 
 	recovery := do("shard", "recover", "--accept-loss")
 	recovery.fails("1 shards have no replica left, such as shard 2")
-	recovery.says("0 have lost their effects, 1 have lost their writes")
+	recovery.says("0 have lost their effects, 2 have lost their writes")
 
 	list := do("refused", "list")
 	list.fails("leaves out shards [2]")
 	list.says("1 from shard 0 to shard 1")
+	list.says("1 from shard 2 to shard 1")
 }
 
 func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {

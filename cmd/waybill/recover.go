@@ -89,7 +89,7 @@ func reconcileTheRest(cmd *cobra.Command, client *admin.Client, gone backup.Gone
 		return fmt.Errorf("the follow-ups that the other shards have lost are not counted: %w", err)
 	}
 	if lost != (backup.LostFollowUps{}) {
-		fmt.Fprintf(cmd.OutOrStdout(), "follow-ups among the shards that serve: %v\n", lost)
+		fmt.Fprintf(cmd.OutOrStdout(), "follow-ups in the shards that serve: %v\n", lost)
 	}
 	return nil
 }

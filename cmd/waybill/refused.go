@@ -18,6 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
@@ -75,6 +76,23 @@ func findOwnerless(ctx context.Context, client *admin.Client) (lost []int, count
 	return lost, len(shards), nil
 }
 
+// findGone returns those of the ownerless shards that have no replica left. That takes every node's word, so while one is down it finds none.
+func findGone(ctx context.Context, client *admin.Client, ownerless []int) (gone []int) {
+	if len(ownerless) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
+	defer cancel()
+	asker := *client
+	losses, _ := backup.Losses(ctx, &asker, backup.Keep) // The list fails anyway, and points to the verb that tells why.
+	for _, loss := range losses {
+		if loss.Survivor == "" {
+			gone = append(gone, int(loss.Shard))
+		}
+	}
+	return gone
+}
+
 // askOwned asks all shards but the lost. If others turn out to have no owner meanwhile, it gives up and names them.
 func askOwned(ctx context.Context, client *admin.Client, count int, lost []int) (lists [][]*api.RefusedFollowUp, more []int, err error) {
 	ctx, stop := context.WithCancel(ctx)
@@ -107,9 +125,13 @@ func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, 
 	if err != nil {
 		return nil, nil, err
 	}
+	orphans, err := client.Orphans(ctx, count, findGone(ctx, client, lost), lost)
+	if err != nil {
+		return nil, nil, err
+	}
 	rows = []refusedRow{}
 	for shard, list := range lists {
-		for _, refused := range list {
+		for _, refused := range append(list, orphans[shard]...) {
 			rows = append(rows, refusedRow{shard, refused})
 		}
 	}

@@ -1,6 +1,6 @@
 # gone-shard-hides-lost-follow-ups
 
-**State.** Fixed for the shards that serve. For one that is gone, nothing is left to compare with.
+**State.** Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,9 +10,10 @@
 
 **Fix.** The shards that serve compare theirs, and the verb prints the count before it fails (`backup.Gone`). `waybill refused list` shows the lists of those shards, and then fails with the numbers of the others.
 
-**Left.** What a shard had with one that is gone can't be compared.
+**Second fix.** A shard that is gone has lost the writes of *all* the follow-ups that others did for it, and each target's mark counts those. Both verbs now read the marks.
+Such a row has position 0 and is not logged, as the disk may yet turn up.
+The follow-ups that were done *in* that shard are not counted: they are lost with all its records.
 
-**Cost.** None.
+**Cost.** While a shard has no owner and a node is down, `refused list` takes up to 4 s longer, as it tries to learn whether the shard is gone.
 
 **Test.** `TestARecoveryCountsLostFollowUpsThoughAShardIsGone` in `test`, with `-tags thorough`.
-`test/known/gone-shard-hides-lost-follow-ups` shows what is left, and is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -20,6 +21,9 @@ import (
 
 // RefusedPath is where RefusedFollowUps expects to be mounted.
 const RefusedPath = Prefix + "refused/"
+
+// shardsAtOnce is how many others a shard can deal with, well within a call's time.
+const shardsAtOnce = 500
 
 // RefusedFollowUps serves each shard's list of the follow-ups that could not apply, from the shard's owner.
 func RefusedFollowUps(submit func(...*call.Call), ready func() error) http.Handler {
@@ -55,6 +59,10 @@ func refusedRequest(r *http.Request) (*api.RefusedRequest, error) {
 		if request.ClearThrough, err = strconv.ParseUint(r.FormValue("through"), 10, 64); err != nil || request.ClearThrough == 0 {
 			return nil, refuse(http.StatusBadRequest, "through must be the last position to clear")
 		}
+	} else if gone := r.FormValue("gone"); gone != "" {
+		if err := json.Unmarshal([]byte(gone), &request.Gone); err != nil || len(request.Gone) > shardsAtOnce {
+			return nil, refuse(http.StatusBadRequest, "gone must be a list of up to %d shards", shardsAtOnce)
+		}
 	} else if request.From, err = strconv.ParseUint(cmp.Or(r.FormValue("from"), "0"), 10, 64); err != nil {
 		return nil, refuse(http.StatusBadRequest, "from must be a position")
 	}
@@ -87,12 +95,8 @@ func askOwner(ctx context.Context, submit func(...*call.Call), request *api.Refu
 // Used is false if the shard has never had to do with any.
 func (c *Client) Refused(ctx context.Context, shard int) (list []*api.RefusedFollowUp, used bool, _ error) {
 	for from := uint64(1); from != 0; {
-		var text json.RawMessage
-		var page api.RefusedPage
-		if err := c.submit(ctx, "GET", fmt.Sprintf("refused/%d?from=%d", shard, from), nil, &text); err != nil {
-			return nil, false, err
-		}
-		if err := protojson.Unmarshal(text, &page); err != nil {
+		page, err := c.refusedPage(ctx, shard, fmt.Sprintf("from=%d", from))
+		if err != nil {
 			return nil, false, err
 		}
 		list, used, from = append(list, page.Refused...), page.Used, page.Next
@@ -111,10 +115,36 @@ func (c *Client) AllRefused(ctx context.Context, shards int, except ...int) (lis
 	})
 }
 
+// Orphans returns, by shard, the follow-ups that were done for the shards that are gone. It does not ask the excepted.
+func (c *Client) Orphans(ctx context.Context, shards int, gone, except []int) ([][]*api.RefusedFollowUp, error) {
+	lists := make([][]*api.RefusedFollowUp, shards)
+	return lists, c.eachShard(ctx, shards, func(ctx context.Context, c *Client, shard int) error {
+		if slices.Contains(except, shard) {
+			return nil
+		}
+		for some := range slices.Chunk(gone, shardsAtOnce) {
+			list, _ := json.Marshal(some) // Numbers can't fail.
+			page, err := c.refusedPage(ctx, shard, "gone="+url.QueryEscape(string(list)))
+			if err != nil {
+				return err
+			}
+			lists[shard] = append(lists[shard], page.Refused...)
+		}
+		return nil
+	})
+}
+
+func (c *Client) refusedPage(ctx context.Context, shard int, query string) (*api.RefusedPage, error) {
+	var text json.RawMessage
+	if err := c.submit(ctx, "GET", fmt.Sprintf("refused/%d?%s", shard, query), nil, &text); err != nil {
+		return nil, err
+	}
+	page := new(api.RefusedPage)
+	return page, protojson.Unmarshal(text, page)
+}
+
 // Reconcile returns once these pairs of shards have listed all the follow-ups that a forced recovery has cost them.
 func (c *Client) Reconcile(ctx context.Context, shards int, wanted func(source, target int) bool) error {
-	// So many targets can answer well within a call's time.
-	const atOnce = 500
 	return c.eachShard(ctx, shards, func(ctx context.Context, c *Client, source int) error {
 		var targets []int
 		for target := range shards {
@@ -122,7 +152,7 @@ func (c *Client) Reconcile(ctx context.Context, shards int, wanted func(source, 
 				targets = append(targets, target)
 			}
 		}
-		for some := range slices.Chunk(targets, atOnce) {
+		for some := range slices.Chunk(targets, shardsAtOnce) {
 			if err := c.submit(ctx, "POST", fmt.Sprintf("refused/%d/reconcile", source), some, new(struct{})); err != nil {
 				return err
 			}

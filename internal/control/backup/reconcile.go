@@ -23,7 +23,7 @@ func (l LostFollowUps) String() string {
 var ErrRetired = errors.New("the cluster is retired")
 
 // Reconcile follows Recover. It has the recovered shards and all others compare their follow-ups, which
-// a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole, but for what they had with those that are gone.
+// a pair does by itself only with its next delivery. So when it returns, the shards' lists are whole. The count also has all that they did for those that are gone.
 func Reconcile(ctx context.Context, client *admin.Client, gone Gone, say func(string)) (lost LostFollowUps, _ error) {
 	r, err := connect(ctx, client)
 	if err != nil {
@@ -51,7 +51,11 @@ func Reconcile(ctx context.Context, client *admin.Client, gone Gone, say func(st
 		return lost, err
 	}
 	lists, _, err := r.client.AllRefused(ctx, len(used), gone...)
-	for _, list := range lists {
+	if err != nil {
+		return lost, err
+	}
+	orphans, err := r.client.Orphans(ctx, len(used), gone, gone)
+	for _, list := range append(lists, orphans...) {
 		for _, listed := range list {
 			lost.add(listed)
 		}

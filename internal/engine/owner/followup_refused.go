@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
@@ -75,9 +76,12 @@ func (l *refusedList) clear(t *task, through uint64) {
 }
 
 // listRefused serves a confirmed read of the list.
-func (o *Owner) listRefused(t *task, from uint64) {
-	page := &api.RefusedPage{Used: o.followUps != nil}
+func (o *Owner) listRefused(t *task, request *api.RefusedRequest) {
+	page, from, gone := &api.RefusedPage{Used: o.followUps != nil}, request.GetFrom(), slices.Clone(request.GetGone())
 	o.load(func(store state.Reader) error {
+		if len(gone) > 0 {
+			return addOrphans(page, store, o.shard, gone)
+		}
 		kept, err := readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
 		for position, size := max(from, kept.Cleared+1), 0; err == nil && position <= kept.Refused; position++ {
 			if len(page.Refused) == api.DefaultPageEvents || size >= api.MaxPageSize {
@@ -93,4 +97,21 @@ func (o *Owner) listRefused(t *task, from uint64) {
 		}
 		return err
 	}, func() { o.reply(t, &api.Response{Response: &api.Response_Refused{Refused: page}}) })
+}
+
+// addOrphans describes all that a target has done for sources that are gone. That is not logged, as their disks may yet turn up.
+func addOrphans(page *api.RefusedPage, store state.Reader, target uint32, gone []uint32) error {
+	for _, source := range gone {
+		mark, err := readPrivate(store, target, followup.MarkKey(source), followup.ReadMark)
+		if err != nil {
+			return err
+		}
+		if mark.Number != 0 {
+			page.Refused = append(page.Refused, &api.RefusedFollowUp{
+				Time: mark.Number, Gap: followup.Mark{}.Gap(mark, &api.Delivery{Source: source, Target: target}),
+				Reason: "these follow-ups were done, and the shard of their writes has no replica left",
+			})
+		}
+	}
+	return nil
 }

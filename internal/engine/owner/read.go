@@ -107,7 +107,7 @@ func (o *Owner) read(t *task) {
 	case *api.Request_Route:
 		o.reply(t, &api.Response{Response: &api.Response_Route{Route: o.env.Route(o.shard)}})
 	case *api.Request_Refused:
-		o.listRefused(t, t.call.Request().GetRefused().GetFrom())
+		o.listRefused(t, t.call.Request().GetRefused())
 	default:
 		o.readRecord(t)
 	}
