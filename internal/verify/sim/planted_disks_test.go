@@ -224,7 +224,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "t.identity.Owes(h.Mark.Disk, h.Witnessed)", new: "t.identity.Lacks(h.Witnessed)",
 	},
 	{
-		name: "fork-feared-of-a-lost-idle-run", breaks: NoPanic, script: "TestOldDiskOwnsUpToTheIdleRunsThatItLost",
+		name: "fork-feared-of-a-lost-idle-run", breaks: NoPanic, script: "TestOldDiskOwnsUpToTheIdleRunsThatItLost", maskedByWords: true,
 		file: "storage/identity/trail.go",
 		old:  "maxIdle = 8", new: "maxIdle = 0",
 	},
