@@ -98,7 +98,12 @@ func TestCopyOfAStoppedNodeStopsNobody(t *testing.T) {
 }
 
 // Neither n1 nor the copy of n3 has a mark against the other.
-func TestCopyThatDidWithoutOverrulesNobody(t *testing.T) {
+func TestCopyThatDidWithoutOverrulesNobody(t *testing.T) { tellOfACopyThatDidWithout(t, "") }
+
+// Only the ids of terms can name it. This is a test of its own, as a planted bug is tried without those.
+func TestCopyThatDidWithoutIsCalledAFork(t *testing.T) { tellOfACopyThatDidWithout(t, "has forked") }
+
+func tellOfACopyThatDidWithout(t *testing.T, unreadyFor string) {
 	elsewhere := func(s script) {
 		rehearseOn(2, 3)(s)
 		for range 3 { // The copy's terms are later, so it would win.
@@ -117,7 +122,7 @@ func TestCopyThatDidWithoutOverrulesNobody(t *testing.T) {
 		s.runFor(2 * timeout.Longest)
 		s.submitWrite(n1, s.stamped(n1))
 		s.staysOwnerless()
-		s.ErrorContains(n3.process.core.Ready(), "has forked")
+		s.ErrorContains(n3.process.core.Ready(), unreadyFor)
 		s.Contains(n3.process.core.Replica(0).WaitsFor(), n2.id)
 		n2.start()
 		s.awaitOwner()
