@@ -23,6 +23,9 @@ var (
 
 // way is that of HTTP requests to one node.
 type way struct {
+	// missed counts the calls that came while it was dark.
+	missed atomic.Int64
+
 	delay time.Duration
 	// breaks is how many more calls it loses, and calls how many it has carried. A dark one also loses probes.
 	breaks, calls atomic.Int64
@@ -36,6 +39,9 @@ func (n *network) travel(w http.ResponseWriter, r *http.Request, node *devcluste
 	n.change(func() { its, offline = n.ways[node.Name], n.online.Err() != nil })
 	wasProbe = r.URL.Path == "/readyz"
 	if its != nil {
+		if its.dark.Load() && !wasProbe {
+			its.missed.Add(1)
+		}
 		if time.Sleep(its.delay); its.dark.Load() || !wasProbe && its.breaks.Add(-1) >= 0 {
 			panic(http.ErrAbortHandler)
 		} else if !wasProbe {

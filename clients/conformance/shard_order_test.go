@@ -90,6 +90,8 @@ func unknownKeepsShardOrder(later string) func(*testing.T, *rig) {
 var reissueCases = []testCase{
 	{"shard-order-reissued-then-plain", time.Hour, reissuedKeepsShardOrder},
 	{"plain-order-across-shards", time.Hour, plainWritesInOrder},
+	{"stuck-write-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write")},
+	{"stuck-batch-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write_async")},
 }
 
 // reissuedKeepsShardOrder has a sound write between two invalid ones, so that it needs a new id and ends last. A plain one must wait for it.

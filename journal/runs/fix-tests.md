@@ -27,7 +27,5 @@ All are from reading, unless they say otherwise.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
 - `restore --cluster A` ignores what A's successor has revoked.
 - A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
-- A stuck plain write may move its client's link onto silent nodes.
-- Python raises `UnicodeError` for a long host name of one label.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
 - Any 403 from S3 skips the check of a backup's key.

@@ -7,6 +7,8 @@ import time
 
 from waybill import Client, Unavailable
 
+LONG = "n" * 63
+
 
 class Node(http.server.BaseHTTPRequestHandler):
     def do_GET(self):  # It hangs up, so each call dials.
@@ -16,7 +18,7 @@ class Node(http.server.BaseHTTPRequestHandler):
 
 
 def resolve(host, *args, **options):
-    if host != "node.test":
+    if host not in ("node.test", LONG):
         return real(host, *args, **options)
     looks.append(host)
     mended.wait()
@@ -54,3 +56,6 @@ assert reads(1), "it waited for the resolver, though it had an answer"
 addresses = ["127.0.0.2"]
 mended.set()
 assert not all(reads(0.3) for _ in range(100)), "a new answer did not count"
+
+addresses, client = ["127.0.0.1"], Client("scanner-17", [f"http://{LONG}:{node.server_port}"])
+assert reads(5), "the port is no part of a name's label"

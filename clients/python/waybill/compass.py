@@ -47,6 +47,15 @@ class Compass:
 
         return min(range(len(self._distances)), key=rank)
 
+    def scout(self, here: int, measure: Callable[[int], float]) -> int:
+        """Returns the next address that is ready, which may be this one. A gateway may pass on no probe, and then any must do."""
+        first = there = self.after(here)
+        for _ in range(min(len(self._distances), _MAX_SURVEYED)):
+            if measure(there) < math.inf:
+                return there
+            there = self.after(there)
+        return first
+
     def is_due(self) -> bool:
         """Follows a node's answer, and says whether to begin a survey."""
         if self._survey_at == math.inf:

@@ -10,7 +10,7 @@ import socket
 import ssl
 import struct
 import threading
-from typing import Iterable
+from typing import Callable, Iterable
 from urllib.parse import urlsplit
 
 from .clock import uptime
@@ -114,7 +114,7 @@ class Link:
 
     def hear(self, visit: int, cluster: str, token: str) -> None:
         """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none."""
-        self._survey_if_due(token)
+        self._begin(self._survey, self.visit, token, self._compass.is_due)
         if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
@@ -134,6 +134,10 @@ class Link:
                 self._move(here if visit == self._broke else self._compass.after(here))
             return visit != self._broke
 
+    def look_around(self, visit: int, token: str) -> None:
+        """Leaves a node that fails only some shards, once another has answered. A silent one would hold up all calls."""
+        self._begin(self._scout, visit, token, lambda: visit == self.visit)
+
     def close(self) -> None:
         with self._lock:
             self._closed = True
@@ -147,13 +151,13 @@ class Link:
         self.visit += 1 + (address - self.visit - 1) % len(self._nodes)
         self._drop_idle()
 
-    def _survey_if_due(self, token: str) -> None:
+    def _begin(self, survey: Callable[[int, str], None], visit: int, token: str, is_due: Callable[[], bool]) -> None:
         with self._lock:
-            if self._surveying or not self._compass.is_due():
+            if self._surveying or not is_due():
                 return
             self._surveying = True
         try:
-            threading.Thread(target=self._survey, args=(self.visit, token), name="waybill survey", daemon=True).start()
+            threading.Thread(target=survey, args=(visit, token), name="waybill survey", daemon=True).start()
         except RuntimeError:  # Python is ending, or the system has no thread to spare.
             self._surveying = False
 
@@ -163,6 +167,13 @@ class Link:
         with self._lock:
             self._surveying = False
             if visit == self.visit and best != here:
+                self._move(best)
+
+    def _scout(self, visit: int, token: str) -> None:
+        best = self._compass.scout(visit % len(self._nodes), lambda address: self._measure(address, token))
+        with self._lock:
+            self._surveying = False
+            if visit == self.visit:
                 self._move(best)
 
     def _measure(self, address: int, token: str) -> float:
@@ -209,7 +220,9 @@ class Link:
 
 
 def _head(host: str, path: str, token: str, cluster: str, tag: str, size: int) -> bytes:
-    lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host.encode('idna').decode()}", "Accept-Encoding: identity", f"Waybill-Request: {tag}"]
+    name, colon, rest = host.partition(":")
+    host = name.encode("idna").decode() + colon + rest
+    lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host}", "Accept-Encoding: identity", f"Waybill-Request: {tag}"]
     if token:
         lines.append(f"Authorization: Bearer {token}")
     if cluster:

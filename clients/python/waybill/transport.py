@@ -101,7 +101,9 @@ class Transport:
 
             renewed = False
             refused_before &= last.shard is None  # A node that names the shard has taken the token.
-            if last.cause in _TRY_ELSEWHERE or last.crowded:
+            if last.cause in _TRY_ELSEWHERE and last.body.get("stuck"):
+                self._link.look_around(visit, token)
+            elif last.cause in _TRY_ELSEWHERE or last.crowded:
                 left = self._link.leave(visit)
                 if not moved and not patience.gives_up(last):
                     moved = left
@@ -123,7 +125,10 @@ class Transport:
         response = self._ask(visit, path, self.token.value, body.encode(), float("inf"), 0)
         answers = response.body["answers"] if response.status == 200 and path in ("/v1/writes", "/v1/outcomes") else [response.body]
         refused = response.cause == "UNAUTHENTICATED" or response.cause == "FORBIDDEN" and response.shard is None
-        if refused or response.crowded or all(answer.get("cause") in _TRY_ELSEWHERE for answer in answers):
+        failed = all(answer.get("cause") in _TRY_ELSEWHERE for answer in answers)
+        if failed and all(answer.get("stuck") for answer in answers):
+            self._link.look_around(visit, self.token.value)
+        elif failed or refused or response.crowded:
             self._link.leave(visit)
         else:
             self.clock.stay_above(response.now)

@@ -51,6 +51,17 @@ export class Compass {
     return ranked.sort((a, b) => a.troubledAt - b.troubledAt || a.suspect - b.suspect || a.distance - b.distance || 0)[0]?.index ?? index;
   }
 
+  /** Returns the next address that is ready, which may be this one. A gateway may pass on no probe, and then any must do. */
+  async scout(here: number, measure: (index: number) => Promise<number>): Promise<number> {
+    const first = this.after(here);
+    for (let [there, left] = [first, Math.min(this.#addresses.length, maxSurveyed)]; left > 0; left--, there = this.after(there)) {
+      if ((await measure(there)) < Infinity) {
+        return there;
+      }
+    }
+    return first;
+  }
+
   /** Follows a node's answer, and says whether to begin a survey. */
   isDue(): boolean {
     if (this.#surveyAt === Infinity) {

@@ -183,6 +183,19 @@ export class Link {
     return visit !== this.#broke;
   }
 
+  /** Leaves a node that fails only some shards, once another has answered. A silent one would hold up all calls. */
+  async lookAround(visit: number, token: string): Promise<void> {
+    if (this.#surveying || visit !== this.visit) {
+      return;
+    }
+    this.#surveying = true;
+    const best = await this.#compass.scout(visit % this.#nodes.length, (address) => this.#measure(address, token));
+    this.#surveying = false;
+    if (visit === this.visit && !this.#closed) {
+      this.#move(best);
+    }
+  }
+
   close(): void {
     this.#closed = true;
     this.#agent.destroy();

@@ -96,9 +96,12 @@ export class Transport {
     const [{ visit }, data] = [this.#link, body && Buffer.from(JSON.stringify(body))];
     const response = await withAny([this.closed], ({ signal }) => this.#ask(path, this.token.value, data, signal, 0));
     const { cause, answers } = response.body;
-    const failed = (Array.isArray(answers) ? answers : [response.body]).every((answer: Body) => tryElsewhere.includes(answer?.cause));
+    const all: Body[] = Array.isArray(answers) ? answers : [response.body];
+    const failed = all.every((answer) => tryElsewhere.includes(answer?.cause));
     const refused = cause === "UNAUTHENTICATED" || (cause === "FORBIDDEN" && response.shard === undefined);
-    if (this.#noteCrowding(response) || failed || refused) {
+    if (failed && all.every((answer) => answer.stuck)) {
+      void this.#link.lookAround(visit, this.token.value);
+    } else if (this.#noteCrowding(response) || failed || refused) {
       this.#link.leave(visit);
     }
     return response;
@@ -189,7 +192,9 @@ export class Transport {
 
       renewed = false;
       refusedBefore &&= last.shard === undefined; // A node that names the shard has taken the token.
-      if (this.#noteCrowding(last) || tryElsewhere.includes(cause)) {
+      if (tryElsewhere.includes(cause) && last.body.stuck) {
+        void this.#link.lookAround(visit, token);
+      } else if (this.#noteCrowding(last) || tryElsewhere.includes(cause)) {
         const left = this.#link.leave(visit);
         if (!moved && !(await givesUp?.(last))) {
           moved = left;

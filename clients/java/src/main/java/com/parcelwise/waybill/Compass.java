@@ -54,6 +54,18 @@ final class Compass {
         }));
     }
 
+    /** Returns the next address that is ready, which may be this one. A gateway may pass on no probe, and then any must do. */
+    int scout(int here, Measure measure) {
+        int first = after(here), there = first;
+        for (int left = Math.min(all.size(), MAX_SURVEYED); left > 0; left--) {
+            if (measure.of(there) < UNKNOWN) {
+                return there;
+            }
+            there = after(there);
+        }
+        return first;
+    }
+
     /** Follows a node's answer, and says whether to begin a survey. */
     synchronized boolean isDue() {
         if (surveyAt == UNKNOWN) {

@@ -141,6 +141,14 @@ final class Link {
         return visit != broke;
     }
 
+    /** Leaves a node that fails only some shards, once another has answered. A silent one would hold up all calls. */
+    synchronized void lookAround(long from, String token) {
+        if (!surveying && from == visit) {
+            Task.THREADS.execute(() -> scout(from, token));
+            surveying = true;
+        }
+    }
+
     synchronized void dropIdle() {
         while (!idle.isEmpty()) {
             idle.pop().close();
@@ -169,6 +177,16 @@ final class Link {
         synchronized (this) {
             surveying = false;
             if (from == visit && best != addressOf(from)) {
+                move(best);
+            }
+        }
+    }
+
+    private void scout(long from, String token) {
+        int best = compass.scout(addressOf(from), address -> measure(address, token));
+        synchronized (this) {
+            surveying = false;
+            if (from == visit) {
                 move(best);
             }
         }

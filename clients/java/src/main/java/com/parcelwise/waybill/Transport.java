@@ -117,7 +117,9 @@ final class Transport {
             renewed = false;
             refusedBefore &= last.shard == null; // A node that names the shard has taken the token.
             noteCrowding(last);
-            if (TRY_ELSEWHERE.contains(last.cause) || last.isCrowded()) {
+            if (TRY_ELSEWHERE.contains(last.cause) && last.body.optBoolean("stuck")) {
+                link.lookAround(visit, shown);
+            } else if (TRY_ELSEWHERE.contains(last.cause) || last.isCrowded()) {
                 boolean left = link.leave(visit);
                 if (!moved && !patience.givesUp(last)) {
                     moved = left;
@@ -145,12 +147,15 @@ final class Transport {
         response.token = shown;
         noteCrowding(response);
         List<JSONObject> answers = Json.objects(response.body, "answers");
-        boolean failed = !answers.isEmpty();
+        boolean failed = !answers.isEmpty(), stuck = true;
         for (JSONObject answer : answers) {
             failed &= TRY_ELSEWHERE.contains(answer.optString("cause"));
+            stuck &= answer.optBoolean("stuck");
         }
         boolean refused = response.cause.equals("UNAUTHENTICATED") || response.cause.equals("FORBIDDEN") && response.shard == null;
-        if (failed || refused || TRY_ELSEWHERE.contains(response.cause) || response.isCrowded()) {
+        if (failed && stuck || TRY_ELSEWHERE.contains(response.cause) && response.body.optBoolean("stuck")) {
+            link.lookAround(visit, shown);
+        } else if (failed || refused || TRY_ELSEWHERE.contains(response.cause) || response.isCrowded()) {
             link.leave(visit);
         } else if (!path.startsWith("/v1/time")) {
             token.noteTaken();
