@@ -106,7 +106,7 @@ func (n *Node) publishStatus() {
 		// The core can't tell the two apart, but a restore takes that for proof that this node will serve no more.
 		is.ready = errHalted
 	}
-	if now := n.core.Now(); now.Sure() {
+	if now := n.core.Now(); now.Told() != 0 {
 		mono := uint64(now.Mono.Microseconds())
 		is.offset, is.wallsOffset = now.Cluster-mono, n.core.Walls()-mono
 	}

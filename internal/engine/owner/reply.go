@@ -16,10 +16,12 @@ func (o *Owner) reply(t *task, response *api.Response) {
 }
 
 func (o *Owner) respond(c *call.Call, response *api.Response) {
+	response.Now = o.answerTime()
 	if response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN {
 		o.tasks.served += c.Charge().Work
+	} else if o.env.Now.Told() == 0 {
+		response.Now = 0
 	}
-	response.Now = o.answerTime()
 	c.Reply(response)
 }
 

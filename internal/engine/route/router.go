@@ -224,7 +224,7 @@ func (r *Router) giveUp(c *call.Call, cause api.Cause, reason string, couldFind 
 
 // reply answers for another node, and so tells the caller where to go next time.
 func (r *Router) reply(c *call.Call, response *api.Response) {
-	response.Now, response.Hint = max(response.Now, r.env.Now.Cluster), r.apiHint()
+	response.Now, response.Hint = max(response.Now, r.env.Now.Told()), r.apiHint()
 	c.Reply(response)
 }
 

@@ -125,7 +125,7 @@ func (r *Reader) finish(rd *read) {
 	}
 	switch c := rd.call; {
 	case c == nil:
-	case rd.spoilt || rd.record == nil && rd.response == nil || r.Now.Stale:
+	case rd.spoilt || rd.record == nil && rd.response == nil || r.Now.Stale || r.Now.Late:
 		r.giveBack(rd)
 	case rd.record != nil:
 		rd.call, r.Served = nil, r.Served+1

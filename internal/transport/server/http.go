@@ -182,7 +182,7 @@ func (s *Server) conclude(k kind, response *api.Response) *api.Response {
 	response = s.unlessShut(response)
 	response.Lineage = s.lineage()
 	// A node that has lost touch may stay so, and its clients should try another at once.
-	if response.Now == 0 && (response.GetAnswer().GetCause() != api.Cause_NOT_SERVING || !s.hasStarted()) {
+	if response.Now == 0 && (response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN || !s.hasStarted()) {
 		response.Now = s.awaitTime()
 	}
 	if answer := response.GetAnswer(); response.Now == 0 && answer.GetCause() == api.Cause_TIMED_OUT {
