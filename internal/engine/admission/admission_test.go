@@ -240,6 +240,23 @@ func TestCallsThatWaitShareTheirMemoryWithAllOthers(t *testing.T) {
 	}
 }
 
+func TestARoundsGoroutinesShareTheRoomToWait(t *testing.T) {
+	const lanes = 4
+	r := newRig(t, lanes, 32<<20)
+	var all []*Allowance
+	for _, s := range r.shards {
+		a := r.NewAllowance()
+		for range r.capacity / 2 {
+			a.Offer(s, call.New(write(r.now.Cluster), r))
+		}
+		all = append(all, a)
+	}
+	for _, a := range all {
+		r.Collect(a)
+	}
+	r.Equal(r.capacity, r.Pressure().Waiting)
+}
+
 func TestAHotShardLeavesRoomForOthers(t *testing.T) {
 	r := newRig(t, 2, 32<<20)
 	r.offerWrites(0, r.capacity)

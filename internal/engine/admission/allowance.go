@@ -9,17 +9,17 @@ import (
 )
 
 // Allowance is the queue as one of a round's goroutines uses it, for shards that
-// no other touches. It only reads the queue, which takes in its changes at Collect.
+// no other touches. But for one count, it only reads the queue, which takes in its changes at Collect.
 type Allowance struct {
 	queue *Queue
 	// room is what it may still admit in this round.
 	room call.Charge
 
 	// These are changes since the last Collect.
-	listed                      []*Shard
-	waiting, admitted, finished int
-	inProgress                  call.Charge
-	refused                     uint64
+	listed                              []*Shard
+	waiting, joined, admitted, finished int
+	inProgress                          call.Charge
+	refused                             uint64
 }
 
 // Offer takes a call for a shard that the node owns, and reports whether it is admitted.
@@ -32,7 +32,7 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 		a.admitted += charge.Work
 		return true
 	}
-	if most := q.mayWaitFor(s, c); s.work >= most/2 || q.waiting+a.waiting >= most {
+	if most := q.mayWaitFor(s, c); s.work >= most/2 || q.waiting+int(q.joined.Load()) >= most {
 		a.refused++
 		q.limits.table.Hit(limit.CallMemory)
 		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
@@ -43,7 +43,8 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 	if c.Sender != 0 {
 		s.came = append(s.came, q.now.Cluster)
 	}
-	a.waiting += charge.Work
+	a.waiting, a.joined = a.waiting+charge.Work, a.joined+charge.Work
+	q.joined.Add(int64(charge.Work))
 	if !s.listed {
 		s.listed, a.listed = true, append(a.listed, s)
 	}

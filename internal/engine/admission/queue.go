@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -41,6 +42,9 @@ type Queue struct {
 	listed []*Shard
 	ready  oldestFirst
 	floors floors
+
+	// joined is the work that has begun to wait since the allowances were collected. It is all that they share, as each could otherwise fill the queue by itself.
+	joined atomic.Int64
 
 	congested  bool
 	waiting    int
@@ -128,6 +132,7 @@ func (q *Queue) Begin(round Round, granted func(*Shard)) {
 func (q *Queue) Collect(a *Allowance) {
 	q.listed = append(q.listed, a.listed...)
 	q.waiting += a.waiting
+	q.joined.Add(int64(-a.joined))
 	q.inProgress = q.inProgress.Plus(a.inProgress)
 	q.worked += a.admitted
 	q.refusals += a.refused
