@@ -10,7 +10,7 @@ import (
 
 // evaluate puts a fresh write's effect and its completion record into the open entry.
 func (o *Owner) evaluate(t *task) {
-	brief := t.call.Brief()
+	brief, underToken := t.call.Brief(), t.call.Sender != 0
 	var then [][]byte
 	if brief.Kind == call.WriteThen && t.predecessor != failed {
 		then = t.call.FollowUps(o.env.then[:0])
@@ -38,6 +38,9 @@ func (o *Owner) evaluate(t *task) {
 	}
 
 	o.answerOnCommit(t, decided.Answer)
+	if written != nil && underToken {
+		decided.Answer = once.AppendKey(decided.Answer, brief.Key())
+	}
 	var number uint64
 	if then == nil && emptied == nil || !applies {
 		number = o.add(&decided)

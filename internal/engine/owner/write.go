@@ -44,7 +44,8 @@ func (o *Owner) judge(t *task) {
 
 	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
 	case once.Expired:
-		if answer := once.ExpiredWith(found.Record, brief.Fingerprint); attempt.Seq < o.applied.Times.Horizon {
+		answer := once.ExpiredWith(found.Record, brief.Fingerprint)
+		if once.ShowFor(answer, brief.Key()); attempt.Seq < o.applied.Times.Horizon {
 			o.answer(t, answer)
 		} else {
 			// Only this owner's clock says so. The next owner's might not.
@@ -53,7 +54,7 @@ func (o *Owner) judge(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		if once.IsRetry(found.Record, brief.Fingerprint) {
-			o.respondEncoded(o.tasks.finish(t), found.Record.Answer)
+			o.respondEncoded(o.tasks.finish(t), once.EncodedFor(found.Record.Answer, brief.Key()))
 		} else {
 			o.answer(t, once.Reused())
 		}

@@ -63,11 +63,6 @@ type fateOnly struct{ to call.Replier }
 
 func (f fateOnly) Reply(response *api.Response) {
 	response = response.CloneVT() // The backend may share one answer among the copies of a request.
-	for answer := response.GetAnswer(); answer != nil; answer = answer.Original {
-		answer.Results = nil
-		if answer.Cause == api.Cause_CONDITION_FAILED {
-			answer.Reason = "a condition failed, in a record that the token does not cover"
-		}
-	}
+	call.LeaveOnlyFate(response.GetAnswer())
 	f.to.Reply(response)
 }

@@ -200,13 +200,20 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 	w.checkEmptiedErased(l)
 }
 
+// loggedAnswer leaves out the digest of the key, which no client may get.
+func loggedAnswer(logged *entry.Write) *api.Answer {
+	answer := &api.Answer{}
+	must(answer.UnmarshalVT(logged.Answer))
+	answer.ProtoReflect().SetUnknown(nil)
+	return answer
+}
+
 func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	wr := w.writes[writeID{client: string(logged.Client), seq: logged.Seq}]
 	if wr == nil {
 		w.violate(SameEntries, "entry %d of shard %d has a write that only a copy of the cluster was sent", e.index, l.shard)
 	}
-	answer := &api.Answer{}
-	must(answer.UnmarshalVT(logged.Answer))
+	answer := loggedAnswer(logged)
 	if w.log != nil {
 		w.logf("shard %d entry %d records %v: %v", l.shard, e.index, wr, answer)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -161,7 +160,7 @@ func (w *world) noteInDoubt(survivor *shard.Replica, committed uint64) {
 		var logged entry.Write
 		for reader := entry.Read(e.Data); reader.Next(&logged); {
 			if wr := w.writes[writeID{string(logged.Client), logged.Seq}]; wr != nil && logged.Completes() {
-				wr.inDoubt = call.DecodeAnswer(logged.Answer)
+				wr.inDoubt = loggedAnswer(&logged)
 			}
 		}
 	}
