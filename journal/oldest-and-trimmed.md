@@ -8,7 +8,7 @@ Four bugs had a consumer of changes skip some in silence, or get `TRIMMED` for s
 The code listed the answers that cast doubt on a short log, and each bug was one that the list lacked. But replicas trim by themselves, so even a majority says nothing of the rest.
 One replica's word shows that an entry is kept. Only the word of all shows that it is not.
 
-So a replica that lacks entries names the other voters, and the pass needs each to say what it keeps. Anything else is no word: a failed query, one that was never sent, `elsewhere`.
+So a replica that lacks entries names the other voters, and the pass needs each to say what it keeps. Anything else is no word: a failed query, one that was never sent, the answer of a replica without a leader.
 Until then a new consumer is told `NO_OWNER`, and any other sees the shard as `stuck`.
 
 | Who is excused | Verdict |

@@ -1,6 +1,6 @@
 # consumer-trails-an-empty-log
 
-**State.** Fixed, but for a remnant. No answer is wrong, and every loss is told.
+**State.** Fixed.
 
 **Found by** the simulator's seed 3000000000777004522: "a consumer of changes can't catch up".
 
@@ -14,6 +14,10 @@ We first blamed the check, for wanting all shards caught up at once. But one sha
 **Fix.** After a checkpoint that the long log had no room for, owners tell their followers of their commits (`core/longlog.go`).
 To call the place trimmed would lose changes that a follower is about to have.
 
-**Left.** A shard is still stuck for a moment, until the news has reached all its followers. A consumer that looks once a second seldom sees that, so the first script passed for a while. Of 20,000 pages a millisecond apart, 1,322 show it.
+**Second cause.** Of 20,000 pages a millisecond apart, about 900 still listed a shard. We blamed the news being on its way, but to hold the next checkpoint for 50 ms gave 1,072.
+The follower had never received the entries, and was waiting for a snapshot.
 
-**Test.** `TestConsumersCatchUpWithEmptyLogs` in `internal/verify/sim`. `test/known/consumer-trails-an-empty-log` shows what is left.
+**Second fix.** A follower says whether the entry at the place has come to it. If not, and the owner has dropped it, it counts as not keeping it.
+And a shard that a follower does serve for its owner is no longer listed. The cost: with logs that have no room at all, an entry that is just then on its way to a follower is told as lost.
+
+**Test.** `TestConsumersCatchUpWithEmptyLogs` and `TestEmptyLogsLeaveNoShardStuck` in `internal/verify/sim`. `TestAShardThatAFollowerServesForItsOwnerIsNotStuck`.

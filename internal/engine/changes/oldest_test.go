@@ -99,3 +99,13 @@ func TestACursorOfVersion1GoesOn(t *testing.T) {
 	page, _ := expiries{10, 20, 30}.ask(t, oneShard(), 35, &api.ChangesRequest{Cursor: "AZnT44715raj7wEAAJnT44715raj7wEAAQr___________8BDwoBAAABMsHsx88IVAxEeg"})
 	require.Len(t, page.Changes, 2)
 }
+
+func TestAShardThatAFollowerServesForItsOwnerIsNotStuck(t *testing.T) {
+	log, layout := expiries{10, 20, 30}, oneShard()
+	behind, _ := log[:1].ask(t, layout, 15, &api.ChangesRequest{})
+	layout.Nodes, layout.Placements[0].Nodes = []cluster.Node{{ID: 1}, {ID: 2}}, []cluster.NodeID{1, 2}
+	page, _ := askInPasses(t, 1, []Source{replica{log, 5, true}, replica{log, 2, false}}, layout, 50, &api.ChangesRequest{Cursor: behind.Cursor})
+	require.Len(t, page.Changes, 2)
+	require.Empty(t, page.Stuck)
+	require.True(t, page.More, "only the owner knows the end")
+}

@@ -35,6 +35,8 @@ type search struct {
 	tried, heard, keepers []cluster.NodeID
 	// first, if replicas no longer have the place, is the next that any of them has.
 	first uint64
+	// ownerLacks is set if the owner is one of those.
+	ownerLacks bool
 	// copies gives the shard its next piece of records, settles its oldest place, and skipped leaves it out of the pass.
 	copies, settles, skipped bool
 	// probed is set if it awaits its copy, and was asked only to see whether anybody serves it.
@@ -138,7 +140,7 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 	if e.Reply != nil && e.Reply.runs[n].status != elsewhere {
 		r := &e.Reply.runs[n]
 		if r.status == gone {
-			s.first = min(cmp.Or(s.first, r.next), r.next)
+			s.first, s.ownerLacks = min(cmp.Or(s.first, r.next), r.next), s.ownerLacks || r.owned
 		} else {
 			if s.found == nil || r.beats(s.found) {
 				s.found = r
@@ -149,6 +151,8 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 			}
 		}
 		s.heard, s.keepers = append(s.heard, e.Node), append(s.keepers, r.keepers...)
+	} else if e.Reply != nil && e.Reply.runs[n].unreceived {
+		s.heard = append(s.heard, e.Node)
 	}
 	s.tried = append(s.tried, e.Node)
 	return false
@@ -189,7 +193,7 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 			c.atEnd, inTurn = false, false
 		case p.awaitsCopy(i) && (found != nil || !p.searches[i].probed):
 			c.atEnd = false
-		case found == nil:
+		case found == nil, found.unreceived && !found.owned && p.searches[i].ownerLacks: // Such a follower needs a snapshot itself.
 			if refusal := p.miss(i); refusal != nil {
 				return refusal
 			}
@@ -218,14 +222,17 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 // take adds a shard's run to the page, and returns the time that it has been read up to, or 0.
 func (p *pass) take(i int, now uint64) (through uint64) {
 	c, found := &p.cursor, p.searches[i].found
-	if found.place != c.places[i] {
+	advances := found.place != c.places[i]
+	if advances {
 		p.moved[i], p.advanced = true, true
 	}
 	c.places[i], c.atEnd = found.place, c.atEnd && found.status == whole
 	if len(found.changes) > 0 {
 		p.runs, p.size, p.count = append(p.runs, found.changes), p.size+len(found.changes), p.count+found.count
 	}
-	if !found.owned {
+	if p.searches[i].ownerLacks && (advances || found.status != whole) {
+		c.atEnd = false
+	} else if !found.owned {
 		p.noteStuck(c.shard(i))
 	}
 	switch {

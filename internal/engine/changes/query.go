@@ -56,6 +56,8 @@ type run struct {
 	first uint64
 	// keepers are the nodes that may have earlier entries than that, or a place that is gone here.
 	keepers []cluster.NodeID
+	// unreceived is set if the entry at the place has not come to the replica.
+	unreceived bool
 	// time is that of the last entry before the place, or 0 if it is not known.
 	time uint64
 	// through is the tip's, if the run is whole.
@@ -98,7 +100,7 @@ func (reply *Reply) Encode() []byte {
 	buf := codec.AppendUint(make([]byte, 0, size+1024), reply.latest)
 	for i := range reply.runs {
 		r := &reply.runs[i]
-		buf = codec.AppendUints(codec.AppendBool(r.append(buf, 0), r.owned), uint64(r.status), uint64(r.leader), r.time, r.through, uint64(r.count))
+		buf = codec.AppendUints(codec.AppendBool(codec.AppendBool(r.append(buf, 0), r.unreceived), r.owned), uint64(r.status), uint64(r.leader), r.time, r.through, uint64(r.count))
 		buf = codec.AppendUint(codec.AppendBytes(codec.AppendUint(buf, r.first), r.changes), len(r.keepers))
 		for _, node := range r.keepers {
 			buf = codec.AppendUint(buf, uint64(node))
@@ -113,7 +115,7 @@ func (q *Query) DecodeReply(data []byte) (*Reply, error) {
 	latest := r.Uint()
 	for i := range runs {
 		runs[i] = run{
-			place: readPlace(&r, 0), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
+			place: readPlace(&r, 0), unreceived: r.Bool(), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
 			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), changes: r.Bytes(), keepers: make([]cluster.NodeID, r.Count()),
 		}
 		for n := range runs[i].keepers {

@@ -18,6 +18,8 @@ import (
 // A Tip is the end of a replica's applied log. Its Index is 0 if the node has no replica that may be read.
 type Tip struct {
 	Generation, Index, Time uint64
+	// Unapplied counts the later entries that it has received.
+	Unapplied int
 	// Owned is only the replica's belief, which says whom to ask. No promise rests on it.
 	Owned  bool
 	Leader cluster.NodeID
@@ -109,8 +111,10 @@ func (s *serving) judgeTips() (toRead []int) {
 	for i := range s.runs {
 		r, tip := &s.runs[i], &s.tips[i]
 		*r = run{place: s.asks[i].place, status: crowdedOut, owned: tip.Owned, leader: tip.Leader}
+		readable := tip.Index != 0 && tip.Generation == s.layout.Generation(s.asks[i].shard)
+		r.unreceived = readable && r.mode == exact && r.next > tip.Index+uint64(tip.Unapplied)
 		switch short := tip.Index+1 < r.next; {
-		case tip.Index == 0 || tip.Generation != s.layout.Generation(s.asks[i].shard):
+		case !readable:
 			r.status = elsewhere
 		case short && tip.Time > s.latest:
 			r.status = rewound // A log's time never goes back, so this one can't lead to the place.
@@ -197,7 +201,7 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		r.next, s.read = r.next+1, s.read+len(taken.Stored)
 	}
 	if taken != nil {
-		r.status, r.follows = partial, 0
+		r.status, r.follows, r.unreceived = partial, 0, false
 		if len(taken.Writes()) > 0 {
 			r.follows = taken.Checksum()
 		}

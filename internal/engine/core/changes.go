@@ -27,7 +27,7 @@ func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.T
 		}
 		tip, summary := &tips[i], replica.Summary()
 		tip.Index, tip.Time, tip.Owned = summary.Applied.Index, summary.Times.Time, replica.Owns()
-		tip.Generation, tip.Leader = summary.Replica.Generation(), leader
+		tip.Generation, tip.Leader, tip.Unapplied = summary.Replica.Generation(), leader, len(replica.Log().Unapplied())
 		group := summary.Group
 		tip.Keepers = func(silence time.Duration) []cluster.NodeID { return others.keepers(group, silence) }
 		proven := replica.ProvenAt()
