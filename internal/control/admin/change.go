@@ -112,18 +112,26 @@ func (h *handler) setDraining(draining bool) func(*http.Request) (any, error) {
 				}
 				n.Draining = draining
 			}
-			placed := s.Placed()
-			staying := slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool {
-				// A dead node stays listed once it has been replaced.
-				_, asked := surveyed.Node(n.ID)
-				return n.Draining || asked && !seen.Answered(n.ID) && !placed[n.ID]
-			})
-			if draining && len(staying) < s.Replicas {
-				return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), s.Replicas)
+			if !draining {
+				return nil
 			}
-			return nil
+			return checkEnoughStay(&s.Map, func(node cluster.NodeID) bool {
+				_, asked := surveyed.Node(node)
+				return asked && !seen.Answered(node)
+			})
 		})
 	}
+}
+
+func checkEnoughStay(m *cluster.Map, dead func(cluster.NodeID) bool) error {
+	placed := m.Placed()
+	// A dead node stays listed once it has been replaced, or if it never got a shard. To drain it takes nothing away.
+	useful := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return dead(n.ID) && !placed[n.ID] })
+	staying := slices.DeleteFunc(slices.Clone(useful), func(n cluster.Node) bool { return n.Draining })
+	if len(staying) < min(m.Replicas, len(useful)) {
+		return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), m.Replicas)
+	}
+	return nil
 }
 
 // remove forgets a node that has been drained.

@@ -64,6 +64,18 @@ func TestOneFastClockOfTwoMovesNoTime(t *testing.T) {
 	f.run(time.Second, f.tells(0, round))
 }
 
+func TestOneOfTwoTellsTheTimeIfItHoldsAShardAlone(t *testing.T) {
+	f := newFleet(t, 2)
+	f.layout.Placements = []cluster.Placement{{Nodes: []cluster.NodeID{1}}}
+	f.start(0, 0)
+	f.stop(1)
+	f.run(time.Minute, nil)
+	f.run(time.Second, f.tells(0, round))
+	f.stop(0)
+	f.start(1, time.Hour)
+	f.run(10*time.Second, func(m *machine) { require.Zero(t, m.Now().Cluster) })
+}
+
 func TestExactlyHalfDecideOnlyIfNoMoreAreHeard(t *testing.T) {
 	f := newFleet(t, 4)
 	f.start(0, time.Hour)

@@ -73,6 +73,9 @@ func (t *table) TakeMap(layout *cluster.Map) {
 	}
 	// One node of two would be half. Unless it can serve a shard alone, it has no reason to trust its own clock.
 	t.least = min(layout.Replicas, len(t.rows), 2)
+	if slices.ContainsFunc(layout.Placements, func(p cluster.Placement) bool { return len(p.Nodes) == 1 && p.Nodes[0] == t.own.node }) {
+		t.least = 1
+	}
 	t.own.nodes, t.own.revision = int64(len(t.rows)), int64(layout.Revision)
 	t.scale, t.lease, t.news = scaleOf(len(t.rows)), Lease(layout.Window).Microseconds(), true
 	if !slices.Equal(voters, t.rows) {
