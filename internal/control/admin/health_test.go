@@ -123,3 +123,11 @@ func TestNodeListOffersNoDoingWithoutANodeThatRuns(t *testing.T) {
 	require.Contains(t, listNodes(state, seen)[0].Reason, "others wait for n2")
 	require.NotContains(t, listNodes(state, seen)[0].Reason, "do-without")
 }
+
+func TestARestoredClusterThatLosesTheTimeIsNotBeingRestored(t *testing.T) {
+	for fence, restoring := range map[uint64]bool{0: true, 1e15: false} {
+		state := new(catalog.State)
+		state.Restore = &cluster.Restore{Fence: fence}
+		require.Equal(t, restoring, sumUp(state, survey.New(&state.Map), catalog.Health{}).Restoring)
+	}
+}

@@ -120,7 +120,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(), OwnerZones: state.OwnerZones,
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
 		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
-		Restoring: state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
+		Restoring: state.Restoring() || seen.Now() != 0 && state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)
 	status.Copies, status.OnOneZone = copies(state, seen), state.ShardsOnOneZone()
