@@ -212,10 +212,14 @@ func (c *Client) resumeRemoval(ctx context.Context, names []string, refusal erro
 		return refusal
 	}
 	err = c.await(ctx, func() (string, bool, error) { return "", true, c.forget(ctx, names[gone]) })
-	if err != nil || len(names) == 1 {
+	if err != nil && statusOf(err) != http.StatusNotFound || len(names) == 1 {
 		return err
 	}
-	return c.Remove(ctx, slices.Delete(slices.Clone(names), gone, gone+1)...)
+	// A node that is wholly removed looks like a misspelt one. So it holds up no other, and still fails the call.
+	if rest := c.Remove(ctx, slices.Delete(slices.Clone(names), gone, gone+1)...); rest != nil || err == nil {
+		return errors.Join(err, rest)
+	}
+	return fmt.Errorf("%w\nThe other nodes are removed", err)
 }
 
 // askedLast puts the node that answers at the end of names. It stops once it is removed, and may be the only one that we can reach.

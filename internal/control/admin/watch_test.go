@@ -87,6 +87,24 @@ func TestRemoveEndsIfAnotherWasFirst(t *testing.T) {
 	require.NoError(t, client.Remove(ctx, "n4"))
 }
 
+func TestRemoveGoesOnPastANodeThatIsWhollyRemoved(t *testing.T) {
+	var drains, removals atomic.Int32
+	gone := &admin.Error{Status: http.StatusNotFound, Message: "no node named n4"}
+	ctx, client := clientOf(t, answers{
+		"GET nodes":       always([]admin.Node{{Name: "n5", Draining: true, Empty: true}}),
+		"DELETE nodes/n4": func(*http.Request) (any, error) { return nil, gone },
+		"DELETE nodes/n5": func(*http.Request) (any, error) { return admin.Edited{Revision: uint64(removals.Add(1))}, nil },
+		"POST nodes/drain": func(*http.Request) (any, error) {
+			if drains.Add(1) == 1 {
+				return nil, gone
+			}
+			return admin.Edited{}, nil
+		},
+	})
+	require.ErrorContains(t, client.Remove(ctx, "n4", "n5"), "no node named n4", "it may be misspelt")
+	require.EqualValues(t, 1, removals.Load())
+}
+
 func TestRemoveTakesTheNodeThatItAsksLast(t *testing.T) {
 	removed := make(chan string, 3)
 	node := answers{
