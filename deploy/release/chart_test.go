@@ -73,6 +73,13 @@ func TestChartPassesHelmsChecks(t *testing.T) {
 	}
 }
 
+func TestChartWithoutTLSAnswersToTheNamesOfItsService(t *testing.T) {
+	rendered, err := render(map[string]any{"insecure": true})
+	require.NoError(t, err)
+	require.Contains(t, statefulSets(t, rendered)[0].Spec.Template.Spec.Containers[0].Args,
+		"--host-names=waybill.parcels.svc,waybill.parcels.svc.cluster.local")
+}
+
 func TestChartRefusesTooFewZones(t *testing.T) {
 	_, err := render(map[string]any{"zones": []any{"a", "b"}})
 	require.ErrorContains(t, err, "zones")

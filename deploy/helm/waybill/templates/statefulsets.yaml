@@ -72,7 +72,13 @@ spec:
             {{- end }}
             - --memory={{ .Values.memory }}
             - --log-format=json
-            - {{ if .Values.insecure }}--insecure{{ else }}--certs=/etc/waybill/$(POD){{ end }}
+            {{- if .Values.insecure }}
+            {{- $service := printf "%s.%s" .Release.Name .Release.Namespace }}
+            - --insecure
+            - --host-names={{ $service }}.svc,{{ $service }}.svc.{{ .Values.clusterDomain }}
+            {{- else }}
+            - --certs=/etc/waybill/$(POD)
+            {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}
