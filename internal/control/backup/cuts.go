@@ -93,7 +93,9 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	}
 	view := t.cluster.view()
 	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
-	m.Boot = dateByBoot(view)
+	if m.Boot = dateByBoot(view); view.Restore != nil {
+		m.RestoredFrom = view.Restore.Source
+	}
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading what is revoked: %w", err)
 	}

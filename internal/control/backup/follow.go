@@ -12,6 +12,19 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
+// takeOver is resume, but a worker that has stood by waits for its destination, as the last leader would have.
+func (t *taker) takeOver(ctx context.Context) error {
+	for {
+		err := t.resume(ctx)
+		if err == nil || t.mark == "" || t.note(err) {
+			return err
+		}
+		if err := sleep.For(ctx, retryPause); err != nil {
+			return err
+		}
+	}
+}
+
 // resume has this worker lead. One that follows goes on from the series' last cut, so that it needs no new images.
 func (t *taker) resume(ctx context.Context) (err error) {
 	var cuts []archive.Cut

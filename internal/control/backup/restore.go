@@ -46,6 +46,8 @@ type restorer struct {
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64
+	// successors are the latest manifests of the clusters that have since been restored from it.
+	successors []*archive.Manifest
 	// oldKeys are the keys of those tokens, if they are known.
 	oldKeys []string
 	// revokeLast is what would revoke the restore's own token, and owed what the nodes revoke by themselves in case it does not get to that.
@@ -150,6 +152,9 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if r.plan, err = archive.Choose(ctx, series, r.At); err != nil {
+		return err
+	}
+	if err := r.readSuccessors(ctx, r.plan.Manifest.Cluster); err != nil {
 		return err
 	}
 	if err := r.settleAhead(latestClock(r.cluster.view(), r.now()), time.UnixMicro(int64(r.plan.Time))); err != nil {

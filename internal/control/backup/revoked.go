@@ -101,9 +101,19 @@ func (r *restorer) revokeAgain(ctx context.Context) error {
 	if err != nil || has == nil {
 		return err
 	}
-	isOld := func(key string) bool { return slices.Contains(r.oldKeys, key) }
-	if len(keys) > 0 && len(r.oldKeys) > 0 && !slices.ContainsFunc(keys, isOld) {
+	allNew := func(oldKeys []string) bool {
+		return len(keys) > 0 && len(oldKeys) > 0 && !slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(oldKeys, key) })
+	}
+	if allNew(r.oldKeys) {
 		r.Say("this cluster has none of the old one's token keys, so the list of revoked tokens is not carried over")
+		r.revoked = nil
+	}
+	for _, m := range r.successors {
+		if len(m.Revoked) > 0 && !allNew(m.TokenKeys) {
+			r.revoked, r.revokedAt = r.revoked.With(m.Revoked), max(r.revokedAt, m.Cut)
+		}
+	}
+	if r.revoked == nil && allNew(r.oldKeys) {
 		return nil
 	}
 

@@ -17,6 +17,8 @@ import (
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/control/revocation"
 )
@@ -118,4 +120,24 @@ func TestARestoreCarriesOverARevocationOfTokensThatWereDatedAhead(t *testing.T) 
 	require.Equal(t, 1, r.list.Entries().Names())
 	require.True(t, r.list.Revoked(token.Claims{Name: "lost", Issued: then.Add(token.MaxAhead), Made: then}))
 	require.False(t, r.list.Revoked(token.Claims{Name: "lost", Issued: now.Add(token.MaxAhead), Made: now}))
+}
+
+func TestARestoreCarriesOverWhatItsClustersSuccessorsHaveRevoked(t *testing.T) {
+	now := time.Now()
+	r := newRevoking(t, now, nil)
+	var err error
+	r.From, err = bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	for _, m := range []archive.Manifest{
+		{Cluster: "rekeyed", RestoredFrom: "old", TokenKeys: []string{"x"}},
+		{Cluster: "latest", RestoredFrom: "rekeyed", TokenKeys: []string{r.key}},
+		{Cluster: "unrelated", TokenKeys: []string{r.key}},
+	} {
+		m.Cut, m.Revoked = 2, revocation.Entries{m.Cluster: now.Unix()}
+		_, err = archive.Series{Bucket: r.From, Cluster: m.Cluster, Name: archive.Following}.Commit(t.Context(), m, 1)
+		require.NoError(t, err)
+	}
+	require.NoError(t, r.readSuccessors(t.Context(), "old"))
+	require.NoError(t, r.revokeAgain(t.Context()))
+	require.Equal(t, revocation.Entries{"latest": now.Unix()}, r.list.Entries())
 }

@@ -243,7 +243,7 @@ func (t *taker) lead(ctx context.Context, beside *errgroup.Group) error {
 		}
 		return err
 	}
-	if err := t.resume(ctx); err != nil {
+	if err := t.takeOver(ctx); err != nil {
 		return err
 	}
 	if t.Follow {
@@ -264,6 +264,10 @@ func (t *taker) jobsCut(ctx context.Context) (uint64, error) {
 	m, err := t.series.Latest(ctx)
 	if m == nil {
 		return 0, err
+	}
+	// The worker that wrote it may have died before it looked.
+	if err := t.series.Confirm(ctx, m); err != nil {
+		return 0, fmt.Errorf("the job %s has a manifest, but: %w", t.Job, err)
 	}
 	return m.Cut, nil
 }

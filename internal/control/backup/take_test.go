@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"path"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +83,22 @@ func TestCutsAfterARestartAreKeptAtOnceAndCalledSavedLater(t *testing.T) {
 	require.True(t, isSaved())
 	taker.shards[0].current = false
 	require.False(t, isSaved(), "it is catching up")
+}
+
+func TestAStandbyThatTakesOverWaitsForItsDestination(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		standby := &taker{Config: Config{Follow: true}, mark: "the leader's", series: archive.Series{Bucket: unlistable{}}}
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Hour, cancel)
+		require.ErrorIs(t, standby.takeOver(ctx), context.Canceled)
+	})
+}
+
+func TestAJobIsNotSavedByAManifestThatLacksItsObjects(t *testing.T) {
+	s := newLongSeries(t)
+	worker := &taker{Config: Config{Job: "night"}, series: s.Series}
+	require.NoError(t, s.Bucket.Delete(t.Context(), path.Join(s.String(), "data", s.parts[0])))
+	cut, err := worker.jobsCut(t.Context())
+	require.ErrorIs(t, err, archive.ErrBroken)
+	require.Zero(t, cut)
 }

@@ -58,6 +58,8 @@ type Manifest struct {
 	Suffix   string           `json:"draft,omitempty"`
 	Cluster  string           `json:"cluster"`
 	Settings cluster.Settings `json:"settings"`
+	// RestoredFrom is the cluster whose backup this one was filled from, if any. Backups below format 7 don't say.
+	RestoredFrom string `json:"restored_from,omitempty"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
 	Addrs []string `json:"addrs,omitempty"`
 	// Cut is a shard time. The cut holds the entries with a time up to it.

@@ -20,8 +20,9 @@ func (s Series) Commit(ctx context.Context, m Manifest, needs uint64) (Cut, erro
 	if err != nil {
 		return Cut{}, err
 	}
+	m.name = name
 	// A volume may be swapped at any moment, so only a look after the write shows that all are in one place.
-	if err := s.confirm(ctx, name, &m); errors.Is(err, ErrBroken) {
+	if err := s.Confirm(ctx, &m); errors.Is(err, ErrBroken) {
 		_ = s.Bucket.Delete(ctx, path.Join(s.String(), cutsFolder, name)) // If it stays, Verify tells of it.
 		return Cut{}, err
 	} else if err != nil {
@@ -36,8 +37,9 @@ func (s Series) Commit(ctx context.Context, m Manifest, needs uint64) (Cut, erro
 	return Cut{Name: name, Time: m.Cut, Needs: needs}, nil
 }
 
-func (s Series) confirm(ctx context.Context, name string, m *Manifest) error {
-	names := []string{path.Join(cutsFolder, name)}
+// Confirm fails with ErrBroken unless a stored manifest, its parent and all that it adds are there, at their full sizes.
+func (s Series) Confirm(ctx context.Context, m *Manifest) error {
+	names := []string{path.Join(cutsFolder, m.name)}
 	if m.Parent != "" {
 		names = append(names, path.Join(cutsFolder, m.Parent))
 	}

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+)
+
+// readSuccessors finds the latest manifests of the clusters that descend from one by restores. To go back behind a restore undoes none of their revocations.
+func (r *restorer) readSuccessors(ctx context.Context, cluster string) error {
+	all, err := allSeries(ctx, r.From, r.Key, func(string) {})
+	if err != nil {
+		return err
+	}
+	bySource := map[string][]*archive.Manifest{}
+	for _, s := range all {
+		if s.Cluster == cluster {
+			continue
+		}
+		// Another cluster's backup must not keep this one from being restored.
+		if m, err := s.Latest(ctx); m != nil {
+			bySource[m.RestoredFrom] = append(bySource[m.RestoredFrom], m)
+		} else if err != nil && !errors.Is(err, archive.ErrKey) {
+			r.Say(fmt.Sprintf("passing over what %v may have revoked: %v", s, err))
+		}
+	}
+	for sources := []string{cluster}; len(sources) > 0; sources = sources[1:] {
+		for _, m := range bySource[sources[0]] {
+			sources, r.successors = append(sources, m.Cluster), append(r.successors, m)
+			r.certificates = r.certificates.With(m.RevokedCertificates)
+		}
+		delete(bySource, sources[0])
+	}
+	return ctx.Err()
+}
