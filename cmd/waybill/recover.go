@@ -58,7 +58,7 @@ func newShardRecoverCommand() *cobra.Command {
 		if !*accept {
 			return nil
 		}
-		err = backup.Recover(cmd.Context(), client, inDoubt, wasAhead, sayTo(cmd))
+		err = backup.Recover(cmd.Context(), client, losses, inDoubt, wasAhead, sayTo(cmd))
 		if gone, some := errors.AsType[backup.Gone](err); some {
 			return errors.Join(gone, reconcileTheRest(cmd, client, gone))
 		}

@@ -35,6 +35,8 @@ type Loss struct {
 
 	node       cluster.NodeID
 	generation uint64
+	// founded is the survivor's generation. It is the lower one from when a recovery has given the shard up until it has revived it.
+	founded uint64
 	// committed is the last index that is not in doubt.
 	committed uint64
 	// unmeasured is as the survivor says in feed.Held.
@@ -136,7 +138,7 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		best, lost := shard.Survivor(all, loss.generation)
 		if best >= 0 {
 			surest, committed := shard.Surest(all, best)
-			loss.committed = committed
+			loss.committed, loss.founded = committed, all[best].Replica.Generation()
 			if loss.node, loss.Time = all[best].Replica.Node(), all[best].Time; inDoubt == Drop {
 				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].TimeAt(committed)
 			}
@@ -191,9 +193,9 @@ func (g Gone) Error() string {
 	return fmt.Sprintf("%d shards have no replica left, such as shard %d. Only a backup has their data", len(g), g[0])
 }
 
-// Recover revives each lost shard that has a survivor, and returns when they serve.
+// Recover revives the listed shards that have a survivor, and returns when all serve. It fails with ErrUnlisted if more is lost meanwhile.
 // If it is interrupted, calling it again goes on from there. WasAhead is as in RestoreConfig.
-func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhead *time.Duration, say func(string)) error {
+func Recover(ctx context.Context, client *admin.Client, listed []Loss, inDoubt InDoubt, wasAhead *time.Duration, say func(string)) error {
 	r, err := connect(ctx, client)
 	if err != nil {
 		return err
@@ -213,8 +215,9 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 		}
 		return fmt.Sprintf("%d shards wait for their replicas, or for their fence", waiting.Load())
 	})()
+	consent := consentTo(listed, inDoubt)
 	return r.watch(ctx, func(view *admin.Whereabouts) (done bool, err error) {
-		losses, err := r.losses(ctx, inDoubt)
+		losses, err := consent.losses(ctx, r)
 		if err != nil {
 			return false, err
 		}
@@ -233,7 +236,7 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 		}
 		waiting.Store(int64(count))
 		if toCopy.Store(int64(len(losses))); len(losses) > 0 {
-			if err = r.revive(ctx, losses, inDoubt, wasAhead, say, &toCopy); err != nil && !isFinal(err) {
+			if err = r.revive(ctx, losses, consent, wasAhead, say, &toCopy); err != nil && !isFinal(err) {
 				say("trying again: " + err.Error())
 			}
 			return false, err
@@ -246,7 +249,7 @@ func Recover(ctx context.Context, client *admin.Client, inDoubt InDoubt, wasAhea
 }
 
 // revive chooses the survivors only once every node knows of the new generation, as their logs then stand still.
-func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, wasAhead *time.Duration, say func(string), left *atomic.Int64) error {
+func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wasAhead *time.Duration, say func(string), left *atomic.Int64) error {
 	if rebuilt, err := r.mendCatalog(ctx, say); rebuilt || err != nil {
 		return err // All nodes answer again, under the new catalog's map.
 	}
@@ -264,7 +267,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, was
 		if r.view().Shards[first].Generation < issued.Generation {
 			return errors.New("the node that was asked does not have the latest map yet")
 		}
-		losses, err = r.losses(ctx, inDoubt)
+		losses, err = consent.losses(ctx, r)
 		return err
 	})
 	if err != nil {
@@ -281,7 +284,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, inDoubt InDoubt, was
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			query.Set(feed.Committed, fmt.Sprint(loss.committed))
-			if inDoubt == Drop {
+			if consent.inDoubt == Drop {
 				query.Set(feed.DropAfter, fmt.Sprint(loss.committed))
 			}
 			if wasAhead != nil {

@@ -68,7 +68,7 @@ func TestRecoveryWaitsForANodeThatLagsBehindTheMap(t *testing.T) {
 	node := &laggingNode{}
 	server := httptest.NewServer(node)
 	defer server.Close()
-	require.NoError(t, Recover(t.Context(), &admin.Client{Addr: server.URL}, Keep, nil, func(string) {}))
+	require.NoError(t, Recover(t.Context(), &admin.Client{Addr: server.URL}, []Loss{{Survivor: "n1"}}, Keep, nil, func(string) {}))
 	require.True(t, node.lagged && node.revived)
 	require.EqualValues(t, 1, node.generation)
 }
@@ -120,4 +120,25 @@ func TestRecoveryWaitsForANodeThatIsStarting(t *testing.T) {
 			require.WithinDuration(t, began.Add(c.ends), time.Now(), 2*time.Second, name)
 		})
 	}
+}
+
+func TestRecoveryGivesUpNoMoreThanItListed(t *testing.T) {
+	for name, listed := range map[string][]Loss{
+		"the shard was sound":         nil,
+		"its survivor was further on": {{Survivor: "n2", Time: 1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := new(startingNode)
+			client := &admin.Client{Addr: "https://127.0.0.1:22002", HTTP: &http.Client{Transport: &http.Transport{DialTLSContext: node.dial}}}
+			require.ErrorIs(t, Recover(t.Context(), client, listed, Keep, nil, func(string) {}), ErrUnlisted, name)
+			require.Zero(t, node.generation, name)
+		})
+	}
+}
+
+func TestRecoveryRevivesAShardOnce(t *testing.T) {
+	consent := consentTo([]Loss{{Time: 5}}, Keep)
+	require.True(t, consent.covers(Loss{Time: 5, generation: 1}), "given up, and not yet revived")
+	require.True(t, consent.covers(Loss{Time: 6, generation: 2, founded: 1}), "given up again by another operator")
+	require.False(t, consent.covers(Loss{Time: 6, generation: 1, founded: 1}), "revived, and lost again")
 }
