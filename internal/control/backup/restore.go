@@ -174,7 +174,7 @@ func (r *restorer) prepare(ctx context.Context) (err error) {
 // check has the cluster agree to the plan, and reads all of it.
 func (r *restorer) check(ctx context.Context) (err error) {
 	m := r.plan.Manifest
-	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings, Skip: m.Lag.Skip}
+	r.origin = admin.Origin{Cluster: m.Cluster, Cut: r.plan.Time, Format: m.Format, Settings: m.Settings, Skip: r.plan.Skip}
 	for _, c := range m.Cursors {
 		r.origin.Generation = max(r.origin.Generation, c.Generation)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
@@ -101,4 +102,19 @@ func TestAJobIsNotSavedByAManifestThatLacksItsObjects(t *testing.T) {
 	cut, err := worker.jobsCut(t.Context())
 	require.ErrorIs(t, err, archive.ErrBroken)
 	require.Zero(t, cut)
+}
+
+func TestTheFirstCutAfterAnUpgradeKeepsTheOldClustersSkip(t *testing.T) {
+	to, err := bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	s := archive.Series{Bucket: to, Cluster: "c", Name: archive.Following}
+	m := archive.Manifest{Cut: 2, Settings: cluster.Settings{Shards: 1}, Cursors: make([]feed.Cursor, 1), Images: []*archive.Image{{Stamp: 1}}}
+	m.Lag.Skip.Length = 7
+	before, err := s.Commit(t.Context(), m, 1)
+	require.NoError(t, err)
+	after, err := s.Commit(t.Context(), archive.Manifest{Cut: 9, Parent: before.Name, Settings: m.Settings, Cursors: m.Cursors}, 1)
+	require.NoError(t, err)
+	plan, err := s.Plan(t.Context(), []archive.Cut{before, after}, 3)
+	require.NoError(t, err)
+	require.Equal(t, m.Lag.Skip, plan.Skip)
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // Plan is the objects that make up a cluster as of one shard time.
@@ -22,6 +24,8 @@ type Plan struct {
 	Log    []string
 	// Addrs are where the nodes were at that time, or at the series' end.
 	Addrs []string
+	// Skip is the latest that a manifest on the way tells of. Those from after an upgrade tell of none, though their log may be from before it.
+	Skip cluster.Skip
 
 	// logBytes is the size of so many objects of runs, which are about those of Log.
 	logBytes   int64
@@ -56,6 +60,7 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 		if p.Manifest == nil {
 			p.Manifest, p.Images, missing = m, make([]*Image, m.Settings.Shards), m.Settings.Shards
 		}
+		p.Skip = cmp.Or(p.Skip, m.Lag.Skip)
 		added := m.adds()
 		for _, image := range slices.Backward(added.Images) {
 			switch {
