@@ -101,12 +101,16 @@ func refuse(status int, format string, args ...any) error {
 	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
 }
 
+// refusalHeader tells a node's refusal from a gateway's, whose JSON may look the same.
+const refusalHeader = "Waybill-Refusal"
+
 // Respond writes an answer, or the refusal that err stands for.
 func Respond(w http.ResponseWriter, answer any, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	if err != nil {
 		refusal := &Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 		errors.As(err, &refusal)
+		w.Header().Set(refusalHeader, "1")
 		w.WriteHeader(refusal.Status)
 		answer = refusal
 	}

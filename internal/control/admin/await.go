@@ -273,6 +273,8 @@ func (c *Client) await(ctx context.Context, step func() (progress string, done b
 		switch {
 		case err == nil:
 			lastGood = time.Now()
+		case status == 0 && errors.Is(ctx.Err(), context.Canceled): // It is not the node that has failed.
+			progress, done = "", false
 		case errors.As(err, new(final)), status != 0 && status != http.StatusServiceUnavailable, time.Since(lastGood) > outageLimit:
 			return err
 		default:

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/byname"
 )
 
@@ -138,10 +139,10 @@ func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Re
 	defer resp.Body.Close()
 	refusal := &Error{Status: resp.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
-	// The client port refuses a token in its own form, with a reason.
-	var said struct{ Error, Reason string }
+	// The client port refuses a token in its own form, with a cause and a reason.
+	var said struct{ Error, Cause, Reason string }
 	_ = json.Unmarshal(text, &said)
-	refusal.Foreign = said.Error == "" && said.Reason == ""
+	refusal.Foreign = resp.Header.Get(refusalHeader) == "" && api.Cause_value[said.Cause] == 0
 	refusal.Message = cmp.Or(said.Error, said.Reason,
 		fmt.Sprintf("%s answered %s, with %.100q. Is that a node's client port, and the right one of http and https?",
 			base, resp.Status, bytes.TrimSpace(text)))

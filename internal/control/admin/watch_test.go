@@ -105,6 +105,17 @@ func TestRemoveGoesOnPastANodeThatIsWhollyRemoved(t *testing.T) {
 	require.EqualValues(t, 1, removals.Load())
 }
 
+func TestAnInterruptedEditBlamesNoNode(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, client := clientOf(t, answers{"POST nodes/drain": func(*http.Request) (any, error) {
+		interrupt()
+		<-t.Context().Done()
+		return nil, errNoCatalog
+	}})
+	require.ErrorContains(t, client.Drain(ctx, "n4"), "the cluster carries on")
+}
+
 func TestRemoveTakesTheNodeThatItAsksLast(t *testing.T) {
 	removed := make(chan string, 3)
 	node := answers{

@@ -21,6 +21,10 @@ func nodeOf(cluster string) http.HandlerFunc {
 
 func badGateway(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }
 
+func noRoute(w http.ResponseWriter, _ *http.Request) {
+	http.Error(w, `{"error":"no route","reason":"NotFound"}`, http.StatusNotFound)
+}
+
 // twoAddresses connects to two nodes of one cluster. What answers at each can then be changed.
 func twoAddresses(t *testing.T) (r *remote, answer func(first, second http.HandlerFunc)) {
 	var handlers atomic.Pointer[[2]http.HandlerFunc]
@@ -39,7 +43,7 @@ func twoAddresses(t *testing.T) (r *remote, answer func(first, second http.Handl
 }
 
 func TestOneAddressThatLeadsElsewhereEndsNothing(t *testing.T) {
-	for _, stranger := range []http.HandlerFunc{nodeOf("theirs"), badGateway, http.NotFound} {
+	for _, stranger := range []http.HandlerFunc{nodeOf("theirs"), badGateway, noRoute, http.NotFound} {
 		r, answer := twoAddresses(t)
 		answer(stranger, nodeOf("ours"))
 		require.NoError(t, r.look(t.Context()))
