@@ -25,7 +25,4 @@ All are from reading, unless they say otherwise.
 - A store of over about 1,000 tables may need more files than the 2,048 that are kept from clients.
 - `longlog.Export` takes a passing read error for a gap, so a move could drop the old log.
 - A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
-- `restore --cluster A` ignores what A's successor has revoked.
-- A gateway's JSON with an `error` field passes for a node's refusal, and so ends a backup.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
-- Any 403 from S3 skips the check of a backup's key.
