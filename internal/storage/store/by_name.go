@@ -9,7 +9,7 @@ import (
 
 // Decided implements state.Reader.
 func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(state.Decision)) (err error) {
-	r, err := s.read(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, since) })
+	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, since) })
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (p *page) add(event *api.Event) {
 
 // Events implements state.Reader.
 func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
-	r, err := s.readRecord(shard, key)
+	r, err := s.readByCursors(shard, forRecord(key))
 	if err != nil {
 		return nil, err
 	}

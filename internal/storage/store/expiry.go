@@ -119,7 +119,7 @@ func (s *Store) searchSlowly(ctx context.Context, shard uint32, a *agenda, now u
 func (s *Store) search(shard uint32, a *agenda, now uint64, pause func() error) (err error) {
 	found := a.beginSearch(now + lookAhead)
 	defer func() { a.endSearch(found, err == nil) }()
-	r, err := s.read(shard, (*view).ofSlot)
+	r, err := s.readByCursors(shard, (*view).ofSlot)
 	if err != nil {
 		return err
 	}

@@ -18,13 +18,12 @@ type snapshot struct {
 	// where they are would hold all other shards' too.
 	buffered []byte
 	err      error
-	unpin    func()
 }
 
 // Export implements state.Store.
 func (s *Store) Export(shard uint32) state.Snapshot {
-	r, err := s.read(shard, func(v *view, slot slot) []*segment { return append(v.ofSlot(slot), v.recordsOf(slot, 0)...) })
-	pinned := &snapshot{reading: r, err: err, unpin: s.slots.export(r.slot)}
+	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment { return append(v.ofSlot(slot), v.recordsOf(slot, 0)...) })
+	pinned := &snapshot{reading: r, err: err}
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
 	}
@@ -97,7 +96,6 @@ func (s *snapshot) writeBuffered(out *frameWriter) error {
 // Close implements state.Snapshot.
 func (s *snapshot) Close() (err error) {
 	s.finish(&err)
-	s.unpin()
 	s.buffered, s.err = nil, errors.New("the snapshot is closed")
 	return err
 }

@@ -19,7 +19,7 @@ func (s reader) Find(shard uint32, query state.Query) (found state.Found, err er
 	if found, ok := s.findLately(shard, query); ok {
 		return found, nil
 	}
-	r, err := s.read(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, query.Since) })
+	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, query.Since) })
 	if err != nil {
 		return found, err
 	}

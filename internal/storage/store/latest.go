@@ -12,7 +12,7 @@ import (
 // Latest implements state.Reader. It goes from new to old, so the first head
 // that it meets of a record is the present one, wherever it then has to stop.
 func (s *Store) Latest(shard uint32, limit int) (_ []state.Head, err error) {
-	r, err := s.read(shard, (*view).ofSlot)
+	r, err := s.readByCursors(shard, (*view).ofSlot)
 	if err != nil {
 		return nil, err
 	}

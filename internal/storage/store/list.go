@@ -68,7 +68,7 @@ type packRole struct {
 }
 
 func (l *listing) list(shard uint32, from string) (err error) {
-	r, err := l.read(shard, func(v *view, slot slot) []*segment {
+	r, err := l.readByCursors(shard, func(v *view, slot slot) []*segment {
 		return v.within(span{point{slot, codec.View(from)}, point{slot, codec.View(max(from, l.into.Through()))}.next()})
 	})
 	if err != nil {

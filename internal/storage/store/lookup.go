@@ -8,14 +8,14 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
-// readRecord holds the segments that may have a record.
-func (s *Store) readRecord(shard uint32, key string) (reading, error) {
-	return s.read(shard, func(v *view, slot slot) []*segment { return v.mayHave(point{slot, codec.View(key)}) })
+// forRecord chooses the segments that may have a record.
+func forRecord(key string) func(*view, slot) []*segment {
+	return func(v *view, slot slot) []*segment { return v.mayHave(point{slot, codec.View(key)}) }
 }
 
 // Head implements state.Reader.
 func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
-	r, err := s.readRecord(shard, key)
+	r, err := s.read(shard, forRecord(key))
 	if err != nil {
 		return nil, err
 	}

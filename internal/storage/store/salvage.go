@@ -52,7 +52,7 @@ func mayHold(damage *table.Damage, slot slot) bool {
 	return keySlot(damage.From) <= slot && slot <= keySlot(damage.To)
 }
 
-// harmless reports whether err is damage to nothing but slots that are lost or vacated, and that no snapshot still reads.
+// harmless reports whether err is damage to nothing but slots that are lost or vacated, and that nobody still reads.
 func (s *Store) harmless(err error) bool {
 	damage, ok := errors.AsType[*table.Damage](err)
 	if !ok {
@@ -61,7 +61,7 @@ func (s *Store) harmless(err error) bool {
 	// Between its claim and its commit, nothing else shows a slot to be in use.
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	inUse := append(s.view.soundSlots(), s.slots.inSnapshots()...)
+	inUse := append(s.view.soundSlots(), s.slots.busy()...)
 	return !slices.ContainsFunc(inUse, func(slot slot) bool { return mayHold(damage, slot) })
 }
 

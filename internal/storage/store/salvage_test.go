@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
@@ -270,4 +272,36 @@ func TestSnapshotOfAShardThatHasLeftPassesNoBadBlock(t *testing.T) {
 		require.ErrorIs(t, err, state.ErrBadBlock, name)
 		require.NoError(t, errors.Join(pinned.Close(), s.Close()))
 	}
+}
+
+// interrupted is a collector that calls meanwhile before it takes each head.
+type interrupted struct {
+	firstHeads
+	meanwhile func()
+}
+
+func (c *interrupted) Take(shard uint32, key, head []byte) {
+	c.meanwhile()
+	c.firstHeads.Take(shard, key, head)
+}
+
+func TestListOfAShardThatLeavesMeanwhilePassesNoBadBlock(t *testing.T) {
+	t.Parallel()
+	disk := newMemDisk()
+	s, _ := mustOpen(t, quietConfig(disk))
+	for i := range 5000 {
+		s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{Key: fmt.Appendf(nil, "key-%04d", i), Head: fmt.Appendf(nil, "%0100d", i)}))
+	}
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	name := table.Name(s.current().all()[0].main.Number)
+	require.NoError(t, s.Close())
+	flipBit(t, disk, name, 8*len(readFile(t, disk, name))/2)
+
+	s, _ = mustOpen(t, quietConfig(disk))
+	listed := &interrupted{firstHeads{through: "z"}, sync.OnceFunc(func() {
+		require.NoError(t, s.Replace([]state.Replacement{{Summary: state.Summary{Shard: 0}}}))
+	})}
+	err := s.List([]uint32{0}, "", listed, func() {})
+	require.ErrorIs(t, err, state.ErrBadBlock, "%d were listed", len(listed.heads))
+	require.NoError(t, s.Close())
 }

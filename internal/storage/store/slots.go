@@ -15,8 +15,8 @@ type slots struct {
 	staged map[slot]bool
 	// loose are those that may have data and no shard, until the tidier has tainted their segments. Commits save them too.
 	loose []slot
-	// exported has the slot of each open snapshot. Its shard may have left since.
-	exported []slot
+	// pinned has the slot of each open snapshot, and of each other reading by cursors. Its shard may have left since.
+	pinned []slot
 }
 
 func (s *slots) allocate() slot {
@@ -65,24 +65,25 @@ func (s *slots) leave(slot slot) {
 	s.loose = append(s.loose, slot)
 }
 
-// export notes that a snapshot reads a slot, until done is called.
-func (s *slots) export(slot slot) (done func()) {
+// pin notes that cursors read a slot, until unpin.
+func (s *slots) pin(slot slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.exported = append(s.exported, slot)
-	return sync.OnceFunc(func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		at := slices.Index(s.exported, slot)
-		s.exported = slices.Delete(s.exported, at, at+1)
-	})
+	s.pinned = append(s.pinned, slot)
 }
 
-// inSnapshots returns the slots that snapshots are filling or reading.
-func (s *slots) inSnapshots() []slot {
+func (s *slots) unpin(slot slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.AppendSeq(slices.Clone(s.exported), maps.Keys(s.staged))
+	at := slices.Index(s.pinned, slot)
+	s.pinned = slices.Delete(s.pinned, at, at+1)
+}
+
+// busy returns the slots that snapshots are filling, or that cursors are reading.
+func (s *slots) busy() []slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.AppendSeq(slices.Clone(s.pinned), maps.Keys(s.staged))
 }
 
 // takeVacated returns in order the slots that have gone out of use since its last call. The caller holds Store.writing.

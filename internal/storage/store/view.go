@@ -151,6 +151,18 @@ type reading struct {
 	// backlogs follow on from the segments, and the newest comes first.
 	backlogs []backlog
 	segments []*segment
+	// pinned is set if slots has noted the reading.
+	pinned bool
+}
+
+// readByCursors is read for those who use cursors. Those pass over damage to slots that are out of use, and the shard may leave meanwhile.
+func (s *Store) readByCursors(shard uint32, choose func(*view, slot) []*segment) (reading, error) {
+	r, err := s.read(shard, func(v *view, slot slot) []*segment {
+		s.slots.pin(slot)
+		return choose(v, slot)
+	})
+	r.pinned = err == nil
+	return r, err
 }
 
 // read holds the segments that choose picks, until the reading is finished.
@@ -179,7 +191,10 @@ func (r *reading) finish(err *error) {
 	*err = r.store.blame(*err)
 	r.releaseBacklogs()
 	r.store.releaseInBackground(r.segments)
-	r.segments = nil
+	if r.pinned {
+		r.store.slots.unpin(r.slot)
+	}
+	r.segments, r.pinned = nil, false
 }
 
 func (r *reading) releaseBacklogs() {
