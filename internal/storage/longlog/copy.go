@@ -39,6 +39,9 @@ func (l *Log) Export(to io.Writer, of Stretch, maxSize int) error {
 			return errors.New("the replica was removed while its log was being copied")
 		}
 		if b.before.Index >= index {
+			if r.trouble != nil {
+				return fmt.Errorf("copy the long log: %w", r.trouble)
+			}
 			l.suspect(b.gapBefore(index))
 		}
 		if b.count == 0 || b.before.Index >= of.Last {

@@ -21,7 +21,7 @@
 //     a checkpoint and at a replacement. Open undoes whatever the store did not follow (open.go).
 //  2. A block names its shard, its generation and the entry before it, under a checksum. So damage
 //     shows as a gap, which a reader is told of as Gone. It is never an error, and never stops the node.
-//     The node then fills the gap from another replica (mend.go).
+//     The node then fills the gap from another replica (mend.go). An error that may pass is no damage, and shows no gap.
 //  3. Age is counted by a clock that only Advance moves. So no wrong wall clock deletes anything,
 //     and the time that a node is stopped does not count. A copy carries its entries' ages.
 //  4. The log gives way. Its oldest volumes go when it is over its size, or the disk is nearly full.

@@ -50,6 +50,8 @@ type reader struct {
 	latest map[uint32]volumeID
 	// lasting is that of the cursor whose turn it is.
 	lasting bool
+	// trouble is an error that may pass. Once it is set, what looks like a gap may be none.
+	trouble error
 }
 
 func (r *reader) open(id volumeID) *volume {
@@ -57,7 +59,11 @@ func (r *reader) open(id volumeID) *volume {
 		r.volumes, r.latest = map[volumeID]*volume{}, map[uint32]volumeID{}
 	}
 	if r.volumes[id] == nil {
-		if r.volumes[id] = r.log.openVolume(id); r.volumes[id].err != nil && id.series == 0 {
+		v := r.log.openVolume(id)
+		r.volumes[id], v.reader = v, r
+		if mayPass(v.err) {
+			r.trouble = v.err
+		} else if v.err != nil && id.series == 0 {
 			r.log.noteLost(id.number)
 		}
 	}
@@ -83,6 +89,8 @@ func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 			*run = Run{Status: Elsewhere}
 		case b.generation > at.Generation:
 			run.Status = Rewound
+		case ok && b.before.Index >= index && r.trouble != nil:
+			*run = Run{Status: Elsewhere}
 		case ok && b.before.Index >= index:
 			run.Status, run.First = Gone, b.before.Index+1
 			run.Aging = r.log.now()-b.made > time.Duration(r.log.keep.Load())-ageSlack-headStart

@@ -28,6 +28,8 @@ type rig struct {
 	usage    func() (vfs.DiskUsage, error)
 	// fuse counts the changes left before all fail, unless it is negative. Reads counts all else.
 	fuse, reads int
+	// fault, if set, may fail any operation.
+	fault func(errorfs.Op) error
 
 	// applied has each shard's entries from the index 2 on, and stored its durable state.
 	applied [][]Entry
@@ -46,6 +48,8 @@ func newRig(t testing.TB, shards int) *rig {
 func (r *rig) meet(op errorfs.Op) error {
 	switch {
 	case op.Kind == errorfs.OpFileClose:
+	case r.fault != nil:
+		return r.fault(op)
 	case op.Kind.ReadOrWrite() == errorfs.OpIsRead:
 		r.reads++
 	case r.fuse == 0:

@@ -52,7 +52,7 @@ type Status uint8
 const (
 	// Found means that the run starts at the cursor. It may be empty.
 	Found Status = iota
-	// Elsewhere means that the node has no replica that may be read.
+	// Elsewhere means that the node has no replica that may be read just now.
 	Elsewhere
 	// Gone means that this replica lacks the cursor's entry: it was too old, or is damaged. Another may have it.
 	Gone

@@ -149,10 +149,12 @@ func (l *Log) dropFirst(s *series) error {
 	if shorter.first++; shorter.empty() {
 		shorter.start = shorter.end
 	} else {
-		// One that can't be read takes on the time and the bytes of the one before.
+		// One that is damaged takes on the time and the bytes of the one before.
 		next := l.openVolume(volumeID{s.id, shorter.first})
 		if next.close(); next.err == nil {
 			shorter.start, shorter.made = next.start, next.made
+		} else if mayPass(next.err) {
+			return next.err
 		}
 	}
 	if shorter.began = shorter.made; s.id != 0 {

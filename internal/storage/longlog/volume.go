@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io/fs"
 	"sort"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 // A volume's file has these parts. Each block and page is sealed, and so are the contents.
@@ -66,6 +68,8 @@ type volume struct {
 	id   volumeID
 	file vfs.File
 	err  error
+	// reader, if any, is told of errors.
+	reader *reader
 
 	start    uint64
 	made     time.Duration
@@ -124,7 +128,20 @@ func (v *volume) noted(err error) error {
 	if err != nil {
 		v.log.note(v.log.path(v.id), err)
 	}
+	if v.reader != nil && mayPass(err) {
+		v.reader.trouble = err
+	}
 	return err
+}
+
+// mayPass reports whether an error says nothing of the file: the storage is away, or the process is short of something.
+func mayPass(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	switch errno {
+	case syscall.EIO, syscall.ENXIO, syscall.ENOTCONN, syscall.ESTALE, syscall.ENOMEM, syscall.ENFILE:
+		return !durable.BadSector(err)
+	}
+	return errno.Temporary()
 }
 
 // note reports a failed read as damage. A file that is missing may just have aged out.
