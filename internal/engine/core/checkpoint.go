@@ -89,10 +89,10 @@ func (c *Core) checkpoint() {
 
 // nextReplayFrom returns where recovery is to start, once a checkpoint that begins now has ended.
 // A node's first checkpoint knows of no earlier one than that which it recovered from. If it
-// always kept that, a node that crashes before its second would have more to replay each time.
+// always kept that, a node that crashes before its second would have more to replay each time, and would end no renewal.
 func (c *Core) nextReplayFrom() uint64 {
 	jobs, end := &c.storeJobs, c.log.End()
-	if first := jobs.at == 0; first && end-jobs.restatedAt > replayedCheckpoints*uint64(c.config.CheckpointSize) {
+	if first := jobs.at == 0; first && (end-jobs.restatedAt > replayedCheckpoints*uint64(c.config.CheckpointSize) || c.log.Renewing()) {
 		return end
 	}
 	return jobs.restatedAt

@@ -19,6 +19,8 @@ type aging struct {
 	// stopwatch is the node's, as of the last beat.
 	stopwatch uint64
 	trimmedAt time.Duration
+	// renewedAt is the long log's clock when the latest renewal began.
+	renewedAt time.Duration
 }
 
 // LongLog returns the long log, which any goroutine may read.
@@ -52,13 +54,16 @@ func inLongLog(s *shard.Summary) longlog.Replica {
 	return longlog.Replica{Shard: s.Shard, Generation: s.Replica.Generation(), Applied: longlog.Mark{Index: s.Applied.Index, Term: s.Applied.Term}}
 }
 
-// age runs the long log's clock by the stopwatch. That clock outlasts the process, so no restart puts a renewal off.
+// age runs the long log's clock by the stopwatch. That clock outlasts the process, and a renewal that a restart has cut short begins again.
 func (c *Core) age() {
 	passed := time.Duration(c.now.Stopwatch-c.aging.stopwatch) * time.Microsecond
 	c.aging.stopwatch = c.now.Stopwatch
 	now, period := c.long.Advance(passed, c.layout.KeepLog), max(c.layout.KeepLog/2, shortestRenewal)
-	if now%period < passed {
+	if last := max(c.aging.renewedAt, c.long.Renewed()); now/period > last/period {
+		c.aging.renewedAt = now
 		c.log.Renew()
+	} else if !c.log.Renewing() {
+		c.long.NoteRenewed(last)
 	}
 }
 

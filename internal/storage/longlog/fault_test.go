@@ -45,3 +45,14 @@ func TestAnErrorThatPassesMakesNoVolumeOlder(t *testing.T) {
 		r.ErrorIs(err, errno)
 	})
 }
+
+func TestRestartsDoNotStopTheClockOfAnIdleLog(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(1, 0)
+	for range 2*clockSaves + 1 {
+		r.restart(false)
+		r.Advance(keep/clockSaves/2, keep)
+		r.NoError(r.Trim())
+	}
+	r.Zero(r.Stats().Bytes)
+}

@@ -53,10 +53,10 @@ type Log struct {
 	// lost has the numbers of the node's own volumes that could not be opened, and whether their gaps were sought.
 	lost map[uint64]bool
 
-	// These are durations. The clock showed frozenAt at the last checkpoint, and the manifest has savedAt.
-	clock, keep, frozenAt atomic.Int64
-	savedAt               time.Duration
-	lastSeries            atomic.Uint64
+	// These are durations. The clock showed openedAt at first and frozenAt at the last checkpoint, and the manifest has savedAt.
+	clock, keep, frozenAt, renewed atomic.Int64
+	openedAt, savedAt              time.Duration
+	lastSeries                     atomic.Uint64
 	// crowdedOut is when the last volume that went for room was made, if any has in this run.
 	crowdedOut atomic.Pointer[time.Duration]
 
@@ -153,6 +153,12 @@ func (l *Log) Advance(passed, keep time.Duration) time.Duration {
 	l.keep.Store(int64(keep))
 	return time.Duration(l.clock.Add(int64(passed)))
 }
+
+// NoteRenewed records that the shared log has no file left from before a reading of the clock. It is saved with the clock.
+func (l *Log) NoteRenewed(at time.Duration) { l.renewed.Store(int64(at)) }
+
+// Renewed returns what was last so noted.
+func (l *Log) Renewed() time.Duration { return time.Duration(l.renewed.Load()) }
 
 func (l *Log) now() time.Duration { return time.Duration(l.clock.Load()) }
 

@@ -21,8 +21,9 @@ const (
 
 // manifest is all that a start reads.
 type manifest struct {
-	clock time.Duration
-	own   series
+	// renewed is stored last. An older manifest has its padding there, or nothing.
+	clock, renewed time.Duration
+	own            series
 	// shards may have two for one shard: its replica, and then the one that the store was about to put in its place.
 	shards []listed
 }
@@ -35,7 +36,7 @@ type listed struct {
 // save makes the manifest durable, and with it the names of the node's own volumes.
 func (l *Log) save(coming []listed) error {
 	l.measure()
-	m := manifest{clock: l.now(), own: l.own}
+	m := manifest{clock: l.now(), renewed: l.Renewed(), own: l.own}
 	l.each(func(shard uint32, s *shardLog) {
 		if s.held() {
 			m.shards = append(m.shards, listed{shard, *s})
@@ -71,6 +72,7 @@ func (m *manifest) encode() []byte {
 			buf = codec.AppendUints(appendSeries(buf, p.series), p.first, p.last)
 		}
 	}
+	buf = codec.AppendUints(buf, uint64(m.renewed))
 	padding := -(len(buf) + crc32.Size) & (manifestPage - 1)
 	return seal(append(buf, make([]byte, padding)...), 0)
 }
@@ -110,6 +112,9 @@ func decodeManifest(sealed []byte) (m manifest, err error) {
 		for range r.Count() {
 			s.parts = append(s.parts, part{new(readSeries(&r)), r.Uint(), r.Uint()})
 		}
+	}
+	if r.More() {
+		m.renewed = time.Duration(r.Uint())
 	}
 	return m, r.Err()
 }

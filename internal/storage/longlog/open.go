@@ -25,7 +25,8 @@ func Open(config Config, shards int, replicas []Replica) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.own, l.savedAt = m.own, m.clock
+	l.own, l.openedAt, l.savedAt = m.own, m.clock, m.clock
+	l.NoteRenewed(m.renewed)
 	l.clock.Store(int64(m.clock))
 	l.keep.Store(math.MaxInt64)
 	if ahead := l.follow(m.shards, replicas); ahead && !l.own.empty() {

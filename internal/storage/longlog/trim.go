@@ -13,7 +13,7 @@ const (
 	// The log leaves a tenth of the disk free, within these bounds. That is twice what the store does, so the log gives way first.
 	reserveShare           = 10
 	minReserve, maxReserve = 32 << 20, 4 << 30
-	// An idle log saves its clock this many times in the time that it keeps. A crash loses what was not saved.
+	// An idle log saves its clock this many times in the time that it keeps, or has been open if that is less. A restart loses what was not saved.
 	clockSaves = 64
 	// A reader of the oldest entries starts so far ahead of the trimming, but by no more than this share of the log.
 	headStart, headStartShare = time.Minute, 8
@@ -32,7 +32,7 @@ func (l *Log) trim() error {
 	if _, err := l.makeRoom(0); err != nil {
 		return err
 	}
-	if l.size.Load() == before && l.now()-l.savedAt < time.Duration(l.keep.Load())/clockSaves {
+	if l.size.Load() == before && l.now()-l.savedAt <= min(time.Duration(l.keep.Load()), l.now()-l.openedAt)/clockSaves {
 		return nil
 	}
 	return l.save(nil)

@@ -139,21 +139,40 @@ func TestIdleNodesForgetOldEntries(t *testing.T) {
 		s.applyMany(300)
 		s.runFor(30 * time.Second)
 		data := s.apply(s.owner(0)).recorded.entry.data
-		holders := func() (paths []string) {
-			for _, m := range s.machines {
-				// A sector's checksum may lie within one half.
-				paths = append(paths, slices.DeleteFunc(m.disk.pathsUnder("/"), func(path string) bool {
-					content := m.disk.content(path)
-					return !bytes.Contains(content, data[:len(data)/2]) && !bytes.Contains(content, data[len(data)/2:])
-				})...)
-			}
-			return paths
-		}
 		s.runFor(s.layout().KeepLog - time.Second)
-		s.GreaterOrEqual(len(holders()), len(s.machines))
+		s.GreaterOrEqual(len(s.holdersOf(data)), len(s.machines))
 		s.runFor(25 * time.Second)
-		if left := holders(); len(left) > 0 {
+		if left := s.holdersOf(data); len(left) > 0 {
 			s.violate(WholeLog, "an old entry is still in %v", left)
 		}
+	})
+}
+
+// holdersOf returns the files that have an entry.
+func (s script) holdersOf(data []byte) (paths []string) {
+	for _, m := range s.machines {
+		// A sector's checksum may lie within one half.
+		paths = append(paths, slices.DeleteFunc(m.disk.pathsUnder("/"), func(path string) bool {
+			content := m.disk.content(path)
+			return !bytes.Contains(content, data[:len(data)/2]) && !bytes.Contains(content, data[len(data)/2:])
+		})...)
+	}
+	return paths
+}
+
+func TestNodeThatKeepsRestartingForgetsOldEntries(t *testing.T) {
+	shape := manyShards(1)
+	shape.keepOutcomes = shape.window
+	tellOn(t, shape, func(s script) {
+		s.edit(func(layout *cluster.Map) { layout.KeepLog = time.Minute })
+		owner, restless, _ := s.cast()
+		s.applyMany(300)
+		data := s.apply(owner).recorded.entry.data
+		for range 12 {
+			s.runFor(15 * time.Second)
+			restless.stop(killed)
+			restless.start()
+		}
+		s.Empty(s.holdersOf(data))
 	})
 }
