@@ -30,7 +30,7 @@ A goroutine measures the disk ten times a second, and the core subtracts what it
 - The node does not report `DiskStuck`, which would [have it emptied](one-full-node-fills-the-others.md).
 
 **What is left.** A node still fails at the last byte. Another program can take the reserve, and so can the node's own notes: about 400 bytes a second with one of three nodes full, and about 20 kB with two, at 64 shards. With 2,000 shards and all three full it is 55 kB a second, so the largest reserve lasts 20 minutes.
-With so many shards, a write to the store has also met the last byte of the smallest reserve within seconds. That was not traced. And [an owner's burst](burst-passes-the-reserve.md) is bounded only by admission.
+With so many shards, a write to the store has also met the last byte of the smallest reserve within seconds. That was not traced.
 
 **Test.** `room_test.go` in `store`, `node` and `placement`, in the simulator, and in `test`, which needs root.
 `test/known/move-waits-for-a-full-disk` shows what is left, and is expected to fail.

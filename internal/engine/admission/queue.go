@@ -314,6 +314,9 @@ func (q *Queue) countStalled() {
 }
 
 func (q *Queue) refuse(c *call.Call, why string, wait time.Duration) {
+	if q.congested {
+		why += ", whose disk is full or far behind"
+	}
 	response := api.Refusal(api.Cause_OVERLOADED, why+": retry the same id").Response()
 	response.Now, response.RetryAfterMicros = q.now.Cluster, uint32(min(max(wait, time.Millisecond), timeout.Call).Microseconds())
 	c.Reply(response)

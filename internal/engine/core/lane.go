@@ -113,7 +113,7 @@ func (l *lane) takeConditions() {
 	l.shards.Caution = c.standing.caution
 	l.shards.ProofTime, l.shards.Demand = c.proofClock.Now, c.demand
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
-	l.shards.Intake = c.standing.room.intake
+	l.shards.Intake, l.shards.Owners.DiskRoom = c.standing.room.intake, c.standing.room.own
 	l.shards.Owners.CheckpointDue = c.standing.checkpointDue
 	l.shards.Owners.Overloaded, l.routes.ParkingFull = c.round.overloaded, c.round.parkingFull
 }

@@ -18,7 +18,8 @@ const (
 	// A checkpoint is due once it would take this share of the room, so that entries still fit while it runs.
 	// None is hurried for less than minCheckpoint, as each also writes a little for every shard.
 	checkpointShare, minCheckpoint = 4, minReserve / 8
-	// A round's entries from other owners may take this share, as a replica that catches up is sent many at once. With ample room, nobody counts them.
+	// A round's entries from other owners may take this share, as a replica that catches up is sent many at once.
+	// So may the node's own. With ample room, nobody counts them.
 	roundShare, ampleRoom = 8, 2 << 30
 )
 
@@ -37,8 +38,8 @@ type room struct {
 	unapplied int64
 	countedAt uint64
 	full      bool
-	// intake is shard.Env.Intake.
-	intake *atomic.Int64
+	// intake is shard.Env.Intake, and own is owner.Env.DiskRoom.
+	intake, own *atomic.Int64
 }
 
 // noteSpace comes before a round's news of syncs and checkpoints, which may have ended after the measurement.
@@ -51,7 +52,7 @@ func (c *Core) noteSpace(measured *DiskSpace) {
 func (c *Core) updateRoom(buffered int64) {
 	r, measured := &c.standing.room, c.standing.room.measured
 	wasFull := r.full
-	if r.full, r.intake = false, nil; measured == nil {
+	if r.full, r.intake, r.own = false, nil, nil; measured == nil {
 		return
 	}
 	reserve, end := min(max(measured.Size/reserveShare, minReserve), maxReserve), c.log.End()
@@ -62,7 +63,8 @@ func (c *Core) updateRoom(buffered int64) {
 		left = r.left(buffered, end)
 	}
 	if r.full = left < roundShare; left < ampleRoom {
-		r.intake = new(atomic.Int64)
+		r.intake, r.own = new(atomic.Int64), new(atomic.Int64)
+		r.own.Store(left / roundShare)
 		r.intake.Store(left / roundShare)
 	}
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -45,6 +46,8 @@ type Env struct {
 	Deliver func(d *api.Delivery, from *Owner)
 	// Congested means that the disk is far behind, so work that can wait should.
 	Congested bool
+	// DiskRoom, unless it is nil, is how many more bytes the node's owners may log in this round. All lanes share it.
+	DiskRoom *atomic.Int64
 	// CheckpointDue means that the store's buffers are as full as they should get. Their remaining room is for clients.
 	CheckpointDue bool
 	// Overloaded means that calls are queueing for admission.

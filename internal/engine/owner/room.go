@@ -11,9 +11,13 @@ import (
 //
 // The owners of a lane share limit.PendingBytes as a switch's ports share its buffer. Each may hold
 // as much as is still free. One shard alone gets half, so one that is stuck leaves room for the others.
+// On a disk that is nearly full, writes also wait for room there.
 
 // HasRoom reports whether a write could be evaluated now.
 func (o *Owner) HasRoom() bool {
+	if disk := o.env.DiskRoom; disk != nil && disk.Load() <= 0 {
+		return false
+	}
 	return o.pending.size < o.env.Limits.Of(limit.PendingBytes)-o.env.pendingSize
 }
 
@@ -21,6 +25,9 @@ func (o *Owner) HasRoom() bool {
 func (o *Owner) grow(size int) {
 	o.pending.size += size
 	o.env.pendingSize += size
+	if disk := o.env.DiskRoom; disk != nil && size > 0 {
+		disk.Add(-int64(size))
+	}
 }
 
 // awaitRoom keeps a write until ResumeWaiting.
