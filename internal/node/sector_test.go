@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,11 +24,18 @@ const (
 	logPath      = "root/data/log"
 )
 
+func openDirectory(t *testing.T, files vfs.FS) *directory.Directory {
+	origin := func(string) (string, error) { return "", nil }
+	dir, err := directory.Open(directory.Config{FS: files, Root: "root", Origin: origin, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	return dir
+}
+
 // failingDisk has an identity and a log. Reads of a path give EIO whenever fails says so.
 func failingDisk(t *testing.T, fails func(path string) bool) disk {
 	files := vfs.NewMem()
-	dir, err := directory.Open(directory.Config{FS: files, Root: "root", Origin: func(string) (string, error) { return "", nil }})
-	require.NoError(t, err)
+	dir := openDirectory(t, files)
+	require.NoError(t, dir.Close())
 	log, err := wal.Open(wal.Config{FS: files, Dir: dir.Log(), SegmentSize: 4 << 10}, 0, nil)
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
@@ -118,6 +126,40 @@ func TestBadSectorAmongTheInodesSetsTheDataAside(t *testing.T) {
 			}
 			_, err := wal.Open(wal.Config{FS: files, Dir: logPath}, 0, nil)
 			require.True(t, directory.Distrusts(err), "%s: %v", path, err)
+		})
+	}
+}
+
+func TestFolderOnABadSectorCostsOnlyWhatWasInIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The folder can't be listed until it has been moved. With inode, it can't be moved but with all the data.
+		folder      string
+		inode, kept bool
+	}{
+		"long log":   {folder: "root/data/long-log", kept: true},
+		"its copies": {folder: "root/data/long-log/copies", kept: true},
+		"its inode":  {folder: "root/data/long-log", inode: true},
+		"catalog":    {folder: "root/data/catalog", kept: true},
+		"data":       {folder: "root/data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				sound, moved := failingDisk(t, func(string) bool { return false }).FS, false
+				require.NoError(t, sound.MkdirAll(c.folder, 0o755))
+				files := newDisk(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					switch {
+					case moved:
+					case op.Kind == errorfs.OpRename && (op.Path == "root/data" || op.Path == c.folder && !c.inode):
+						moved = true
+					case op.Path == c.folder && (c.inode || op.Kind != errorfs.OpStat), strings.HasPrefix(op.Path, c.folder+"/"):
+						return syscall.EIO
+					}
+					return nil
+				})), "root")
+				dir := openDirectory(t, files)
+				require.True(t, moved)
+				require.Equal(t, c.kept, dir.Reopened)
+			})
 		})
 	}
 }

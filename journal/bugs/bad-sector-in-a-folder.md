@@ -1,6 +1,6 @@
 # bad-sector-in-a-folder
 
-**State.** Open. Nothing is lost.
+**State.** Fixed.
 
 **Found by** an independent test that made 280 single sectors unreadable, one at a time.
 
@@ -8,6 +8,12 @@
 
 **Cause.** The long log and the catalog start afresh by deleting their folders, which needs the listing. That error is not judged as a bad sector.
 
-**Not tried yet.** Rename such a folder out of the way, and make a new one. [unreadable-data-folder](unreadable-data-folder.md) is of the same kind.
+A volume of the long log whose inode is on a bad sector could not be deleted either. That failed the node at each trimming, and kept all later volumes. This was found by reading.
 
-**Test.** `test/known/bad-sector-in-a-folder` is expected to fail.
+**Fix.** One rule: what a bad sector keeps from being deleted is moved out of the way, or left behind, and costs only what was in it.
+A start lists these folders (`directory/unreadable.go`), and renames one that has failed for 10 s while the disk returned others. If it can't be renamed, all the data is set aside. [`data` itself](unreadable-data-folder.md) follows the same rule.
+
+**Cost.** A start lists the long log's folder. What is left behind keeps its room and its bytes, also erased ones, until the disk is mended or replaced.
+
+**Tests.** `TestFolderOnABadSectorCostsOnlyWhatWasInIt` in `node`, and `TestAnUnreadableInodeKeepsNoOtherVolume` in `storage/longlog`.
+All four folders were also tried on ext4, as by `WHERE=catalog/etcd test/known/unreadable-data-folder`.

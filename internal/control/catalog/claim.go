@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
@@ -69,7 +71,7 @@ func (s *seat) discard() error {
 	if err := s.dropClaim(); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(s.etcdDir()), os.RemoveAll(s.markPath()))
+	return errors.Join(durable.Discard(vfs.Default, s.etcdDir()), os.RemoveAll(s.markPath()))
 }
 
 func (s *seat) dropClaim() error {

@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +18,29 @@ func DiskAnswers(files vfs.FS, root string) bool {
 	}
 	log := files.PathJoin(root, dataName, logName)
 	names, _ := files.List(log) // A folder that can't be listed is no answer.
-	return slices.ContainsFunc(names, func(name string) bool { return startIsReadable(files, files.PathJoin(log, name)) })
+	return slices.ContainsFunc(names, func(name string) bool { return startIsReadable(files, files.PathJoin(log, name)) }) ||
+		answersBesideData(files, root)
+}
+
+// answersBesideData is for a bad sector in the listing of data, which hides all its files.
+// The probe says nothing of data on another device, which may only be away.
+func answersBesideData(files vfs.FS, root string) bool {
+	data, probe := files.PathJoin(root, dataName), files.PathJoin(root, probeName)
+	if _, err := files.List(data); !errors.Is(err, syscall.EIO) {
+		return false
+	}
+	inner, innerErr := files.Stat(data)
+	outer, outerErr := files.Stat(probe)
+	return innerErr == nil && outerErr == nil && inner.DeviceID() == outer.DeviceID() && startIsReadable(files, probe)
+}
+
+// leaveProbe may fail, as a node on a full disk must get far enough to make room. The next start tries again.
+func (d *Directory) leaveProbe() {
+	if info, err := d.fs.Stat(d.path(probeName)); err != nil || info.Size() == 0 {
+		if err := d.write(d.path(probeName), func() ([]byte, error) { return []byte{'\n'}, nil }); err != nil {
+			d.config.Logger.Warn("could not write the file that shows whether the disk answers", "error", err)
+		}
+	}
 }
 
 func startIsReadable(files vfs.FS, path string) bool {

@@ -1,14 +1,19 @@
 package longlog
 
 import (
+	"errors"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 // withPassingErrors runs a test on logs of five volumes that can't be read, until it clears the fault.
@@ -55,4 +60,23 @@ func TestRestartsDoNotStopTheClockOfAnIdleLog(t *testing.T) {
 		r.NoError(r.Trim())
 	}
 	r.Zero(r.Stats().Bytes)
+}
+
+func TestAnUnreadableInodeKeepsNoOtherVolume(t *testing.T) {
+	const bad = "/log/0-2.vol"
+	r := newRig(t, 1)
+	r.fill(5, 0)
+	r.fault = func(op errorfs.Op) error {
+		switch {
+		case op.Path != bad:
+			return nil
+		case op.Kind == errorfs.OpRemove:
+			return syscall.EIO
+		}
+		return errors.Join(durable.ErrBadSector, syscall.EIO)
+	}
+	r.Advance(keep, keep)
+	r.NoError(r.Trim())
+	files, _ := r.sizes()
+	r.Equal([]string{bad, "/log/manifest"}, slices.Sorted(maps.Keys(files)))
 }

@@ -38,7 +38,7 @@ func Open(config Config, shards int, replicas []Replica) (*Log, error) {
 
 func (l *Log) startAfresh() error {
 	files, dir := l.config.FS, l.config.Dir
-	if err := errors.Join(files.RemoveAll(dir), files.MkdirAll(dir, 0o755)); err != nil {
+	if err := errors.Join(durable.Discard(files, dir), files.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
 	return durable.SyncOn(files, files.PathDir(dir))
@@ -99,8 +99,9 @@ func (l *Log) removeLitter() error {
 	for _, name := range names {
 		var id volumeID
 		if _, bad := fmt.Sscanf(name, volumeName, &id.series, &id.number); bad == nil && !used[id.series] {
+			l.lastSeries.Store(max(l.lastSeries.Load(), id.series)) // Its name may stay taken.
 			err = errors.Join(err, l.remove(l.join(copiesName, name)))
 		}
 	}
-	return errors.Join(err, l.remove(l.path(volumeID{number: l.own.next})))
+	return errors.Join(err, l.freeName(l.path(volumeID{number: l.own.next})))
 }

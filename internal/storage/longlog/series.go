@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/bits"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -48,6 +50,11 @@ func (l *Log) path(id volumeID) string {
 		return l.join(name)
 	}
 	return l.join(copiesName, name)
+}
+
+// Folders returns those of a log in dir, the outer first.
+func Folders(files vfs.FS, dir string) []string {
+	return []string{dir, files.PathJoin(dir, copiesName)}
 }
 
 func (l *Log) join(names ...string) string {

@@ -6,7 +6,10 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"syscall"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 const (
@@ -172,9 +175,24 @@ func (l *Log) dropAll(s *series) (err error) {
 	return err
 }
 
+// remove leaves a volume behind if its inode is on a bad sector. That must not keep the later ones.
 func (l *Log) remove(path string) error {
-	if err := l.config.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	err := l.freeName(path)
+	if durable.BadSector(err) {
+		l.note(path, err)
+		return nil
 	}
-	return nil
+	return err
+}
+
+func (l *Log) freeName(path string) error {
+	err := l.config.FS.Remove(path)
+	if errors.Is(err, syscall.EIO) {
+		_, lookUp := l.config.FS.Stat(path) // Only a read can show a bad sector.
+		return errors.Join(err, lookUp)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
