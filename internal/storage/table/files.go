@@ -10,7 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+
+	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
 // files bounds how many of a Set's files are open. Those that were opened first are closed first.
@@ -48,12 +49,8 @@ func (d descriptors) close() error {
 	return errors.Join(d.file.Close(), d.direct.Close())
 }
 
-// mayOpen leaves three quarters of the process's descriptors for its connections.
-func mayOpen() int {
-	limit := unix.Rlimit{Cur: 1 << 10}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, 1<<22) / 8)
-}
+// mayOpen returns how many tables may be open. Each can have two descriptors.
+func mayOpen() int { return limit.OpenFiles().Tables / 2 }
 
 func (f *files) add(h *handle) {
 	f.mu.Lock()

@@ -3,8 +3,8 @@ package server
 import (
 	"net"
 	"net/http"
-	"syscall"
 
+	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
@@ -26,14 +26,7 @@ func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
 }
 
 // connectionLimit keeps clients from taking the file descriptors that the log and the store need.
-func connectionLimit() int64 {
-	const most, spare = 100_000, 2048
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur > most+spare {
-		return most
-	}
-	return max(int64(files.Cur)-spare, int64(files.Cur)/2)
-}
+func connectionLimit() int64 { return int64(limit.OpenFiles().Clients) }
 
 // boundReceiving keeps the kernel from holding megabytes for each stream that waits its turn.
 // It has one pool for all sockets, and once that is spent it drops the nodes' own packets too.
