@@ -35,6 +35,7 @@ func openDirectory(t *testing.T, files vfs.FS) *directory.Directory {
 func failingDisk(t *testing.T, fails func(path string) bool) disk {
 	files := vfs.NewMem()
 	dir := openDirectory(t, files)
+	require.NoError(t, dir.Name("n1"))
 	require.NoError(t, dir.Close())
 	log, err := wal.Open(wal.Config{FS: files, Dir: dir.Log(), SegmentSize: 4 << 10}, 0, nil)
 	require.NoError(t, err)

@@ -117,7 +117,7 @@ func TestRepeatedDamageStopsTheNodeAndDeletesNothing(t *testing.T) {
 		require.NoError(t, open(t, config).Disown())
 	}
 	before := filesIn(t, config.Root)
-	require.Len(t, before, 2+maxSetAside+1, "the claim, the probe, and each identity")
+	require.Len(t, before, 1+maxSetAside+1)
 	_, err := Open(config)
 	require.ErrorContains(t, err, "replace the disk")
 	require.Equal(t, before, filesIn(t, config.Root))
