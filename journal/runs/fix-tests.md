@@ -22,7 +22,5 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 
 All are from reading, unless they say otherwise.
 
-- A store of over about 1,000 tables may need more files than the 2,048 that are kept from clients.
-- `longlog.Export` takes a passing read error for a gap, so a move could drop the old log.
-- A bad sector among the inodes of old volumes, or of a backup's folder, may stop all pruning.
+- A bad sector among the inodes of a backup's folder may stop all pruning.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
