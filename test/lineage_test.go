@@ -58,12 +58,7 @@ func recoverFromN1(c cluster) {
 // They are a majority of the rehearsal's shard and of its catalog. The real cluster may have a recovery of its own.
 func TestTwoRehearsedDisksServeNothing(t *testing.T) {
 	t.Parallel()
-	// The rehearsal has used the machines' memory, so the survivor is as if rebooted.
-	recoverAndVouch := func(c cluster) {
-		recoverFromN1(c)
-		begin(c.t, nil, "shard", "fence", "--was-ahead=0s", c.addr()).succeeds()
-	}
-	for name, meanwhile := range map[string]func(cluster){"as copied": func(cluster) {}, "recovered too": recoverAndVouch} {
+	for name, meanwhile := range map[string]func(cluster){"as copied": func(cluster) {}, "recovered too": recoverFromN1} {
 		t.Run(name, func(t *testing.T) {
 			c, putIn := rehearseAndStop(t, recoverFromN1)
 			n1, copies := c.Node("n1"), c.Nodes()[1:]

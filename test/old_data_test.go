@@ -83,7 +83,7 @@ func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 				}
 				c := start(t, config)
 				if ending == backedUp {
-					begin(t, nil, "restore", "--from", filepath.Join(dir, "backup"), "--was-ahead=0s", c.addr()).succeeds()
+					begin(t, nil, "restore", "--from", filepath.Join(dir, "backup"), c.addr()).succeeds()
 					begin(t, nil, "backup", "verify", "--from", filepath.Join(dir, "backup")).succeeds()
 					require.Subset(t, exportCut(t, "--from", filepath.Join(dir, "backup")).records, c.export())
 				}

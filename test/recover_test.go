@@ -287,7 +287,7 @@ func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
 		require.NoError(t, os.Rename(node.Disk(), node.Dir+".old"))
 	}
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", "--was-ahead=0s", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
 	others[0].Kill() // So the survivor's disk has this write too.
 	c.collect(survivor, "parcel")
 

@@ -96,7 +96,7 @@ func reconcileTheRest(cmd *cobra.Command, client *admin.Client, gone backup.Gone
 
 // wasAheadFlag adds what a fence needs to know of clocks that were mended unseen: journal/bugs/recovery-on-mended-clocks.md.
 func wasAheadFlag(cmd *cobra.Command, wasAhead **time.Duration) {
-	cmd.Flags().Func("was-ahead", "the longest `duration` by which the lost nodes' time may have been ahead of the present clocks; 0s if all were right", func(text string) error {
+	cmd.Flags().Func("was-ahead", "if the nodes' clocks were fast, and have been mended, the `duration` that they were off by at most", func(text string) error {
 		d, err := time.ParseDuration(text)
 		if *wasAhead = &d; d < 0 {
 			return errors.New("give 0s for clocks that were slow")

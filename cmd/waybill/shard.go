@@ -18,7 +18,6 @@ func newShardCommand() *cobra.Command {
 		showAs(&cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the shards"}, (*admin.Client).Shards, printShards),
 		newShardMoveCommand(),
 		newShardRecoverCommand(),
-		newShardFenceCommand(),
 	)
 }
 

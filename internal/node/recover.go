@@ -22,7 +22,6 @@ func (t *transfer) sendRemains() error {
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		held.Replicas, known = c.Remains()
-		held.Unmeasured = c.Unmeasured()
 		return known
 	})
 	if !known {

@@ -1,6 +1,6 @@
 # recovery-on-mended-clocks
 
-**State.** Fixed.
+**State.** Open for ids without a lineage, if the survivor has rebooted. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -14,16 +14,15 @@ The first fix guessed whether such clocks had been mended or spoilt, and could g
 the wall clocks have gone back by over 3 s while the survivor was away, or the fence would be over 5 minutes ahead, as it also is after slow clocks were mended.
 A survivor whose machine stayed up also adds its time away, by the boot clock, to the last time that it logged. So it sees any step.
 
-**What wall clocks can't show.** Take a survivor that stops at noon by all clocks, and is booted at 12:10 by them. In one cluster they were right. In another they were an hour fast, were mended meanwhile,
-and the lost nodes went on to 13:10. The disk and every clock that is left are the same in both, for any error, so no fence is safe in all.
+**What can't be fixed.** Take a survivor that stops at noon by all clocks, and is booted at 12:10 by them. In one cluster they were right. In another they were an hour fast, were mended meanwhile,
+and the lost nodes went on to 13:10. The disk and every clock that is left are the same in both, for any error, so no fence is safe in all. The same holds if the others made a start on fast clocks meanwhile.
+No fix is left: a wider fence covers only smaller errors, and to refuse all ids without a lineage would shut out every client that saves none.
 
 **Cost.** Such a recovery waits for as long as the survivor was away, and at most for the error. One on clocks that are all slow is refused, where it was unsafe.
 Before format 4 nothing is noted, so only clocks that are behind the survivor's log are noticed. A survivor that runs 1.0.0 ignores the flag.
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
 
-**Without one.** A fence by time now counts only if [a clock that nobody sets has measured the gap](../measured-fences.md). Otherwise such ids wait for an operator's word.
-
 **Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRecoveryFencesEarlierIDsWhateverTheirClock` in `test`. `TestAMachineThatStayedUpSeesThatTheClocksWentBack` and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`.
-`TestAMachineThatWasOffFencesNothingByTime` there, and `TestARecoveryFromARebootedSurvivorHoldsIDsWithoutALineage` in `test`.
+`test/known/recovery-on-mended-clocks` reboots the survivor, and is expected to fail.
 With the first fix, one run of 15 on real processes got no answer at all after the recovery. Its logs were not kept, and the cause is not known.

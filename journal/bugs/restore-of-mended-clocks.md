@@ -1,6 +1,6 @@
 # restore-of-mended-clocks
 
-**State.** Fixed.
+**State.** Open for ids without a lineage, in a restore from a directory on another machine or after a reboot. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
@@ -13,14 +13,14 @@ It refuses, and asks for `--was-ahead`, if those have gone back by over 3 s sinc
 
 Two more clocks are asked. The manifest also goes by that of the machine that makes the backup. And S3 says how long ago it stored the last cut, which shows a step of all other clocks.
 
-**What wall clocks can't show.** A cut is stamped noon, and a restore from a directory begins at 12:10. In one history all clocks were right. In the other the nodes' and the backup's were an hour fast, were mended after that cut, and the old cluster went on to 13:10.
+**What can't be fixed.** A cut is stamped noon, and a restore from a directory begins at 12:10. In one history all clocks were right. In the other the nodes' and the backup's were an hour fast, were mended after that cut, and the old cluster went on to 13:10.
 The backup's bytes and every clock are the same in both, [as in a recovery](recovery-on-mended-clocks.md). Files' dates are no witness, as a copy changes them. So does a copy to another bucket, and S3's word misses steps of under 3 s plus the time that the cut took to save.
 
 **Cost.** Such a restore waits for up to the error. If that is over half a window, the time jumps to the cut, and the wait is no longer than the cut's age. A slow clock on the backup's machine makes it wait too.
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
 
-**Without one.** A fence by time now counts only if [a clock that nobody sets has measured the gap](../measured-fences.md). Otherwise such ids wait for an operator's word.
+**In the same boot** as the backup, the machine's boot clock measures the cut's age, and shows the error.
 
-**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `clocks_test.go` in `internal/control/backup`.
-`TestARestoreByWallClocksAloneHoldsIDsWithoutALineage` and `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`.
+**Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `clocks_test.go` in `internal/control/backup`.
+`test/known/restore-of-mended-clocks` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # restore-on-slow-clocks
 
-**State.** Fixed.
+**State.** Open for ids without a lineage, in a restore from a directory on another machine or after a reboot. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
 **Found by** an independent test of backups, after 1.0.0.
 
@@ -14,13 +14,13 @@ promised, and a write that the old cluster answered NOT_APPLIED ("none ever will
 
 So it does if S3's clock says that more time has passed since that cut.
 
-**What wall clocks can't show.** A restore from a directory begins 10 minutes after the cut on right clocks, or 11 minutes after it on clocks that are all a minute slow. Nothing that it can read differs, and only in the second did the old cluster run for that minute.
+**What can't be fixed.** A restore from a directory begins 10 minutes after the cut on right clocks, or 11 minutes after it on clocks that are all a minute slow. Nothing that it can read differs, and only in the second did the old cluster run for that minute.
 
 **Cost.** An operator's fast clock delays a restore, or has to be mended first.
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
 
-**Without one.** A fence by time now counts only if [a clock that nobody sets has measured the gap](../measured-fences.md). Otherwise such ids wait for an operator's word.
+**In the same boot** as the backup, the machine's boot clock measures the cut's age, and shows the error.
 
-**Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
-`TestARestoreByWallClocksAloneHoldsIDsWithoutALineage` and `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`.
+**Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
+`test/known/restore-on-slow-clocks` sends an id without a lineage, and is expected to fail.

@@ -59,8 +59,6 @@ type Map struct {
 	Answered map[NodeID]RunID `json:"answered,omitempty"`
 	// Restore is set from when the cluster begins to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`
-	// Unmeasured has the restore and the recoveries whose fences need an operator's word, or have been raised by it.
-	Unmeasured []Unmeasured `json:"unmeasured,omitempty"`
 	// Retired closes the cluster to clients, as another takes its place.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -16,8 +16,6 @@ type Whereabouts struct {
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
 	Retired  bool             `json:"retired,omitempty"`
-	// AwaitsVouching says that ids without a lineage wait for an operator.
-	AwaitsVouching bool `json:"awaits_vouching,omitempty"`
 	// Protocol is that between the nodes. A verb that has another might misread what it copies.
 	Protocol string `json:"protocol"`
 	// Now is the latest cluster time that any node reported.
@@ -52,7 +50,6 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 	w := Whereabouts{
 		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Protocol: peer.Protocol, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
-		AwaitsVouching: state.AwaitsVouching(),
 	}
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {

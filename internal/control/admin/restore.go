@@ -43,8 +43,6 @@ type RestoreRequest struct {
 	Shards []uint32 `json:"shards,omitempty"`
 	// Fence is the one to open with.
 	Fence uint64 `json:"fence,omitempty"`
-	// Unmeasured says that it rests on wall clocks alone.
-	Unmeasured bool `json:"unmeasured,omitempty"`
 	// Revokes is for the catalog's record.
 	Revokes map[string]int64 `json:"revokes,omitempty"`
 }
@@ -242,9 +240,7 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if _, err := o.fence(s, seen); err != nil {
 			return err
 		}
-		if restore.Fence = req.Fence; req.Unmeasured {
-			s.AddUnmeasured(restore.First, req.Fence)
-		}
+		restore.Fence = req.Fence
 		s.Restore, restore.Revokes = &restore, req.Revokes
 		// In an edit of their own, they would outlast a restore that is interrupted or taken over.
 		answer = o.configure(&s.Map, func(name string) bool { return name != "replicas" })

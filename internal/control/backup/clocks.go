@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -26,8 +25,6 @@ const (
 	maxOldAhead = time.Hour
 	// clocksDiffer is more than sound clocks do.
 	clocksDiffer = 3 * time.Second
-	// maxSaving is more than a cut takes to save. If it seems younger by more than that, it has been copied, or this machine has stood still.
-	maxSaving = time.Minute
 )
 
 // latestClock returns what this machine's clock or most of the nodes' show, whichever is later.
@@ -61,12 +58,6 @@ func ageOfCut(ctx context.Context, s archive.Series, m *archive.Manifest) (time.
 	return s.Age(ctx, m)
 }
 
-func (r *remote) askToVouch(say func(string)) {
-	if r.view().AwaitsVouching {
-		say(cluster.AskToVouch)
-	}
-}
-
 // settleAhead decides how far the old cluster's time was ahead of the clocks. The backup's
 // word holds unless they have been stepped since. Where that shows, only the operator can say.
 func (r *restorer) settleAhead(now, cut time.Time) error {
@@ -81,8 +72,6 @@ func (r *restorer) settleAhead(now, cut time.Time) error {
 	case wait > maxOldAhead:
 		return fmt.Errorf("the old cluster's time was %v ahead of its clocks, so its ids may be fenced only in %v. If no client will write to this cluster, give --was-ahead 0s. %s",
 			r.wasAhead.Round(time.Second), wait.Round(time.Second), feed.AskWasAhead)
-	case r.cutAge == 0 || toCut < r.wasAhead-maxSaving:
-		r.unmeasured = true
 	case toCut > r.wasAhead+clientsLag:
 		r.wasAhead = toCut
 	}

@@ -39,8 +39,6 @@ type Loss struct {
 	founded uint64
 	// committed is the last index that is not in doubt.
 	committed uint64
-	// unmeasured is as the survivor says in feed.Held.
-	unmeasured bool
 	// by is the same for all the losses of one look.
 	by *admin.Answers
 }
@@ -143,7 +141,7 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].TimeAt(committed)
 			}
 			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= committed })
-			loss.Survivor, loss.unmeasured = view.Names[loss.node], by.Away[loss.node]
+			loss.Survivor = view.Names[loss.node]
 		}
 		// The nodes answer one after another, and a shard that has an owner may be on the move between them.
 		if lost && !view.Shards[i].Serves {
@@ -155,7 +153,7 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 
 // gatherRemains returns each shard's, from nodes that all act on the view's map.
 func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, *admin.Answers, error) {
-	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}, Away: map[cluster.NodeID]bool{}}
+	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
 	remains := make([][]shard.Remains, len(view.Shards))
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -171,7 +169,7 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			by.Runs[node], by.Away[node] = held.Run, held.Unmeasured
+			by.Runs[node] = held.Run
 			for _, replica := range held.Replicas {
 				remains[replica.Shard] = append(remains[replica.Shard], replica)
 			}
@@ -201,7 +199,6 @@ func Recover(ctx context.Context, client *admin.Client, listed []Loss, inDoubt I
 		return err
 	}
 	defer r.close()
-	defer r.askToVouch(say)
 	var toCopy, waiting atomic.Int64
 	defer showProgress(say, func() string {
 		if left := toCopy.Load(); left > 0 {
@@ -256,7 +253,6 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 	req := admin.RecoverRequest{Answers: *losses[0].by, Generations: map[uint32]uint64{}}
 	for _, loss := range losses {
 		req.Generations[loss.Shard] = loss.generation
-		req.Unmeasured = req.Unmeasured || loss.unmeasured && wasAhead == nil
 	}
 	var issued admin.Issued
 	if err := r.call(ctx, "shards/recover", req, &issued); err != nil {
@@ -278,9 +274,6 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 	group.SetLimit(perNode)
 	for _, loss := range slices.DeleteFunc(losses, func(l Loss) bool { return l.generation != issued.Generation || l.Survivor == "" }) {
 		group.Go(func() error {
-			if loss.unmeasured && wasAhead == nil && !req.Unmeasured {
-				return fmt.Errorf("%s has been away meanwhile", loss.Survivor)
-			}
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			query.Set(feed.Committed, fmt.Sprint(loss.committed))

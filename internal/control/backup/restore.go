@@ -57,10 +57,8 @@ type restorer struct {
 	// lastCut is the old cluster's latest, at which its time was so far ahead of its wall clocks.
 	lastCut  uint64
 	wasAhead time.Duration
-	// cutAge is how long ago that was saved, by this machine's boot clock or the destination's clock, or 0.
+	// cutAge is how long ago that was saved, by the destination's clock, or 0.
 	cutAge time.Duration
-	// unmeasured is set if neither that nor the operator bears the wall clocks out.
-	unmeasured bool
 	// fence is 0 until all shards are whole.
 	fence uint64
 	// crew and shards are for the plan, until quit is called.
@@ -114,7 +112,6 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.stepWithSettings(ctx, "open"); err != nil {
 		return summary, err
 	}
-	defer r.cluster.askToVouch(r.Say)
 	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast.Revocations())); err != nil {
 		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
 	}
@@ -127,7 +124,7 @@ func (r *restorer) show(line func() string) { r.stage.Store(&line) }
 func (r *restorer) step(ctx context.Context, name string, shards []uint32, answer any) error {
 	shownAt := time.Now()
 	return r.cluster.persist(ctx, func() error {
-		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Unmeasured: r.unmeasured, Revokes: r.owed}, answer)
+		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Revokes: r.owed}, answer)
 		if err != nil && !isFinal(err) && time.Since(shownAt) > progressEvery {
 			shownAt = time.Now()
 			r.Say("trying again: " + err.Error())

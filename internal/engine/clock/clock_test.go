@@ -276,10 +276,7 @@ func TestNotesOfBothFormatsAreRead(t *testing.T) {
 
 	var again Saved
 	require.NoError(t, again.Replay(New(1, 1, new(cluster.Map), saved).Save().Append(nil)))
-	saved.Unmeasured = true // No boot clock says how old the note is.
 	require.Equal(t, saved, again)
-	again.Age = 1
-	require.True(t, New(1, 1, new(cluster.Map), again).Save().Unmeasured, "nor does a later restart")
 }
 
 // A node that wakes from a long pause answers packets from before it, so what it passes on seems as old as those.

@@ -34,8 +34,6 @@ type fence struct {
 	missed, missedAt int64
 	// atStart is that offset by the last run's time, and the machine's boot clock.
 	atStart int64
-	// unmeasured is Saved's.
-	unmeasured bool
 }
 
 // tied reports whether the time may be behind, as the wall clocks disagree.
@@ -63,7 +61,6 @@ func (c *Clock) Latest(wasAhead *time.Duration) (uint64, error) {
 func (c *Clock) Rejoined() {
 	if c.own.mono-c.fence.missedAt > timeout.Longest.Microseconds() {
 		c.fence.missed = 0
-		c.fence.unmeasured = false
 	}
 }
 
@@ -92,7 +89,6 @@ func (c *Clock) weighAhead() {
 		} else if f.missedAt == 0 && f.atStart > f.missed+slack {
 			f.missed = f.atStart + Lead(len(c.rows)).Microseconds()
 		}
-		f.unmeasured = f.unmeasured || f.missedAt != 0
 		f.missedAt = c.own.mono
 	}
 	f.walls, f.ahead = c.wallsHigh, max(max(c.offset, f.missed)-c.wallsHigh, 0)

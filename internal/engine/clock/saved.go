@@ -11,8 +11,6 @@ type Saved struct {
 	// Mark is Mark.At.
 	Mark uint64
 	Legacy
-	// Unmeasured is set if the node has been away for a time that only wall clocks tell, and has not rejoined since.
-	Unmeasured bool
 	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
 	Age uint64
 }
@@ -31,12 +29,12 @@ func (c *Clock) Inherit(logged uint64) { c.legacy.Reached = max(c.legacy.Reached
 
 // Save returns what to keep.
 func (c *Clock) Save() Saved {
-	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy, Unmeasured: c.fence.unmeasured}
+	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy}
 }
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	return codec.AppendBool(codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed), s.Unmeasured)
+	return codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed)
 }
 
 // Replay takes in a later note.
@@ -47,7 +45,7 @@ func (s *Saved) Replay(data []byte) error {
 		n[i] = r.Uint()
 	}
 	if n[0] == 0 && n[1] == 1 {
-		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}, Unmeasured: n[7] != 0}
+		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}}
 		return r.Err()
 	}
 	// Of format 4's numbers, these still matter. The last two are the lengths of the jumps that deadlines were put off by.

@@ -92,9 +92,6 @@ func (c *Core) Witnessed() uint64 { return c.clock.Witnessed() }
 // Reckoned is Witnessed, run on by this machine alone.
 func (c *Core) Reckoned() uint64 { return c.clock.Reckoned() }
 
-// Unmeasured reports whether only wall clocks tell the node how much time it has missed.
-func (c *Core) Unmeasured() bool { return c.clock.Save().Unmeasured }
-
 // CheckFence returns nil if the node knows a time that has surely not passed. WasAhead is as for Recover.
 func (c *Core) CheckFence(wasAhead *time.Duration) error {
 	_, err := c.clock.Latest(wasAhead)

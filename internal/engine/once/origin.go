@@ -25,15 +25,11 @@ const (
 	UnknownRecovery
 	// ComingRecovery: the same, but peers have shown that it is real, and that its map is on its way.
 	ComingRecovery
-	// Unfenced: the id has no lineage, and the fence by time awaits an operator's word.
-	Unfenced
-	// BelowVouched: it has none, and by that word it may be from before the shard's recovery.
-	BelowVouched
 )
 
 // mayBeLost reports whether an unrecorded id may have applied in a history that this shard lacks.
 func (a Attempt) mayBeLost(t entry.Times) bool {
-	return a.Origin == BelowVouched || a.Origin == BeforeRecovery || a.Origin == UnknownRecovery || a.Origin != Here && a.Seq < t.Lost
+	return a.Origin == BeforeRecovery || a.Origin == UnknownRecovery || a.Origin != Here && a.Seq < t.Lost
 }
 
 // Origins finds the origins of ids under one map.
@@ -60,22 +56,6 @@ func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
 		return Here
 	}
 	return o.ofOther(lineage, shard)
-}
-
-// OfID is Of, which also weighs the seq of an id without a lineage.
-func (o *Origins) OfID(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
-	if !lineage.IsZero() || o.layout == nil {
-		return o.Of(lineage, shard)
-	}
-	switch fence := o.layout.VouchedFence(shard); {
-	case seq >= fence:
-		return Untold
-	case fence == cluster.Unvouched:
-		return Unfenced
-	case o.layout.IsRecovered(shard):
-		return BelowVouched
-	}
-	return OtherCluster
 }
 
 // ClaimsLost returns a time before which a forced recovery may have lost the claims of an outbox's stream, or 0.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -66,8 +65,6 @@ const (
 	Superseded
 	// Fenced: it is from before a restore, which may have dropped its refusal. So it must never apply.
 	Fenced
-	// Unvouched: it may be so too, as it has no lineage, and nothing bears out the clocks that set the fence.
-	Unvouched
 	// ClockAhead: the seq lies in the future.
 	ClockAhead
 	// Waiting: the predecessor has not been decided.
@@ -92,8 +89,6 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Superseded
 	case a.Seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced
-	case a.Origin == Unfenced:
-		return Unvouched
 	case a.Seq > t.Time+p.grace():
 		return ClockAhead
 	case a.hasPredecessor(t) && found.Latest < a.After:
@@ -119,8 +114,6 @@ func (v Verdict) Answer() *api.Answer {
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
 	case Fenced:
 		return api.Refusal(api.Cause_NEVER_ARRIVED, "the id is from before the shard was opened after a restore or a recovery, and its data does not have it")
-	case Unvouched:
-		return api.Refusal(api.Cause_RESTORING, cluster.AskToVouch)
 	case ClockAhead:
 		return api.Refusal(api.Cause_CLOCK_AHEAD, "seq is ahead of cluster time: take new seqs from `now`")
 	case Waiting:

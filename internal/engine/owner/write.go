@@ -58,7 +58,7 @@ func (o *Owner) judge(t *task) {
 		} else {
 			o.answer(t, once.Reused())
 		}
-	case once.Elsewhere, once.Lost, once.Superseded, once.Fenced, once.Unvouched, once.ClockAhead:
+	case once.Elsewhere, once.Lost, once.Superseded, once.Fenced, once.ClockAhead:
 		o.answer(t, verdict.Answer())
 	case once.Waiting:
 		if o.isEarly(t) {

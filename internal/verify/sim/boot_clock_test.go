@@ -5,21 +5,16 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// In most of these stories only processes stop. Their machines stay up, and count how long that lasts.
+// In these stories only processes stop. Their machines stay up, and count how long that lasts.
 
 func TestAMachineThatStayedUpSeesThatTheClocksWentBack(t *testing.T) {
-	tell(t, 3, func(s script) { s.recoverOnMendedClocks(killed, api.Cause_LOST) })
-}
-
-func TestAMachineThatWasOffFencesNothingByTime(t *testing.T) {
-	tell(t, 3, func(s script) { s.recoverOnMendedClocks(powerCut, api.Cause_RESTORING) })
+	tell(t, 3, func(s script) { s.recoverOnMendedClocks(killed) })
 }
 
 // recoverOnMendedClocks mends fast clocks while the survivor is down. They have passed its last time again when it starts.
-func (s script) recoverOnMendedClocks(how ending, want api.Cause) {
+func (s script) recoverOnMendedClocks(how ending) {
 	s.restartAllOn(time.Minute)
 	owner, _, survivor := s.cast()
 	s.runFor(2 * time.Second)
@@ -29,10 +24,7 @@ func (s script) recoverOnMendedClocks(how ending, want api.Cause) {
 	}
 	s.runFor(58 * time.Second)
 	late := s.cancelWithoutLineage(owner)
-	s.recoverUnvouched(survivor)
-	s.Equal(want, s.ask(survivor, late.copy(), late).Cause)
-	s.edit(func(layout *cluster.Map) { layout.Vouch(time.Minute) })
-	s.awaitMap()
+	s.recoverAndWait(survivor)
 	s.Equal(api.Cause_LOST, s.ask(survivor, late.copy(), late).Cause)
 }
 
@@ -44,9 +36,8 @@ func (s script) cancelWithoutLineage(owner *machine) *write {
 	return late
 }
 
-// recoverUnvouched returns once the time has reached ids that were a minute ahead.
-func (s script) recoverUnvouched(survivor *machine) {
-	s.shape.unvouched = true
+// recoverAndWait returns once the time has reached ids that were a minute ahead.
+func (s script) recoverAndWait(survivor *machine) {
 	s.recoverFrom(survivor)
 	s.runFor(75 * time.Second)
 	s.rest()

@@ -279,7 +279,7 @@ var plantedLineageBugs = []plantedBug{
 	{
 		name: "lineage-passes-a-restore", breaks: TrueRefusals, script: "TestLineageFencesIDsFromAnyClock",
 		file: "engine/once/origin.go",
-		old:  "\t\treturn OtherCluster", new: "\t\treturn Here",
+		old:  "return OtherCluster", new: "return Here",
 	},
 	{
 		name: "lineage-from-elsewhere-is-decided", breaks: TrueRefusals, script: "TestLineageFencesIDsFromAnyClock",

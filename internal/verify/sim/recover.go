@@ -91,11 +91,9 @@ func (w *world) remains() (all [][]shard.Remains) {
 
 func (w *world) recoverLost() {
 	var lost []uint32
-	var unmeasured bool
 	for id, all := range w.remains() {
-		if best, is := shard.Survivor(all, w.layout().Generation(uint32(id))); is {
+		if _, is := shard.Survivor(all, w.layout().Generation(uint32(id))); is {
 			lost = append(lost, uint32(id))
-			unmeasured = unmeasured || best >= 0 && w.machine(all[best].Replica.Node()).process.core.Unmeasured()
 		}
 	}
 	if len(lost) == 0 {
@@ -104,12 +102,7 @@ func (w *world) recoverLost() {
 	var generation uint64
 	// The first try may have been interrupted.
 	for range pick(w.dice, 1, 1, 2) {
-		generation = w.newGeneration(lost, func(layout *cluster.Map, generation uint64) {
-			if unmeasured && w.shape.unvouched {
-				_, now := w.clusterTimes()
-				layout.AddUnmeasured(generation, now)
-			}
-		})
+		generation = w.newGeneration(lost, func(*cluster.Map, uint64) {})
 	}
 	w.hauntAll()
 	for _, id := range lost {

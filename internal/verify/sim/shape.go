@@ -72,8 +72,6 @@ type shape struct {
 	// clusterID is empty but for a restored cluster. With lineages, about half of the ids carry one.
 	clusterID string
 	lineages  bool
-	// unvouched has the operator give no word on the clocks at a recovery.
-	unvouched bool
 	// darkFor is added to the absence of a minority that goes dark. It is 0 in the seeds that have none.
 	darkFor time.Duration
 	// strict is for StrictSeeds.

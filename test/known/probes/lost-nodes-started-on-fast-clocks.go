@@ -26,7 +26,7 @@ func TestKnownLostNodesStartedOnFastClocks(t *testing.T) {
 		for _, m := range lost {
 			m.setClock(0)
 		}
-		s.recoverUnvouched(survivor)
+		s.recoverAndWait(survivor)
 		s.Equal(api.Outcome_EXPIRED, s.ask(survivor, late.copy(), late).Outcome)
 	})
 }

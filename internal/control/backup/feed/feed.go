@@ -50,8 +50,6 @@ type Held struct {
 	Lineage  string          `json:"lineage"`
 	Revision uint64          `json:"revision"`
 	Replicas []shard.Remains `json:"replicas"`
-	// Unmeasured says that only wall clocks tell the node for how long it was away from them.
-	Unmeasured bool `json:"unmeasured,omitempty"`
 }
 
 // ImageHead says which state of a shard a snapshot holds.
