@@ -46,7 +46,7 @@ func (c *Client) Init(ctx context.Context) (founding catalog.Founding, err error
 func (c *Client) AwaitReady(ctx context.Context) error {
 	fewestLent, passedAt := math.MaxInt, time.Now()
 	var wholeSince time.Time
-	seen, newsAt := map[string]bool{}, time.Now()
+	seen, mostOwned, newsAt := map[string]bool{}, 0, time.Now()
 	return c.await(ctx, func() (string, bool, error) {
 		s, err := c.Status(ctx)
 		lack := s.lack()
@@ -58,8 +58,9 @@ func (c *Client) AwaitReady(ctx context.Context) error {
 		if lack == "" && s.ShardsLent > 0 && time.Since(passedAt) <= transferWait {
 			lack = fmt.Sprintf("%d of %d shards are passing to their owners", s.ShardsLent, s.Shards)
 		}
-		if !seen[lack] {
-			seen[lack], newsAt = true, time.Now()
+		// No node is ready until all its shards have owners, so the first lack may hide progress.
+		if !seen[lack] || s.ShardsOwned > mostOwned {
+			seen[lack], mostOwned, newsAt = true, max(mostOwned, s.ShardsOwned), time.Now()
 		} else if err == nil && s.lack() != "" && time.Since(newsAt) > outageLimit {
 			return "", false, final{fmt.Errorf("the cluster is founded, but has got no further for %v: %s. See `waybill node list` and the nodes' logs", outageLimit, lack)}
 		}

@@ -85,5 +85,8 @@ func TestInitGivesUpOnlyOnAClusterThatGetsNoFurther(t *testing.T) {
 	}
 	require.ErrorContains(t, await(func(s *admin.Status, _ int) { s.Catalog.Down = []string{"n3"} }), "member is starting on n3")
 	require.ErrorContains(t, await(func(s *admin.Status, seconds int) { s.Catalog.Down, s.NodesReady = []string{"n3"}, 2+seconds%2 }), "no further")
-	require.NoError(t, await(func(s *admin.Status, seconds int) { s.ShardsOwned = min(3, seconds/50) }))
+	require.NoError(t, await(func(s *admin.Status, seconds int) {
+		s.ShardsOwned = min(3, seconds/50)
+		s.NodesReady = s.ShardsOwned / 3 * 3
+	}))
 }
