@@ -17,8 +17,8 @@ We first thought of a count of bytes in each cut, but a feed that is trimmed at 
 
 On a disk that is over 90% full, the purge may also take 8 MB/s. We have not measured what that costs the writes.
 
-**What is left.** Only whole packs count, so a cut of under 32 KB may count for nothing. The marks are not stored: a restart forgets them, and so does a merge that the cut has no part in. Those bytes wait as before.
+**What is left.** Only whole packs count, so a cut of under 32 KB may count for nothing. The marks are in the manifest, and outlast a restart. But a merge that the cut has no part in forgets them. Those bytes wait as before.
 A large flood on a small disk can still outrun the merges, which need up to a cell's size in free room.
 
-**Tests.** `TestALongHistoryGivesItsRoomBackSoon` and `TestADiskThatIsFillingGetsItsRoomBackSoon` in `storage/store`.
+**Tests.** `TestALongHistoryGivesItsRoomBackSoon`, `TestARestartForgetsNoneOfWhatTrimsHide` and `TestADiskThatIsFillingGetsItsRoomBackSoon` in `storage/store`.
 `test/known/long-history-keeps-its-room` shows what is left, and is expected to fail.

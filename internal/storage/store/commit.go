@@ -5,8 +5,8 @@ import "github.com/parcelwise/waybill/internal/base/durable"
 // An edit is what one commit changes.
 type edit struct {
 	added, removed []*segment
-	// tainted are segments that stay, with a new taintedAt.
-	tainted    []*segment
+	// marked are segments that stay, with a new taintedAt or more hidden samples.
+	marked     []*segment
 	shards     map[uint32]tenancy
 	replayFrom *uint64
 	// dropBuffers, if set, drops the buffers that the edit makes needless, in the same step in which readers see it.
@@ -41,13 +41,13 @@ func (s *Store) commit(e *edit) error {
 			return err
 		}
 	}
+	next := s.view.with(e)
 	for _, added := range e.added {
-		added.hides.commit()
+		e.marked = append(e.marked, added.hides.commit(next)...)
 		if added.cuts > 0 && added.taintedAt == 0 {
 			added.taintedAt = s.now()
 		}
 	}
-	next := s.view.with(e)
 	if err := s.logEdit(next, e); err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 // A count of erasures says nothing of one long history, or of trims. But the indexes tell, with no read, which packs
 // a cut hides. Each segment notes its samples among those, so a history that is trimmed again and again counts once.
-// That is only a hint, and is not stored. After a restart, or a merge that the cut has no part in, those bytes wait for the purge's usual pace.
+// That is only a hint. After a merge that the cut has no part in, those bytes wait for the purge's usual pace.
 
 // hiding is what the cuts of one checkpoint hide in older segments.
 type hiding map[*segment]table.Samples
@@ -34,12 +34,18 @@ func (h hiding) add(v *view, record point, cuts cuts) {
 	}
 }
 
-// commit is called under Store.writing.
-func (h hiding) commit() {
-	for in, samples := range h {
-		in.hidden |= samples
+// commit returns the segments of a view that it has changed. It is called under Store.writing.
+func (h hiding) commit(v *view) (changed []*segment) {
+	if len(h) == 0 {
+		return nil
+	}
+	for _, in := range v.all() {
+		if more := h[in] &^ in.hidden; more != 0 {
+			in.hidden, changed = in.hidden|more, append(changed, in)
+		}
 	}
 	clear(h)
+	return changed
 }
 
 // takeHidden reports whether cuts hide so much that to rewrite all the rest would be worth it. They then count no more.

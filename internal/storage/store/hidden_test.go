@@ -62,3 +62,32 @@ func TestALongHistoryGivesItsRoomBackSoon(t *testing.T) {
 		})
 	}
 }
+
+// Neither trim is worth a rewrite without the other.
+func TestARestartForgetsNoneOfWhatTrimsHide(t *testing.T) {
+	const events, trimmed, eventSize = 100, 35, 60_000
+	synctest.Test(t, func(t *testing.T) {
+		config := testConfig(newMemDisk())
+		config.sizes = nil
+		s, _ := mustOpen(t, config)
+		defer func() { require.NoError(t, s.Close()) }()
+		keys, field, text := []string{"a", "b"}, []byte("history"), make([]byte, eventSize)
+		apply := func(key string, event entry.Event) {
+			s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{Key: []byte(key), Head: []byte("head"), Events: []entry.Event{event}}))
+		}
+		for i := range uint64(2 * events) {
+			rand.Read(text)
+			apply(keys[i%2], entry.Event{Field: field, Position: i/2 + 1, Text: text})
+		}
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		for _, key := range keys {
+			require.NoError(t, s.Close())
+			s, _ = mustOpen(t, config)
+			synctest.Wait()
+			apply(key, entry.Drop(field, trimmed+1))
+			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+			time.Sleep(2 * surveyPeriod)
+		}
+		require.InDelta(t, 2*(events-trimmed)*eventSize, fileSize(s.current().all()...), eventSize)
+	})
+}

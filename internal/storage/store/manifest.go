@@ -113,7 +113,7 @@ func (s *Store) encodeEdit(next *view, e *edit) []byte {
 		buf = codec.AppendUint(buf, removed.id)
 	}
 	var described []byte
-	for _, segment := range slices.Concat(e.added, e.tainted) {
+	for _, segment := range slices.Concat(e.added, e.marked) {
 		described = segment.appendTo(described[:0])
 		buf = codec.AppendBytes(codec.AppendUint(buf, segment.id), described)
 	}

@@ -85,10 +85,10 @@ func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
 		}
 		expiring := in.level == recordsLevel && in.lowest < live.highest && in.siftedAt != live.progress
 		if (left || expiring) && in.taintedAt == 0 {
-			in.taintedAt, e.tainted = s.now(), append(e.tainted, in)
+			in.taintedAt, e.marked = s.now(), append(e.marked, in)
 		}
 	}
-	if len(e.tainted) == 0 {
+	if len(e.marked) == 0 {
 		return nil
 	}
 	return s.commit(&e)

@@ -231,6 +231,8 @@ func (s *segment) appendTo(buf []byte) []byte {
 	}
 	if s.old != nil {
 		buf = codec.AppendBytes(codec.AppendUints(buf, s.old.epoch, uint64(s.end.slot), uint64(s.start.slot)), s.start.key)
+	} else if s.hidden != 0 {
+		buf = codec.AppendUints(buf, uint64(s.hidden))
 	}
 	return buf
 }
@@ -254,6 +256,9 @@ func (s *Store) readSegment(id uint64, r *codec.Reader) *segment {
 	read.main = s.tables.Open(table.ReadInfo(r))
 	if read.span = tableSpan(read.main); tables > 1 {
 		read.events = s.tables.Open(table.ReadInfo(r))
+	}
+	if r.More() {
+		read.hidden = table.Samples(r.Uint())
 	}
 	return read
 }
