@@ -47,6 +47,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The long log](long-log.md) | Two days of entries for followers, backups and changes, for 3% of the processor |
 | [Lists](lists.md) | One query to each node, proofs for its shards, and a page whose end only falls |
 | [Changes](changes.md) | A cursor with an index for each shard, which the destination commits with the changes |
+| [Oldest and trimmed](oldest-and-trimmed.md) | Only all voters can say that a change is gone |
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
@@ -63,6 +64,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Less in flight](less-in-flight.md) | Five causes of long waits in an overload, and a bar that moves |
 | [A failure at peak](failure-at-peak.md) | Notices, handshakes and heartbeats that grew as the cluster fell behind |
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
+| [Fair shares](fair-shares.md) | What a request takes is charged to its token's name |
 | [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Capacity that was there, and wasted |
@@ -82,6 +84,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |
 | [Backups of 48 TB](backup-workers.md) | Workers, a log in sections, encryption, and the export of a cut |
 | [The lineage](lineage.md) | Recording which history is real, in place of guessing |
+| [Measured fences](measured-fences.md) | Which clocks can fence old ids, and a hold that was taken out |
 | [Security](security.md) | TLS, tokens and strangers |
 | [Access](access.md) | Narrow tokens, and revoked certificates |
 | [The console](console.md) | Its figures, and the static program |

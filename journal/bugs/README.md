@@ -5,54 +5,41 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
-- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
-- [batch-reads-stop-writes](batch-reads-stop-writes.md)
-- [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
-- [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
-- [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
-- [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
-- [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
-- [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
-- [one-leap-ends-tokens-early](one-leap-ends-tokens-early.md)
-- [one-start-past-2200-ends-writes](one-start-past-2200-ends-writes.md)
-- [one-token-stops-changes](one-token-stops-changes.md)
+- [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
+- [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
-- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
-- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
-- [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
+- [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
+- [restore-of-mended-clocks](restore-of-mended-clocks.md)
+- [restore-on-slow-clocks](restore-on-slow-clocks.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
-- [stopped-export-leaves-plain-text](stopped-export-leaves-plain-text.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
-- [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
+- [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
 ## Fixed in part
 
-- [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
-- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
+- [answer-shows-under-another-key](answer-shows-under-another-key.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
+- [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
-- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
-- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
@@ -65,24 +52,21 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
-- [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
-- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
-- [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
-- [restore-of-mended-clocks](restore-of-mended-clocks.md)
-- [restore-on-slow-clocks](restore-on-slow-clocks.md)
+- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
+- [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
-- [unread-answers](unread-answers.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
 
 ## Fixed
 
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
+- [accepted-loss-goes-unlisted](accepted-loss-goes-unlisted.md)
 - [accepted-loss-starts-later](accepted-loss-starts-later.md)
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
@@ -95,20 +79,26 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
+- [batch-reads-stop-writes](batch-reads-stop-writes.md)
 - [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
 - [beside-old-drops-the-fence](beside-old-drops-the-fence.md)
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
+- [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
+- [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [changes-print-terminal-controls](changes-print-terminal-controls.md)
+- [chart-refuses-its-services-name](chart-refuses-its-services-name.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
+- [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [clients-stay-on-a-halted-node](clients-stay-on-a-halted-node.md)
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
@@ -124,6 +114,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-outlives-its-token](consumer-outlives-its-token.md)
 - [consumer-slow-link](consumer-slow-link.md)
 - [consumer-stays-behind-a-cut-link](consumer-stays-behind-a-cut-link.md)
+- [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
@@ -132,8 +123,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-sends-an-expired-write](copy-sends-an-expired-write.md)
 - [copy-test-counts-on-one-owner](copy-test-counts-on-one-owner.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
+- [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
+- [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
@@ -160,6 +153,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
+- [election-says-trimmed](election-says-trimmed.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
 - [emptied-sqlite-outbox-opens](emptied-sqlite-outbox-opens.md)
 - [empty-disk-joins-running-copy](empty-disk-joins-running-copy.md)
@@ -186,6 +180,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
 - [feeds-starve-writes](feeds-starve-writes.md)
 - [fewer-replicas-leave-shards-closed](fewer-replicas-leave-shards-closed.md)
+- [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
@@ -212,14 +207,17 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-expires-queued-write](gateway-expires-queued-write.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
+- [gateways-json-ends-a-backup](gateways-json-ends-a-backup.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-list-stays-on-refusing-node](go-list-stays-on-refusing-node.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
+- [go-page-waits-for-a-renewal](go-page-waits-for-a-renewal.md)
 - [go-pages-pass-the-gateway-by](go-pages-pass-the-gateway-by.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
+- [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grown-route-is-not-braided](grown-route-is-not-braided.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
@@ -235,9 +233,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
+- [init-waits-for-ever](init-waits-for-ever.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
+- [interrupted-remove-cannot-go-on](interrupted-remove-cannot-go-on.md)
 - [interrupted-restore-opens](interrupted-restore-opens.md)
+- [interrupted-verb-blames-the-node](interrupted-verb-blames-the-node.md)
 - [issued-until-from-an-old-command](issued-until-from-an-old-command.md)
 - [issued-until-misses-a-replacement](issued-until-misses-a-replacement.md)
 - [issued-until-spares-tokens-on-old-nodes](issued-until-spares-tokens-on-old-nodes.md)
@@ -246,12 +247,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-error-stops-an-outbox](java-error-stops-an-outbox.md)
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
+- [job-resumes-on-a-damaged-image](job-resumes-on-a-damaged-image.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
+- [killed-restore-keeps-its-token](killed-restore-keeps-its-token.md)
 - [kinds-of-write-pass-each-other](kinds-of-write-pass-each-other.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
+- [lanes-overfill-the-queue](lanes-overfill-the-queue.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)
@@ -268,6 +272,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
+- [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
 - [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
 - [leap-ends-an-early-writes-wait](leap-ends-an-early-writes-wait.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
@@ -278,7 +283,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [linked-cursor-file-is-left-behind](linked-cursor-file-is-left-behind.md)
 - [linked-outbox-left-behind](linked-outbox-left-behind.md)
 - [linked-series-is-passed-over](linked-series-is-passed-over.md)
+- [list-passes-a-bad-pack](list-passes-a-bad-pack.md)
 - [list-shows-an-early-deadline](list-shows-an-early-deadline.md)
+- [lists-pay-for-others-work](lists-pay-for-others-work.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
@@ -289,6 +296,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
@@ -324,6 +332,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-applies-replaced-entries](old-disk-applies-replaced-entries.md)
 - [old-disk-never-rejoins-after-a-recovery](old-disk-never-rejoins-after-a-recovery.md)
+- [old-disk-passes-for-a-fork](old-disk-passes-for-a-fork.md)
 - [old-disk-waits-for-a-new-one](old-disk-waits-for-a-new-one.md)
 - [old-disks-block-recovery](old-disks-block-recovery.md)
 - [old-disks-condemn-restored-survivor](old-disks-condemn-restored-survivor.md)
@@ -339,20 +348,25 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-machines-serve-while-they-confirm](old-machines-serve-while-they-confirm.md)
 - [old-map-trusts-two-clocks](old-map-trusts-two-clocks.md)
 - [old-program-leaves-a-dead-entry](old-program-leaves-a-dead-entry.md)
+- [old-silence-empties-oldest](old-silence-empties-oldest.md)
 - [old-tie-revives-ids](old-tie-revives-ids.md)
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
 - [oldest-races-the-trimming](oldest-races-the-trimming.md)
+- [oldest-starts-at-a-short-log](oldest-starts-at-a-short-log.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
 - [one-doubted-record-stops-a-hub](one-doubted-record-stops-a-hub.md)
 - [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [one-full-node-fills-the-others](one-full-node-fills-the-others.md)
+- [one-leap-ends-tokens-early](one-leap-ends-tokens-early.md)
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
+- [one-start-past-2200-ends-writes](one-start-past-2200-ends-writes.md)
 - [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)
+- [one-token-stops-changes](one-token-stops-changes.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -377,14 +391,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-write-superseded](outbox-write-superseded.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
+- [overtaken-restore-leaves-its-settings](overtaken-restore-leaves-its-settings.md)
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
+- [page-outgrows-grpc](page-outgrows-grpc.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
+- [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
+- [passing-error-costs-the-long-log](passing-error-costs-the-long-log.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
+- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [plain-write-passes-a-reissued-one](plain-write-passes-a-reissued-one.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
@@ -397,6 +416,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [python-fork-loses-queued-writes](python-fork-loses-queued-writes.md)
 - [python-full-queue-reorders](python-full-queue-reorders.md)
 - [python-full-queue-stops-plain-writes](python-full-queue-stops-plain-writes.md)
+- [python-refuses-a-long-host-name](python-refuses-a-long-host-name.md)
 - [query-of-a-post-is-dropped](query-of-a-post-is-dropped.md)
 - [raise-counts-a-second-gap](raise-counts-a-second-gap.md)
 - [readded-node-loops-on-old-disk](readded-node-loops-on-old-disk.md)
@@ -406,6 +426,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ready-before-catalog-member](ready-before-catalog-member.md)
 - [ready-while-far-behind](ready-while-far-behind.md)
 - [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)
+- [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
+- [reboot-in-a-move-elects-nobody](reboot-in-a-move-elects-nobody.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
 - [rebuild-followed-late](rebuild-followed-late.md)
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
@@ -415,6 +437,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
+- [recover-revives-unlisted-shards](recover-revives-unlisted-shards.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
@@ -458,16 +481,21 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
+- [replaced-token-outlasts-its-time](replaced-token-outlasts-its-time.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [reprinted-records-hide-a-delete](reprinted-records-hide-a-delete.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
+- [restarts-keep-erased-text](restarts-keep-erased-text.md)
+- [restore-across-an-upgrade-forgets-the-skip](restore-across-an-upgrade-forgets-the-skip.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
+- [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
+- [restore-ignores-a-successors-revocations](restore-ignores-a-successors-revocations.md)
 - [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
@@ -523,6 +551,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
 - [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
 - [simulator-gives-a-recovery-no-calm](simulator-gives-a-recovery-no-calm.md)
+- [skip-rule-drops-new-changes](skip-rule-drops-new-changes.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
 - [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
@@ -533,7 +562,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-link](slow-link.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
+- [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [slow-link-stops-consumers](slow-link-stops-consumers.md)
+- [slow-link-stops-the-verb](slow-link-stops-the-verb.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
@@ -556,7 +587,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [start-forgets-a-jump](start-forgets-a-jump.md)
 - [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md)
+- [status-advises-no-rebuild](status-advises-no-rebuild.md)
+- [status-says-being-restored](status-says-being-restored.md)
 - [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
+- [stopped-export-leaves-plain-text](stopped-export-leaves-plain-text.md)
 - [stopped-nodes-export-and-back-up](stopped-nodes-export-and-back-up.md)
 - [store-steps-that-multiply](store-steps-that-multiply.md)
 - [stranger-404-ends-backup](stranger-404-ends-backup.md)
@@ -564,8 +598,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
+- [stuck-write-drags-client-to-silent-nodes](stuck-write-drags-client-to-silent-nodes.md)
 - [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
+- [tables-and-clients-overdraw-files](tables-and-clients-overdraw-files.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
 - [through-passes-a-change](through-passes-a-change.md)
 - [time-entry-starves-the-sweep](time-entry-starves-the-sweep.md)
@@ -586,6 +622,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-recoveries-in-one-minute](two-recoveries-in-one-minute.md)
 - [two-rehearsed-disks-overrule-most-nodes](two-rehearsed-disks-overrule-most-nodes.md)
 - [two-restores-never-end](two-restores-never-end.md)
+- [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
 - [typescript-drops-then](typescript-drops-then.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
@@ -594,6 +631,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unchecked-input](unchecked-input.md)
 - [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
 - [undated-jump-spreads](undated-jump-spreads.md)
+- [unread-answers](unread-answers.md)
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
 - [unreadable-tail-loses-writes](unreadable-tail-loses-writes.md)
@@ -623,6 +661,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
 - [word-outlives-its-disk](word-outlives-its-disk.md)
+- [worker-takes-over-badly](worker-takes-over-badly.md)
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
 - [write-passes-a-future-id](write-passes-a-future-id.md)
 - [writes-wait-for-the-fastest-clock](writes-wait-for-the-fastest-clock.md)
