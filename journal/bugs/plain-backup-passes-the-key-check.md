@@ -1,6 +1,6 @@
 # plain-backup-passes-the-key-check
 
-**State.** Fixed.
+**State.** Fixed, but for a worker that may read no earlier backup.
 
 **Found by** an independent test of the fixes of backups.
 

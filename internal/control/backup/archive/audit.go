@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 )
 
 // Audit looks for all that the plan needs, at its full size. It tells bad of each
@@ -28,16 +31,16 @@ func (p *Plan) Audit(ctx context.Context, bad func(*Image, error)) error {
 // lister lists the series' data, and returns what fails for a name that was not there, or was cut short.
 func (s Series) lister(ctx context.Context) (func(name string) error, error) {
 	items, err := s.Bucket.List(ctx, s.path(dataFolder, ""))
-	sizes := make(map[string]int64, len(items))
+	byName := make(map[string]bucket.Item, len(items))
 	for _, item := range items {
-		sizes[item.Name] = item.Size
+		byName[item.Name] = item
 	}
 	return func(name string) error {
-		size, there := sizes[name]
+		item, there := byName[name]
 		if !there {
 			return broken("%s is missing", s.path(dataFolder, name))
 		}
-		return checkSize(s.path(dataFolder, name), size)
+		return cmp.Or(item.Fault, checkSize(s.path(dataFolder, name), item.Size))
 	}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"sync"
 )
 
 // Needs returns the earliest stamp that is needed to restore any time in the last so many microseconds before the latest cut.
@@ -24,7 +25,10 @@ func (s Series) Needs(ctx context.Context, span uint64) (needs uint64, err error
 }
 
 // DropBefore deletes what has an earlier stamp. Until a manifest says that it may be gone, Verify misses it.
+// An object that is too damaged to delete fails it only once all others are gone.
 func (s Series) DropBefore(ctx context.Context, stamp uint64) error {
+	var stuck error
+	var first sync.Once
 	for _, folder := range []string{savedFolder, cutsFolder, offersFolder, dataFolder} {
 		folder = path.Join(s.String(), folder)
 		items, err := s.Bucket.List(ctx, folder)
@@ -35,11 +39,16 @@ func (s Series) DropBefore(ctx context.Context, stamp uint64) error {
 			if at := stampOf(items[i].Name); at == 0 || at >= stamp {
 				return nil
 			}
-			return s.Bucket.Delete(ctx, path.Join(folder, items[i].Name))
+			err := s.Bucket.Delete(ctx, path.Join(folder, items[i].Name))
+			if err != nil && items[i].Fault != nil {
+				first.Do(func() { stuck = err })
+				return nil
+			}
+			return err
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return stuck
 }

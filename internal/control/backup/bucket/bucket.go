@@ -33,6 +33,8 @@ type Item struct {
 	// Link marks a symbolic link. Folder and Size are of what it leads to, if anything.
 	Link bool
 	Size int64
+	// Fault is why Size is not known, as for a file whose inode is damaged.
+	Fault error
 	// file is nil but in a directory.
 	file fs.FileInfo
 }

@@ -106,6 +106,8 @@ func (d directory) List(_ context.Context, folder string) (items []Item, err err
 			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Link: link, Size: info.Size(), file: info})
 		case link:
 			items = append(items, Item{Name: e.Name(), Link: true})
+		case e.Type().IsRegular() && MayBeDamage(err):
+			items = append(items, Item{Name: e.Name(), Fault: err})
 		case !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		}
