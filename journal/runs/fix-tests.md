@@ -22,5 +22,4 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 
 All are from reading, unless they say otherwise.
 
-- A bad sector among the inodes of a backup's folder may stop all pruning.
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
