@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +26,9 @@ import (
 // maxMessageSize fits the largest change, even if JSON escapes every byte of it.
 const maxMessageSize = 2 << 20
 
+// lineageHeader is the first header of each change, and so tells it from a message of some other program.
+const lineageHeader = "lineage"
+
 // kafka sends a page's changes and its cursor in one transaction. The cursor goes to a compacted topic of its own.
 // A share has one transactional id, so a consumer that starts fences off any other, and only then reads the cursor.
 type kafka struct {
@@ -33,6 +38,8 @@ type kafka struct {
 	topic, cursors string
 	share          Share
 	cursor         string
+	// isNew is set if this start has made the topic, of which some brokers may not know yet.
+	isNew bool
 }
 
 // A cursorKey is that of a message in the topic of cursors. A consumer claims its share there at each start.
@@ -124,6 +131,7 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 			partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(32<<20))
 		}
 		if _, err := admin.CreateTopic(ctx, partitions, brokersChoice, settings, topic); !errors.Is(err, kerr.TopicAlreadyExists) {
+			k.isNew = k.isNew || topic == k.topic
 			return err
 		}
 	}
@@ -150,14 +158,15 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 
 // findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one.
 func (k *kafka) findCursor(ctx context.Context) error {
-	for {
+	for hasChanges := false; ; {
 		values, err := k.claim(ctx)
 		if k.cursor = values[cursorKey{Share: k.share}]; err != nil || k.cursor != "" {
 			return err
 		}
 		var rivals []Share
+		var hasCursor bool
 		for key, value := range values {
-			switch {
+			switch hasCursor = hasCursor || value != "" && !key.Claim; {
 			case value == "" || key.Share == k.share || !key.overlaps(k.share):
 			case key.Claim:
 				rivals = append(rivals, key.Share)
@@ -165,15 +174,66 @@ func (k *kafka) findCursor(ctx context.Context) error {
 				return errors.Join(k.share.refuse(key.Share), transact(ctx, k.client, nil, k.note(cursorKey{k.share, true}, nil)))
 			}
 		}
-		if len(rivals) == 0 {
+		switch {
+		case len(rivals) > 0:
+			for _, rival := range rivals {
+				if err := k.evict(ctx, rival); err != nil {
+					return err
+				}
+			}
+		case hasCursor || k.isNew:
 			return nil
-		}
-		for _, rival := range rivals {
-			if err := k.evict(ctx, rival); err != nil {
+		case hasChanges:
+			return fmt.Errorf("%w: %s has changes and %s has no cursor, so they could come twice", ErrUnfit, k.topic, k.cursors)
+		default:
+			// Another share may just have committed its first page, so the cursors are then read again.
+			if hasChanges, err = k.hasChanges(ctx); !hasChanges {
 				return err
 			}
 		}
 	}
+}
+
+// hasChanges reports whether a reader of the topic would get any.
+func (k *kafka) hasChanges(ctx context.Context) (bool, error) {
+	admin := kadm.NewClient(k.client)
+	ends, err := admin.ListCommittedOffsets(ctx, k.topic)
+	if err = cmp.Or(err, ends.Error()); err != nil {
+		return false, err
+	}
+	starts, err := admin.ListStartOffsets(ctx, k.topic)
+	if err = cmp.Or(err, starts.Error()); err != nil {
+		return false, err
+	}
+	unread := ends[k.topic]
+	maps.DeleteFunc(unread, func(partition int32, end kadm.ListedOffset) bool {
+		return starts[k.topic][partition].Offset >= end.Offset
+	})
+	reader, err := k.reader(k.topic, kgo.KeepControlRecords()) // Nothing else shows the end of an aborted transaction.
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	for len(unread) > 0 {
+		fetches := reader.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return false, fmt.Errorf("looking for earlier changes in %s: %w", k.topic, err)
+		}
+		for record := range fetches.RecordsAll() {
+			if len(record.Headers) > 0 && record.Headers[0].Key == lineageHeader {
+				return true, nil
+			}
+			if record.Offset+1 >= unread[record.Partition].Offset {
+				delete(unread, record.Partition)
+			}
+		}
+	}
+	return false, nil
+}
+
+// reader returns a client that reads what a topic has committed, from its start.
+func (k *kafka) reader(topic string, more ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(append(slices.Concat(k.options, more), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
 }
 
 // evict withdraws another share's claim, under that share's id.
@@ -192,7 +252,7 @@ func (k *kafka) claim(ctx context.Context) (map[cursorKey]string, error) {
 	if err := transact(ctx, k.client, nil, claim); err != nil {
 		return nil, err
 	}
-	reader, err := kgo.NewClient(append(k.options, kgo.ConsumeTopics(k.cursors), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
+	reader, err := k.reader(k.cursors)
 	if err != nil {
 		return nil, err
 	}
@@ -239,7 +299,7 @@ func (k *kafka) Cursor() string { return k.cursor }
 
 func (k *kafka) Put(ctx context.Context, page *api.ChangePage) error {
 	records := make([]*kgo.Record, 0, len(page.Changes))
-	headers := []kgo.RecordHeader{{Key: "lineage", Value: []byte(page.Lineage)}}
+	headers := []kgo.RecordHeader{{Key: lineageHeader, Value: []byte(page.Lineage)}}
 	for _, change := range page.Changes {
 		records = append(records, &kgo.Record{Topic: k.topic, Key: []byte(change.Key), Value: change.AppendJSON(make([]byte, 0, 512)), Headers: headers})
 	}

@@ -1,0 +1,41 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/parcelwise/waybill/internal/control/sink"
+)
+
+func TestATopicThatHasLostItsCursorIsRefused(t *testing.T) {
+	t.Parallel()
+	brokers, err := kfake.NewCluster()
+	require.NoError(t, err)
+	t.Cleanup(brokers.Close)
+	d := destination{url: "kafka://" + brokers.ListenAddrs()[0] + "/parcels"}
+	d.mustOpen(t, "", 1, 2)
+	other, err := kgo.NewClient(kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.TransactionalID("waybill/parcels/1/2/"), kgo.DefaultProduceTopic("parcels"))
+	require.NoError(t, err)
+	defer other.Close()
+
+	// Neither a stranger's message counts, nor a first page that was cut off.
+	require.NoError(t, other.BeginTransaction())
+	require.NoError(t, other.ProduceSync(t.Context(), kgo.StringRecord("hello")).FirstErr())
+	require.NoError(t, other.EndTransaction(t.Context(), kgo.TryCommit))
+	require.NoError(t, other.BeginTransaction())
+	require.NoError(t, other.ProduceSync(t.Context(), &kgo.Record{Key: []byte("k"), Headers: []kgo.RecordHeader{{Key: "lineage"}}}).FirstErr())
+	require.NoError(t, d.mustOpen(t, "", 1, 2).Put(t.Context(), pageOf("k", "next")))
+	require.Empty(t, d.mustOpen(t, "", 2, 2).Cursor())
+
+	_, err = kadm.NewClient(other).DeleteTopic(t.Context(), "parcels-cursors")
+	require.NoError(t, err)
+	for range 2 {
+		_, err = d.open(t, "", 1, 2)
+		require.ErrorIs(t, err, sink.ErrUnfit)
+		require.ErrorContains(t, err, "could come twice")
+	}
+}
