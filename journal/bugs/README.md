@@ -34,12 +34,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Fixed in part
 
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
+- [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
+- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
@@ -52,8 +54,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
-- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
@@ -79,6 +81,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
 - [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [batch-reads-stop-writes](batch-reads-stop-writes.md)
@@ -98,7 +101,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
-- [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [clients-stay-on-a-halted-node](clients-stay-on-a-halted-node.md)
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
@@ -296,7 +298,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
-- [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
@@ -403,7 +404,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
-- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [plain-write-passes-a-reissued-one](plain-write-passes-a-reissued-one.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
@@ -504,6 +504,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-old-outbox-applies-twice](restored-old-outbox-applies-twice.md)
+- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-old-outbox-under-another-name](restored-old-outbox-under-another-name.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
@@ -612,6 +613,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [token-end-drops-answers](token-end-drops-answers.md)
 - [token-with-newline-ends-client](token-with-newline-ends-client.md)
 - [tokens-on-slow-clocks](tokens-on-slow-clocks.md)
+- [topic-without-a-cursor-repeats](topic-without-a-cursor-repeats.md)
 - [trimmed-events-outlive-conversion](trimmed-events-outlive-conversion.md)
 - [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)

@@ -1,6 +1,6 @@
 # clients-leave-a-cluster-that-answers
 
-**State.** Fixed.
+**State.** Fixed in part.
 
 **Found by** following up [an independent test of the rules of trust](../runs/trust.md), in which a second cluster had taken the ports of two stopped nodes.
 

@@ -1,6 +1,6 @@
 # lost-claim-doubles-a-follow-up
 
-**State.** Fixed. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
+**State.** Fixed in part. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
 
 **Found by** [an independent test of the outboxes](../runs/outboxes.md).
 

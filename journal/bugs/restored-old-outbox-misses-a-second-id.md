@@ -1,6 +1,6 @@
 # restored-old-outbox-misses-a-second-id
 
-**State.** Fixed, at the second try.
+**State.** Fixed.
 
 **Found by** an independent test of the latest fixes.
 
