@@ -1,10 +1,6 @@
 # plain-backup-passes-the-key-check
 
-<<<<<<< HEAD
 **State.** Fixed, but for a worker that may read no earlier backup.
-=======
-**State.** Fixed in part.
->>>>>>> 1c88078d (journal: three bugs with a remnant say so)
 
 **Found by** an independent test of the fixes of backups.
 
