@@ -11,3 +11,12 @@ The two builds ran in turn on an idle virtual machine of 32 cores (AMD EPYC), wi
 | e36e16f4 | 45.7, 45.1, 45.7 | 15.0, 14.6, 15.8 |
 
 So no cost shows. That load uses the stream, so it says nothing of the header `Waybill-Request` over HTTP, nor of the other libraries' order within a shard. Those are not measured.
+
+## Those of format 7
+
+On a write's path are the mark of its key in each outcome, the charging of tokens' names, and the dating of entries. They were timed together in the same way, with `--secure`. The host withheld processors, most of all in the first pair, so the waits say little.
+
+| | µs of CPU a write | p99, ms |
+|---|---|---|
+| 1f5343d6 | 53.8, 49.4, 50.3 | 3,584, 107, 106 |
+| dc698309 | 48.0, 50.4, 51.6 | 234, 70, 104 |
