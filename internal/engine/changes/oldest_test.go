@@ -109,3 +109,63 @@ func TestAShardThatAFollowerServesForItsOwnerIsNotStuck(t *testing.T) {
 	require.Empty(t, page.Stuck)
 	require.True(t, page.More, "only the owner knows the end")
 }
+
+// receiving has one more entry, which it has not applied.
+type receiving struct{ replica }
+
+func (r receiving) Tips(shards, starts []uint32, until uint64) ([]Tip, error) {
+	tips, err := r.replica.Tips(shards, starts, until)
+	tips[0].Unapplied = 1
+	return tips, err
+}
+
+func TestALateFollowerHidesNoneThatHasMore(t *testing.T) {
+	log, layout := expiries{10, 20, 30}, oneShard()
+	behind, _ := log[:1].ask(t, layout, 15, &api.ChangesRequest{})
+	layout.Nodes, layout.Placements[0].Nodes = []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}, []cluster.NodeID{1, 2, 3}
+	owner, late, keeper := replica{log, 5, true}, replica{log[:1], 2, false}, replica{log, 2, false}
+	for name, c := range map[string]struct {
+		worse, better Source
+		stuck         []uint32
+	}{
+		"unreceived and kept":      {late, keeper, nil},
+		"unapplied and kept":       {receiving{late}, keeper, nil},
+		"unreceived and unapplied": {late, receiving{late}, []uint32{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, nodes := range [][]Source{{owner, c.worse, c.better}, {owner, c.better, c.worse}, {c.worse, c.better, owner}} {
+				for _, accepts := range []bool{false, true} {
+					reader, _ := Open(&api.ChangesRequest{Cursor: behind.Cursor, AcceptLoss: accepts}, layout, 50)
+					require.Nil(t, reader.Pass(layout, make(Owners, 1), 50, 1<<20, func(exchanges []*Exchange) {
+						for _, e := range exchanges {
+							e.Query.Room = 0 // As if other shards had taken it.
+							e.Reply, _ = Serve(e.Query, layout, voter{nodes[e.Node-1], layout.Placements[0].Nodes})
+						}
+					}))
+					page, _ := reader.Page(50)
+					require.Empty(t, page.Lost)
+					require.Equal(t, c.stuck, page.Stuck)
+					require.Equal(t, c.stuck == nil, page.More)
+				}
+			}
+		})
+	}
+}
+
+func TestAStartThatIsFixedLateSkipsNothingWrittenSince(t *testing.T) {
+	const shards, before, since = settledAtOnce + 1, 62, 3
+	node, layout := agingShards(shards, before)
+	page, _ := askInPasses(t, 1, []Source{node}, layout, before*second, &api.ChangesRequest{})
+	node, _ = agingShards(shards, before+since)
+	node.first += since // The head start now ends among the new entries.
+	got := make([]int, shards)
+	for page.More {
+		page, _ = askAmong(t, []Source{node}, layout, (before+since)*second, &api.ChangesRequest{Cursor: page.Cursor})
+		for _, change := range page.Changes {
+			if change.Time > before*second {
+				got[change.Shard]++
+			}
+		}
+	}
+	require.Equal(t, slices.Repeat([]int{since}, shards), got)
+}

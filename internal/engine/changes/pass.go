@@ -160,10 +160,16 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 
 // beats reports whether a run is better than another replica's from the same place.
 func (r *run) beats(other *run) bool {
-	if r.first != other.first {
+	switch {
+	case r.first != other.first:
 		return r.first < other.first
+	case r.owned || other.owned:
+		return r.owned
+	case r.place != other.place:
+		return r.next > other.next
 	}
-	return r.owned || !other.owned && r.next > other.next
+	// The best run speaks for all followers, so one whose log ends here must not hide one that has more.
+	return other.unreceived || other.status == whole && r.status != whole
 }
 
 // putBack is for a log that contradicts the cursor within its lineage. No place can be trusted then, and the oldest changes would come twice.
