@@ -31,6 +31,7 @@ type clientFlags struct {
 	patient bool
 	// awaitsToken is for a verb that runs for good. Once its token is refused, it waits for another in the file.
 	awaitsToken atomic.Bool
+	inflow      inflow
 }
 
 func (f *clientFlags) register(cmd *cobra.Command) {
@@ -53,7 +54,7 @@ func (f *clientFlags) dial(ctx context.Context) (*client.Client, error) {
 	dialling, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	c, err := client.Dial(dialling, client.Config{
-		ReportExpired: true, RenewToken: f.tokenRenewal(),
+		ReportExpired: true, RenewToken: f.tokenRenewal(), Dialer: f.inflow.dial,
 		Name: cmp.Or(f.access.name, "cli"), Addrs: strings.Split(f.addr, ","), TLS: f.access.tls, Token: f.access.token,
 	})
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && errors.Is(err, client.ErrInvalid) {
@@ -100,7 +101,7 @@ func (f *clientFlags) once(ctx context.Context, request func(context.Context, *c
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	ctx, cancel := f.inflow.withTimeout(ctx, f.timeout)
 	defer cancel()
 	return request(ctx, c)
 }

@@ -73,7 +73,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	case h.last > 0 && h.follow:
 		consumer = c.ConsumeLast(key, field, h.last)
 	case h.last > 0:
-		ctx, cancel := context.WithTimeout(ctx, h.timeout)
+		ctx, cancel := h.inflow.withTimeout(ctx, h.timeout)
 		defer cancel()
 		page, err := c.Last(ctx, key, field, h.last)
 		if err != nil {
@@ -81,7 +81,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		}
 		return show(page)
 	case !h.follow:
-		ctx, cancel := context.WithTimeout(ctx, h.timeout)
+		ctx, cancel := h.inflow.withTimeout(ctx, h.timeout)
 		defer cancel()
 		page, err := c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
 		if err != nil {
@@ -97,7 +97,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		if h.follow {
 			page, err = consumer.Next(ctx)
 		} else {
-			ctx, cancel := context.WithTimeout(ctx, h.timeout)
+			ctx, cancel := h.inflow.withTimeout(ctx, h.timeout)
 			page, err = consumer.Next(ctx)
 			cancel()
 		}

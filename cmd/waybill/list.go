@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"math"
@@ -38,7 +37,7 @@ func newListCommand() *cobra.Command {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		for left := cmp.Or(*limit, math.MaxUint64); ; {
 			options.PageSize = int(min(left, api.MaxListRecords))
-			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
+			ctx, cancel := flags.inflow.withTimeout(cmd.Context(), flags.timeout)
 			page, err := c.ListPage(ctx, options)
 			if cancel(); err != nil {
 				return fmt.Errorf("listing: %s", plain(err))
