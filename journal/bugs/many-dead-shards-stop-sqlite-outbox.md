@@ -15,7 +15,13 @@ With 101 of 256 shards dead, and a write for each of 60 of them, one for a live 
 
 **What is left.** A write that was saved without an id needs a claim, and so waits for the shard of its stream's record. A second record would let two copies of a file both win, and [nothing else tells a restored file from its original](../outbox-gaps.md#what-stays).
 
-That assumes one record for each stream. Two designs do without it, and neither is built:
+Two histories force that wait. In one, the device was offline for longer than outcomes are kept, and the write must be sent. In the other, the file is a backup of that age,
+whose original claimed and sent the write, and it must not be. The file is the same in both, and so is all that the live shards hold, once their logs are trimmed. Only the dead shard has the claim.
+
+**Tried for younger writes.** While the claims were dead, Go's machine searched the write's own shard. It gave the write an id without a claim if there was no sign of it, and no outcome of its age could be forgotten.
+The random test then found a write that applied twice in 4 of its 11 mixes, as at seed 119 of `copy`. A search shows only the past: it does not stop a copy of the file from giving the write another id. That was not kept.
+
+All this assumes one record for each stream. Two designs do without it, and neither is built:
 
 - A record in each shard that the stream writes to. A backlog then needs nearly a claim for each write, kept for ever.
 - Such a record only while the first is dead. Each ordinary claim must then be followed by a read of it, in each of its shards, before a copy leaves. A library of format 5 would not do that, so a copy of the file under one could double a write.
