@@ -95,6 +95,8 @@ var ruleCases = []testCase{
 	{"dead-feeds", time.Hour, deadFeeds(false)},
 	{"feeds-begun-together", time.Hour, deadFeeds(true)},
 	{"feed-beside-dead-ones", time.Hour, feedBesideDeadOnes},
+	{"feed-beside-silent-ones", time.Hour, feedBesideSilentOnes},
+	{"slow-polls", time.Hour, slowPolls},
 	{"feed-behind-a-dead-shard", time.Hour, feedBehindADeadShard},
 	{"many-reads", time.Hour, manyReads},
 	{"outbox-dead-shard", time.Hour, outboxDeadShard},

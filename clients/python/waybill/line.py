@@ -17,12 +17,12 @@ class Line:
         self._calls: list[Monitor] = []
 
     @contextlib.contextmanager
-    def place(self, deadline: float) -> Iterator[bool]:
-        """Yields whether a place came before the deadline."""
+    def place(self, deadline: float, *, ahead: bool = False) -> Iterator[bool]:
+        """Yields whether a place came before the deadline. With ahead, it passes those that wait."""
         call = Monitor()  # One for all would wake every thread at each answer.
         try:
             with self._lock:
-                self._calls.append(call)
+                self._calls.insert(self.places if ahead else len(self._calls), call)
             with call:
                 placed = call.wait_until(lambda: call in self._calls[: self.places], deadline)
             yield placed

@@ -26,6 +26,9 @@ _FEED_WAIT, _HELD = 10, 2
 # So many reads are out at once, and so many once a node has refused a connection. From then on, feeds have so many places
 # to be held in, and as many to poll from. With a write and a batch, that makes a token's 16.
 _PLACES, _CROWDED_PLACES, _FEED_PLACES = 64, 6, 4
+# A poll gets _BRIEF seconds, or _BRIEF_MARGIN times what the last answer took. Feeds for which that was too little
+# take turns at so many of the places for polls, with no such limit. So silent ones always leave the rest to the others.
+_BRIEF, _BRIEF_MARGIN, _PATIENT_PLACES = 1.0, 4, 2
 _LARGE = 8 << 10
 
 
@@ -35,6 +38,8 @@ class Feed:
 
     key: str
     shard: int | None = None
+    # When it sent the first poll that was cut short since its last answer.
+    silent_since: float | None = None
 
 
 @dataclass(frozen=True)
@@ -55,6 +60,7 @@ class Transport:
         self.clock = ClusterClock()
         self.monitor = Monitor()
         self._line, self._holds, self._polls = Line(_PLACES), Line(sys.maxsize), Line(_FEED_PLACES)
+        self._patient_polls, self._poll_time = Line(_PATIENT_PLACES), _BRIEF
         # The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer.
         self._stuck: dict[int | None, Line] = {}
         self._crowded = self._cut_off = False
@@ -67,16 +73,20 @@ class Transport:
         backoff, moved, renewed, refused_before, stuck = _FIRST_BACKOFF, False, False, False, False
         last = _unknown("TIMED_OUT", "no time was left, or the client is closed")
         while uptime() < patience.deadline and not self.monitor.closed:
-            with self._place(patience, stuck) as (placed, wait):
+            with self._place(patience, stuck) as (placed, wait, brief):
                 if not placed or self.monitor.closed:
                     break
                 visit, token, sent = self._link.visit, self.token.value, uptime()
-                got = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, patience.deadline, wait)
+                deadline = min(sent + self._poll_time, patience.deadline) if brief else patience.deadline
+                got = self._ask(visit, f"{path}&wait={wait}s" if wait else path, token, data, deadline, wait)
+                if brief and patience.feed and not got.status and uptime() >= deadline:
+                    patience.feed.silent_since = patience.feed.silent_since or sent
+                    continue  # That says nothing of the node.
                 if not got.status and last.crowded and uptime() >= patience.deadline:
                     break  # An attempt that the deadline has cut short says less than that.
                 last = _unknown("UNREACHABLE", f"the request was damaged on its way: {got.reason}") if got.garbled else got
                 if patience.feed:  # Before the next feed gets this place.
-                    stuck |= self._learn(patience.feed, last, sent)
+                    stuck |= self._learn(patience.feed, last, sent, wait)
             if last.cause == "UNAUTHENTICATED" and self.token.renewal and not renewed:
                 try:
                     self.token.renew(token, self.monitor, patience.deadline)
@@ -165,8 +175,8 @@ class Transport:
         self._link.close()
 
     @contextlib.contextmanager
-    def _place(self, patience: Patience, stuck: bool) -> Iterator[tuple[bool, int]]:
-        """Yields whether an attempt has its place, and for how many seconds the node may hold it."""
+    def _place(self, patience: Patience, stuck: bool) -> Iterator[tuple[bool, int, bool]]:
+        """Yields whether an attempt has its place, for how many seconds the node may hold it, and whether it is a poll that must be brief."""
         line, feed = self._line if patience.in_line else None, patience.feed
         while feed:
             gate = self._stuck.get(feed.shard)
@@ -175,27 +185,37 @@ class Transport:
                     if self._stuck.get(feed.shard) is not gate:
                         continue
                     with self._holds.place(patience.deadline) as placed:
-                        yield placed, 0
+                        yield placed, 0, False
                         return
             with self._holds.place(uptime()) as placed:
                 if placed:
-                    yield True, _FEED_WAIT
+                    yield True, _FEED_WAIT, False
                     return
-            with self._polls.place(patience.deadline) as placed:
+            with self._patient_place(feed) as patient, self._polls.place(patience.deadline, ahead=patient) as placed:
                 if not self._is_on_a_stuck_shard(feed, patience.deadline):
-                    yield placed, 0
+                    yield placed, 0, not patient
                     return
         with line.place(patience.deadline) if line else contextlib.nullcontext(True) as placed:
-            yield placed, 0
+            yield placed, 0, False
+
+    def _patient_place(self, feed: Feed) -> contextlib.AbstractContextManager[bool]:
+        """A feed waits for one only twice as long as it has been silent. So one that was late once is soon polled again."""
+        if feed.silent_since is None:
+            return contextlib.nullcontext(False)
+        return self._patient_polls.place(uptime() + 2 * (uptime() - feed.silent_since))
 
     def _is_on_a_stuck_shard(self, feed: Feed, deadline: float) -> bool:
         if self._stuck and feed.shard is None and not self.monitor.closed:
             feed.shard = self._attempt(self._link.visit, "/v1/time?" + urlencode({"key": feed.key}), self.token.value, b"", deadline, 0).shard
         return feed.shard in self._stuck
 
-    def _learn(self, feed: Feed, answer: Response, sent: float) -> bool:
-        """Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name."""
+    def _learn(self, feed: Feed, answer: Response, sent: float, wait: int) -> bool:
+        """Notes what an answer says of the feed and its shard. Returns whether the feed is stuck, on a shard that the node did not name."""
         held = answer.outcome == "UNKNOWN" and answer.cause != "UNREACHABLE" and not answer.crowded and uptime() - sent > _HELD
+        if answer.outcome != "UNKNOWN":
+            feed.silent_since = None
+            if not wait:
+                self._poll_time = max(_BRIEF, _BRIEF_MARGIN * (uptime() - sent))
         if answer.shard is None:
             return held
         feed.shard = answer.shard

@@ -4,7 +4,7 @@ import { until } from "./signals.js";
 
 export class Line {
   readonly #placed = new Set<() => void>();
-  readonly #waiting = new Set<() => void>();
+  #waiting = new Set<() => void>();
 
   constructor(public places: number) {}
 
@@ -12,11 +12,11 @@ export class Line {
     return this.#placed.size < this.places;
   }
 
-  /** Does work once it has a place, unless the signal comes first. */
-  async inPlace(signal: AbortSignal, work: () => Promise<void>): Promise<void> {
+  /** Does work once it has a place, unless the signal comes first. With ahead, it passes those that wait. */
+  async inPlace(signal: AbortSignal, work: () => Promise<void>, ahead: boolean = false): Promise<void> {
     let call!: () => void;
     const placed = new Promise<void>((resolve) => (call = resolve));
-    this.#waiting.add(call);
+    this.#waiting = ahead ? new Set([call, ...this.#waiting]) : this.#waiting.add(call);
     this.#admit();
     try {
       await until(placed, signal);

@@ -3,6 +3,8 @@
 import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
+const longestTimer = 2 ** 31 - 1;
+
 /** Runs work with a signal that comes with any of these. AbortSignal.any would leave something on each for good. */
 export async function withAny<T>(signals: AbortSignal[], work: (either: AbortController) => Promise<T>): Promise<T> {
   const either = new AbortController();
@@ -19,6 +21,14 @@ export async function withAny<T>(signals: AbortSignal[], work: (either: AbortCon
   } finally {
     signals.forEach((signal) => signal.removeEventListener("abort", abort));
   }
+}
+
+/** Runs work with a signal that comes with this one, or after a time. */
+export function within<T>(milliseconds: number, signal: AbortSignal, work: (either: AbortSignal) => Promise<T>): Promise<T> {
+  return withAny([signal], (either) => {
+    const timer = setTimeout(() => either.abort(), Math.min(milliseconds, longestTimer));
+    return work(either.signal).finally(() => clearTimeout(timer));
+  });
 }
 
 /** Returns when the promise is settled, or the signal comes. */

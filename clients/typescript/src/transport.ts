@@ -8,7 +8,7 @@ import { Line } from "./line.js";
 import { Link } from "./link.js";
 import type { Body } from "./outcomes.js";
 import { checksumOf, isCrowded, isFromNode, nowOf, type Response } from "./response.js";
-import { pause, withAny } from "./signals.js";
+import { pause, withAny, within } from "./signals.js";
 import { Token } from "./token.js";
 
 const firstBackoff = 250;
@@ -22,6 +22,11 @@ const held = 2000;
 const places = 64;
 const crowdedPlaces = 6;
 const feedPlaces = 4;
+// A poll gets `briefPoll` milliseconds, or `briefMargin` times what the last answer took. Feeds for which that was too little
+// take turns at so many of the places for polls, with no such limit. So silent ones always leave the rest to the others.
+const briefPoll = 1000;
+const briefMargin = 4;
+const patientPlaces = 2;
 const large = 8 << 10;
 
 export interface TransportOptions {
@@ -38,7 +43,12 @@ export interface TransportOptions {
 export interface Feed {
   readonly key: string;
   shard?: number;
+  /** When it sent the first poll that was cut short since its last answer. */
+  silentSince?: number;
 }
+
+/** Makes an attempt, which the node may hold for so long. A poll that must be brief gets a signal of its own. */
+type Ask = (wait: number, brief?: AbortSignal) => Promise<void>;
 
 /** How long a call is retried. The signal also ends an attempt. givesUp is asked between them, with the last answer. */
 export interface Patience {
@@ -69,6 +79,8 @@ export class Transport {
   readonly #line = new Line(places);
   readonly #holds = new Line(Infinity);
   readonly #polls = new Line(feedPlaces);
+  readonly #patientPolls = new Line(patientPlaces);
+  #pollTime = briefPoll;
   // The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer.
   readonly #stuck = new Map<number | undefined, Line>();
   #crowded = false;
@@ -148,15 +160,18 @@ export class Transport {
     while (!signal.aborted) {
       const earlier = last;
       let [visit, token, sent] = [-1, "", 0];
-      await this.#inPlace(patience, stuck, async (wait) => {
+      await this.#inPlace(patience, stuck, async (wait, brief) => {
         [visit, token, sent] = [this.#link.visit, this.token.value, uptime()];
-        last = await this.#ask(wait ? `${path}&wait=${wait}ms` : path, token, data, signal, wait);
-        if (feed && this.#learn(feed, last, sent)) { // Before the next feed gets this place.
+        last = await this.#ask(wait ? `${path}&wait=${wait}ms` : path, token, data, brief ?? signal, wait);
+        if (feed && brief?.aborted && last.status === 0) {
+          feed.silentSince ??= sent;
+          [visit, last] = [-1, earlier]; // That says nothing of the node.
+        } else if (feed && this.#learn(feed, last, sent, wait)) { // Before the next feed gets this place.
           stuck = true;
         }
       });
       if (visit < 0) {
-        continue; // It got no place in time, or belongs in another line by now.
+        continue; // It got no place in time, was cut short, or belongs in another line by now.
       }
       if (signal.aborted && last.status === 0 && earlier.status !== 0) {
         last = earlier; // A node's reason says more than that the attempt was cut short.
@@ -220,7 +235,7 @@ export class Transport {
   }
 
   /** Makes an attempt once it has a place, and tells it for how long the node may hold it. It makes none if a feed's shard has died or come back meanwhile. */
-  #inPlace({ signal, inLine, feed }: Patience, stuck: boolean, ask: (wait: number) => Promise<void>): Promise<void> {
+  #inPlace({ signal, inLine, feed }: Patience, stuck: boolean, ask: Ask): Promise<void> {
     if (!feed) {
       return inLine ? this.#line.inPlace(signal, () => ask(0)) : ask(0);
     }
@@ -236,11 +251,27 @@ export class Transport {
     if (this.#holds.hasRoom()) {
       return this.#holds.inPlace(signal, () => ask(feedWait));
     }
-    return this.#polls.inPlace(signal, async () => {
+    return this.#poll(feed, signal, ask);
+  }
+
+  /** A feed waits for a patient place only twice as long as it has been silent. So one that was late once is soon polled again. */
+  async #poll(feed: Feed, signal: AbortSignal, ask: Ask): Promise<void> {
+    let patient = false;
+    const poll = async (): Promise<void> => {
       if (!(await this.#isOnAStuckShard(feed, signal))) {
-        await ask(0);
+        await (patient ? ask(0) : within(this.#pollTime, signal, (brief) => ask(0, brief)));
       }
-    });
+    };
+    if (feed.silentSince !== undefined) {
+      await within(2 * (uptime() - feed.silentSince), signal, (waiting) =>
+        this.#patientPolls.inPlace(waiting, () => {
+          patient = true;
+          return this.#polls.inPlace(signal, poll, true);
+        }));
+    }
+    if (!patient) {
+      await this.#polls.inPlace(signal, poll);
+    }
   }
 
   async #isOnAStuckShard(feed: Feed, signal: AbortSignal): Promise<boolean> {
@@ -250,10 +281,16 @@ export class Transport {
     return this.#stuck.has(feed.shard);
   }
 
-  /** Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name. */
-  #learn(feed: Feed, answer: Response, sent: number): boolean {
+  /** Notes what an answer says of the feed and its shard. Returns whether the feed is stuck, on a shard that the node did not name. */
+  #learn(feed: Feed, answer: Response, sent: number, wait: number): boolean {
     const { body, shard } = answer;
     const wasHeld = body.outcome === "UNKNOWN" && body.cause !== "UNREACHABLE" && !isCrowded(answer) && uptime() - sent > held;
+    if (body.outcome !== "UNKNOWN") {
+      feed.silentSince = undefined;
+      if (!wait) {
+        this.#pollTime = Math.max(briefPoll, briefMargin * (uptime() - sent));
+      }
+    }
     if (shard === undefined) {
       return wasHeld;
     }

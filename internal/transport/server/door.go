@@ -132,13 +132,25 @@ func (v *visit) serve(request *api.Request) *api.Response {
 	defer v.leave()
 	started := time.Now()
 	defer func() { v.metrics.waited(v.kind, time.Since(started)) }()
-	return v.ask(v.pass, request)
+	if history.GetCursor() != "" {
+		return v.poll(request)
+	}
+	return v.ask(v.pass, request, nil)
+}
+
+// poll reads a feed. Libraries hang up on a poll that is late, and its connection counts among the token's until this returns.
+func (v *visit) poll(request *api.Request) *api.Response {
+	// A client that has only closed its sending side looks the same, and still gets an answer that comes so soon.
+	const prompt = time.Second
+	abandoned := make(chan struct{})
+	defer time.AfterFunc(prompt, func() { context.AfterFunc(v.ctx, func() { close(abandoned) }) }).Stop()
+	return v.ask(v.pass, request, abandoned)
 }
 
 // awaitEvent asks again and again, as no call lasts long. So a read finds its way after a failover as any other call does.
 func (v *visit) awaitEvent(history *api.HistoryRequest) *api.Response {
 	for end := time.Now().Add(history.Wait()); ; {
-		response := v.ask(v.pass, &api.Request{Request: &api.Request_History{History: history}})
+		response := v.ask(v.pass, &api.Request{Request: &api.Request_History{History: history}}, nil)
 		if v.pass.grant != nil {
 			if lapsed := v.tokens.Lapsed(v.pass.grant, time.Now()); lapsed != nil {
 				return v.stamp(lapsed.Response())
@@ -155,7 +167,7 @@ func (v *visit) awaitEvent(history *api.HistoryRequest) *api.Response {
 	}
 }
 
-func (d *door) ask(p *pass, request *api.Request) *api.Response {
+func (d *door) ask(p *pass, request *api.Request, abandoned <-chan struct{}) *api.Response {
 	replies := make(chan *httpCall, 1)
 	d.backend.Submit(&d.newCall(p, request, replies).call)
 
@@ -165,10 +177,11 @@ func (d *door) ask(p *pass, request *api.Request) *api.Response {
 	case c := <-replies:
 		return c.response
 	case <-late.C:
-		return d.stamp(noAnswer().Response())
+	case <-abandoned:
 	case <-d.stopped:
 		return d.refusal(api.Cause_NOT_SERVING, "this node has stopped: retry the same id on another")
 	}
+	return d.stamp(noAnswer().Response())
 }
 
 func noAnswer() *api.Answer {

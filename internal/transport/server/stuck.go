@@ -102,7 +102,7 @@ func routeOf(key string) *api.Request {
 func (d *door) awaitOwner(shard uint32, key string) {
 	s := &d.stuck
 	for stuck := true; stuck; {
-		response := d.ask(new(pass), routeOf(key))
+		response := d.ask(new(pass), routeOf(key), nil)
 		s.mu.Lock()
 		if stuck = response.GetAnswer().GetStuck() && time.Since(s.asked[shard].wanted) < stuckMemory && !d.hasStopped(); !stuck {
 			delete(s.asked, shard)

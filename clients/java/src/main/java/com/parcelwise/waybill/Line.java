@@ -19,8 +19,13 @@ final class Line {
 
     /** Returns whether a place came before the deadline. The call must leave in either case. */
     boolean enter(Monitor call, long deadline) {
+        return enter(call, deadline, false);
+    }
+
+    /** With ahead, it passes those that wait. */
+    boolean enter(Monitor call, long deadline, boolean ahead) {
         synchronized (this) {
-            calls.add(call);
+            calls.add(ahead ? Math.min(places, calls.size()) : calls.size(), call);
         }
         return call.await(() -> isPlaced(call), deadline);
     }

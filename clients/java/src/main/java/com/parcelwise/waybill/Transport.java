@@ -24,12 +24,19 @@ final class Transport {
      * to be held in, and as many to poll from. That leaves two of a token's 16 for writes.
      */
     private static final int PLACES = 64, CROWDED_PLACES = 6, FEED_PLACES = 4;
+    /**
+     * A poll gets BRIEF, or BRIEF_MARGIN times what the last answer took. Feeds for which that was too little
+     * take turns at so many of the places for polls, with no such limit. So silent ones always leave the rest to the others.
+     */
+    private static final int BRIEF = 1000, BRIEF_MARGIN = 4, PATIENT_PLACES = 2;
 
     final ClusterClock clock = new ClusterClock();
     final Monitor monitor = new Monitor();
     final Token token;
     private final Link link;
     private final Line line = new Line(PLACES), holds = new Line(Integer.MAX_VALUE), polls = new Line(FEED_PLACES);
+    private final Line patientPolls = new Line(PATIENT_PLACES);
+    private volatile long pollTime = BRIEF;
     /** The shards for which a feed was kept waiting in vain. The feeds of each ask one at a time, until one has an answer. */
     private final ConcurrentMap<Integer, Line> stuckShards = new ConcurrentHashMap<>();
     private volatile boolean crowded, cutOff, shardsTold;
@@ -62,7 +69,8 @@ final class Transport {
                 if (gate != null && (!gate.enter(place, patience.deadline) || stuckShards.get(feed.shard) != gate)) {
                     continue;
                 }
-                if (patience.inLine && wait == 0 && !its.enter(place, patience.deadline) || monitor.stopped()) {
+                boolean patient = its == polls && enterPatientPlace(feed, place), brief = its == polls && !patient;
+                if (patience.inLine && wait == 0 && !its.enter(place, patience.deadline, patient) || monitor.stopped()) {
                     break;
                 }
                 if (its == polls && isOnAStuckShard(feed, patience.deadline)) {
@@ -71,16 +79,22 @@ final class Transport {
                 sent = new Moment();
                 visit = link.visit;
                 shown = token.value;
-                Response got = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, patience.deadline, wait);
+                long deadline = brief ? Math.min(sent.uptime + pollTime, patience.deadline) : patience.deadline;
+                Response got = ask(visit, wait > 0 ? path + "&wait=" + wait + "ms" : path, shown, data, deadline, wait);
+                if (brief && got.status == 0 && Moment.uptime() >= deadline) {
+                    feed.silentSince = feed.silentSince == null ? sent : feed.silentSince;
+                    continue; // That says nothing of the node.
+                }
                 if (got.status == 0 && last.isCrowded() && Moment.uptime() >= patience.deadline) {
                     break; // An attempt that the deadline has cut short says less than that.
                 }
                 last = got;
                 if (feed != null) { // Before the next feed gets this place.
-                    stuck |= learn(feed, last, sent);
+                    stuck |= learn(feed, last, sent, wait);
                 }
             } finally {
                 its.leave(place);
+                patientPolls.leave(place);
                 if (gate != null) {
                     gate.leave(place);
                 }
@@ -213,6 +227,16 @@ final class Transport {
         }
     }
 
+    /** A feed waits for one only twice as long as it has been silent. So one that was late once is soon polled again. */
+    private boolean enterPatientPlace(Feed feed, Monitor place) {
+        long now = Moment.uptime();
+        if (feed.silentSince != null && patientPolls.enter(place, now + 2 * (now - feed.silentSince.uptime))) {
+            return true;
+        }
+        patientPolls.leave(place);
+        return false;
+    }
+
     private boolean isOnAStuckShard(Feed feed, long deadline) {
         if (!stuckShards.isEmpty() && feed.shard < 0) {
             Integer named = attempt(link.visit, "/v1/time?key=" + escape(feed.key), token.value, new byte[0], deadline, 0).shard;
@@ -221,10 +245,16 @@ final class Transport {
         return stuckShards.containsKey(feed.shard);
     }
 
-    /** Notes what an answer says of the feed's shard. Returns whether the feed is stuck, on a shard that the node did not name. */
-    private boolean learn(Feed feed, Response answer, Moment sent) {
+    /** Notes what an answer says of the feed and its shard. Returns whether the feed is stuck, on a shard that the node did not name. */
+    private boolean learn(Feed feed, Response answer, Moment sent, int wait) {
         boolean unknown = answer.outcome.equals("UNKNOWN");
         boolean held = unknown && !answer.cause.equals("UNREACHABLE") && !answer.isCrowded() && Moment.uptime() - sent.uptime > HELD;
+        if (!unknown) {
+            feed.silentSince = null;
+            if (wait == 0) {
+                pollTime = Math.max(BRIEF, BRIEF_MARGIN * (Moment.uptime() - sent.uptime));
+            }
+        }
         if (answer.shard == null) {
             return held;
         }
