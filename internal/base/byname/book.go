@@ -12,6 +12,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -104,6 +105,15 @@ func (b *Book) lookUp(host string, e *entry) {
 
 // latest returns what is known of a name, and asks only if nothing is.
 func (b *Book) latest(host string) entry { return b.ask(host, 1<<63-1) }
+
+// Strayed reports whether host is a name whose latest answer lacks an address. It waits for no look-up.
+func (b *Book) Strayed(host string, from netip.Addr) bool {
+	if !isName(host) {
+		return false
+	}
+	addrs := b.ask(host, recheck).addrs
+	return len(addrs) > 0 && !slices.Contains(addrs, from)
+}
 
 // await asks for a name, and waits for the look-up. If usable holds of what is known already, it waits only for the grace.
 func (b *Book) await(ctx context.Context, host string, usable func(entry) bool) (entry, error) {

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"time"
 )
 
@@ -22,8 +21,7 @@ type pooled struct {
 
 // strayed reports whether the name leads elsewhere now.
 func (c *pooled) strayed() bool {
-	addrs := c.book.ask(c.host, recheck).addrs
-	return len(addrs) > 0 && !slices.Contains(addrs, c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+	return c.book.Strayed(c.host, c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 }
 
 // DialPooled is the DialContext of an http.Transport that is used through Follow.

@@ -121,7 +121,7 @@ func BenchmarkDroppedSYN(b *testing.B) {
 		listener.setCut(t, true)
 		began, dialled := time.Now(), make(chan error)
 		go func() {
-			conn, err := a.connect(t.Context(), listener.Addr().String())
+			conn, err := a.connect(t.Context(), listener.Addr().String(), timeout.Dial)
 			if err == nil {
 				abort(conn)
 			}

@@ -19,15 +19,44 @@ import (
 var errSlowHandshake = errors.New("it took too long")
 
 // dial opens a connection to a node, and shakes hands on it for as long as its patience lasts.
+// If the node is not where its name now leads, it is sought where it last was. Only the name's failure is told: a stranger may have the old address.
 func (l *Links) dial(ctx context.Context, to cluster.NodeID, path string, link uint64, patience, idle time.Duration) (*idleConn, error) {
 	address, known := l.config.Address(to)
 	if !known {
 		return nil, errors.New("the peer has no known address")
 	}
-	conn, err := l.connect(ctx, address)
-	if err != nil {
-		return nil, err
+	try := func(at string, toConnect time.Duration) (*idleConn, error) {
+		began := time.Now()
+		conn, err := l.connect(ctx, at, toConnect)
+		if err != nil {
+			return nil, err
+		}
+		there := haunt{address: address, at: farEnd(conn), roundTrip: min(time.Since(began), timeout.MaxRedial)}
+		greeted, err := l.shakeHands(ctx, conn, address, to, path, link, patience, idle)
+		if err == nil {
+			l.haunts.reached(to, there)
+		}
+		return greeted, err
 	}
+	conn, failure := try(address, timeout.Dial)
+	if failure == nil {
+		return conn, nil
+	}
+	if last, missed := l.haunts.missed(to, address, l.names); missed {
+		if conn, err := try(last.at.String(), lastCall(last.roundTrip)); err == nil {
+			return conn, nil
+		}
+	}
+	return nil, failure
+}
+
+// lastCall is how long a machine that is probably gone has to answer a dial.
+func lastCall(roundTrip time.Duration) time.Duration {
+	return min(timeout.LastCall+2*roundTrip, timeout.Dial)
+}
+
+// shakeHands closes the connection if it fails.
+func (l *Links) shakeHands(ctx context.Context, conn net.Conn, address string, to cluster.NodeID, path string, link uint64, patience, idle time.Duration) (*idleConn, error) {
 	if l.config.TLS != nil {
 		conn = tls.Client(conn, l.tlsFor(address))
 	}
@@ -62,8 +91,8 @@ func (l *Links) tlsFor(address string) *tls.Config {
 // a lost SYN, which is too long to notice that a cut has healed. So while there
 // is no answer, more attempts start beside the first. The second comes early: a
 // port that is just closing may drop a SYN, and that is the dial that tells of a death.
-func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
-	var dialer byname.Dialer
+func (l *Links) connect(ctx context.Context, address string, limit time.Duration) (net.Conn, error) {
+	dialer := byname.Dialer{Book: l.names}
 	if l.config.LocalIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: l.config.LocalIP}
 	}
@@ -73,7 +102,7 @@ func (l *Links) connect(ctx context.Context, address string) (net.Conn, error) {
 	}
 	first, decided := make(chan result), make(chan struct{})
 	var attempts sync.WaitGroup
-	ctx, cancel := context.WithTimeout(ctx, timeout.Dial)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer attempts.Wait()
 	defer cancel()
 	defer close(decided)

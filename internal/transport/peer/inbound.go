@@ -37,6 +37,7 @@ func (l *Links) acceptPackets(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		if listed {
+			l.haunts.calledBy(from, farEnd(conn).Addr())
 			l.outboundTo(from).offer(k)
 		}
 		l.receive(k)

@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
@@ -80,6 +81,7 @@ type Links struct {
 	streamIdle  time.Duration
 	spareFor    time.Duration
 	muteFor     time.Duration
+	names       *byname.Book
 
 	ctx       context.Context // ends at Close
 	cancel    context.CancelFunc
@@ -90,6 +92,7 @@ type Links struct {
 	warnings  *rate.Limiter
 	counters  counters
 	loans     loans
+	haunts    haunts
 
 	mu struct {
 		sync.Mutex
@@ -113,6 +116,7 @@ func New(config Config) *Links {
 		streamIdle:  timeout.Stuck,
 		spareFor:    spareFor,
 		muteFor:     timeout.Dial,
+		names:       byname.System,
 		streams:     make(chan struct{}, maxStreams),
 		slowDials:   make(chan struct{}, maxSlowDials),
 		warnings:    rate.NewLimiter(rate.Every(5*time.Second), 10),

@@ -218,9 +218,7 @@ func (o *outbound) confirm(s silence) {
 	if !known {
 		return
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, timeout.LastCall+2*s.roundTrip)
-	defer cancel()
-	if conn, err := l.connect(ctx, address); err == nil {
+	if conn, err := l.connect(l.ctx, address, lastCall(s.roundTrip)); err == nil {
 		abort(conn)
 	} else if !refused(err) && l.ctx.Err() == nil {
 		l.config.Handler.Silent(o.node)
