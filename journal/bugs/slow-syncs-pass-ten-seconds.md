@@ -37,6 +37,17 @@ We tried four of the peers' syncs in place of eight, and then a cap of 1.75 s be
 Beside syncs of 1.5 s a stall costs 12.0 s. Leaving the stalled disk after 2 s made that 12.2 s, so the wait is not in noticing it.
 The slow node also ends its own verdict then, as the stalled one is slower still. Keeping it spared 32 of 113 changes of owner, and no time.
 
+We then tried the backlog, in one run each of the two failing tests ([the patch](../runs/slow-syncs.patch) is the last row):
+
+| Longest wait, with syncs of 1.5 s | A stall beside one | A pause among three |
+|---|--:|--:|
+| As it is | 12.2 s | 10.8 s |
+| Four times as much may be in progress | 12.2 s | 10.7 s |
+| A call is kept for 8 s | 12.1 s | passes |
+| Both, a stalled disk left sooner, and the slow node's verdict kept | 10.6 s | passes |
+
+So admission is not the cause, and calls that are given up explain only the pause. None was kept: with calls of 8 s, two attempts no longer fit into 10 s.
+
 **Cost.** Where requests wait a second, each sync is 20 ms later. A vote is a few bytes longer, and is asked for twice. Until `finalize`, a candidate waits for its own disk first, as in 1.0.0.
 
 **Test.** `TestFailoverAmongBusySlowDisksKeepsTheTenSeconds` and `TestAVoteForALongerLogElectsNobody` in the simulator.

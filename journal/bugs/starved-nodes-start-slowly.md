@@ -16,4 +16,9 @@ Pauses of over 2 s also made each node [lose the time](../wrong-clocks.md), for 
 
 **Fix.** None. Three nodes with 2,000 shards need 0.7 to 1.2 s of CPU in all to start, and a profile shows no one cause. Making huge pages more slowly gained nothing.
 
+The script's quota gives all three 0.5 s of CPU in its 10 s. We let it run for 28 s, on cores that the simulator used too, and in no run were all ready.
+The nodes had then used 2.8 s as they are, 2.3 s [without huge pages](../runs/start-without-huge-pages.patch), and 2.6 s with `GOGC=off` as well, in one run each.
+
+`status` once said `UNAVAILABLE` just after `init`, in one of ten starts of two clusters under the race detector on four cores. Ten more such starts, without TLS, were all healthy in four looks each. The cause is not known.
+
 **Test.** `test/known/starved-nodes-start-slowly` shows a slow start with no load, and `test/known/overload-loses-goodput` a recovery that is short of processors. Both are expected to fail.
