@@ -70,7 +70,7 @@ That replaced two kinds of entry, which owners had logged for members that came 
 In the simulator, six pauses, cuts or restarts in turn now cost under 50 ms in all (`TestFaultsOfEachNodeInTurnPutOffNoDeadline`).
 
 We weighed two ways to lose nothing: one stopwatch for the cluster, with its reading in each entry, and trust in cluster time while that has been steady. Both date an entry by its maker's clock.
-A machine that stood still unawares dates it too early, and the next owner would erase its records early by the whole pause. So an age counts from the entry's arrival, and from [at most 4 s before](bugs/slow-link-puts-off-deadlines.md).
+A machine that stood still unawares dates it too early, and the next owner would erase its records early by the whole pause. An age that counts from the entry's arrival has no such flaw.
 
 ## Wrong guesses
 

@@ -1,27 +1,13 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/parcelwise/waybill/internal/engine/clock"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
-	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // A new owner's odometer counts the time since the shard's last entry. A replica that got the entry late, or has been away
 // or restarted since, can't vouch for all of that. So votes and heartbeats say how old their sender's last entry surely is,
 // and a replica with the same one keeps the greatest age. A vote also says when that was, so that its time on a slow link is not lost.
-
-// dateEntries counts their time on the way too, as an owner's slow link delays them to all its followers alike.
-func (r *Replica) dateEntries(entries []raftlog.Entry) {
-	for _, e := range slices.Backward(entries) {
-		if hasWrites(e) {
-			r.got = max(r.got, r.roster.env.Owners.Now.SentAt(entry.Read(e.Data).Times.Time))
-			return
-		}
-	}
-}
 
 // tellAge leaves out an entry from below format 5, as each node adds its own word on the time before the upgrade.
 func (r *Replica) tellAge(m *wire.RaftMessage) {

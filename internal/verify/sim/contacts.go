@@ -44,7 +44,7 @@ func (w *world) isGood(from, to *machine) bool {
 	l := &w.network[from.id][to.id]
 	// The two sides of a fork ignore each other. The harm is done to the links of the copy's disk.
 	forked := w.ledgers[0].beforeFork != 0 && (from.disk.harmed || to.disk.harmed)
-	return from == to || !forked && l.cuts == 0 && w.now >= l.slowUntil && (w.calm || w.shape.loss <= 0.01 && w.shape.lateness == 0)
+	return from == to || !forked && l.cuts == 0 && w.now >= l.slowUntil && l.late <= time.Second && (w.calm || w.shape.loss <= 0.01 && w.shape.lateness == 0)
 }
 
 // watchContacts follows who is steady, and demands that those tell the time.

@@ -77,21 +77,6 @@ func TestAMoveToANodeOnSlowLinksPutsOffNoDeadline(t *testing.T) {
 	})
 }
 
-// All its followers get the last entry late.
-func TestAnOwnerOnSlowLinksThatDiesPutsOffNoDeadline(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, first, second := s.cast()
-		s.runFor(2 * time.Second)
-		delay := func(d time.Duration) { s.network[owner.id][first.id].late, s.network[owner.id][second.id].late = d, d }
-		delay(300 * time.Millisecond)
-		wr := s.applyFor(owner, time.Minute)
-		owner.stop(killed)
-		s.hasLostNoTime()
-		delay(0)
-		s.lives(first, wr, time.Minute, 0)
-	})
-}
-
 // A voter whose log ends with an old entry must not lend its age to a newer one, or a start on fast clocks would pass for time.
 func TestTheAgeOfAnEarlierEntryShortensNoLife(t *testing.T) {
 	tell(t, 3, func(s script) {

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// tellOfALateOwner plays a story in which the owner and one follower hear the other three nodes seconds late.
+// That follower needs those for another shard, so it grows patient, and its own time stays right.
+func tellOfALateOwner(t *testing.T, late time.Duration, story func(s script, owner *machine, heal func())) {
+	shape := calmShape(5)
+	shape.shards, shape.window = 2, 15*time.Minute
+	tellOn(t, shape, func(s script) {
+		s.place(0, 1, 2, 3)
+		s.place(1, 4, 5, 2)
+		s.runFor(time.Second)
+		s.rest()
+		delay := func(d time.Duration) {
+			for _, far := range s.machines[2:] {
+				s.network[far.id][1].late, s.network[far.id][2].late = d, d
+			}
+		}
+		for d := time.Duration(0); d <= late; d += 100 * time.Millisecond {
+			delay(d)
+			s.runFor(300 * time.Millisecond)
+		}
+		s.runFor(4 * time.Second)
+		story(s, s.machine(1), func() { delay(0) })
+	})
+}
+
+func TestAnOwnerWhoseTimeIsLateShortensNoLife(t *testing.T) {
+	tellOfALateOwner(t, 3600*time.Millisecond, func(s script, owner *machine, heal func()) {
+		wr := s.applyFor(owner, 30*time.Second)
+		s.runFor(300 * time.Millisecond)
+		owner.stop(killed)
+		heal()
+		s.lives(s.machine(4), wr, 30*time.Second, 0)
+	})
+}
