@@ -19,9 +19,8 @@ The other three at first held on to a time for only 5 s, though a few that were 
 Answers over HTTP now give it in `Waybill-Window`, and they hold on for 5 s and a thirtieth of it. Only new ids go by that time: a token's end and an outbox's look back go by the latest.
 
 If they have heard no window, as through a gateway that drops the header, they take the default one.
-While a node is away, an id without a lineage went after 2 s, though a leap may gain 4 s or 16 s. It now waits for any `seq` that a leap can have given.
 
-**What is left.** No library remembers a leap across a restart of its program.
+**What is left.** No library remembers a leap across a restart of its program. After a leap of over 2 s, [an id without a lineage waits too little](cut-after-a-leap-without-a-lineage.md).
 A write does not wait while its shard is further ahead than a leap can put it, as after a start on slow clocks that missed its log: that could take minutes.
 
 The few can't prevent it themselves, as they see the same after a real pause. If they leave the pause out of their time, a write that follows one on the other side is logged before it.

@@ -18,7 +18,7 @@ import (
 //
 // For the third, a write waits for the shard's time. Were it logged ahead, any client could move cluster time.
 // An id without a lineage may be stamped by its client's own clock, which can be far ahead. So it waits only until no log
-// had a later time when it came. If a node is away and can't say, it waits for any seq that a node may have told, and otherwise for maxEarly.
+// had a later time when it came. If a node is away and can't say, maxEarly is taken to be enough.
 
 const (
 	// maxEarly is more than nodes' times differ, unless a clock leaps in an overload.
@@ -44,9 +44,7 @@ func (o *Owner) isEarly(t *task) bool {
 		return false
 	}
 	came := t.call.Deadline - timeout.Call
-	waited := now.Mono - max(came, now.Leapt)
-	mayBeTold := brief.Seq-now.Cluster <= uint64(max(now.Lead-waited, 0).Microseconds())
-	return !brief.Lineage.IsZero() || came > now.Covered && (waited < maxEarly || mayBeTold)
+	return !brief.Lineage.IsZero() || came > now.Covered && now.Mono-max(came, now.Leapt) < maxEarly
 }
 
 // closeEntryBefore keeps a write from joining an entry that has been open since before its seq.

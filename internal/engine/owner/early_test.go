@@ -103,15 +103,6 @@ func TestASeqFarAheadWaitsOnlyForWhatMayBeInALog(t *testing.T) {
 	require.EqualValues(t, start+2_200_000, r.loggedAt()[start+31e6])
 }
 
-func TestASeqThatALeapMayHaveGivenWaitsWithoutALineageToo(t *testing.T) {
-	r := newEarlyRig(t)
-	r.now.Lead = 4 * time.Second
-	r.write(start+2_800_000, 0)
-	r.logsNothingFor(2700 * time.Millisecond) // Some nodes are not heard.
-	r.wait(100 * time.Millisecond)
-	require.Equal(t, map[uint64]uint64{start + 2_800_000: start + 2_800_000}, r.loggedAt())
-}
-
 func TestALeapEndsNoWaitForWhatMayBeInALog(t *testing.T) {
 	r := newEarlyRig(t)
 	r.write(start+30e6, 0)

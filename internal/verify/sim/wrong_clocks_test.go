@@ -395,6 +395,23 @@ func TestAFastClientIsServed(t *testing.T) {
 	})
 }
 
+// Among ten nodes a leap could have given such a seq.
+func TestAFastClientWaitsNoLongerAmongManyNodes(t *testing.T) {
+	shape := calmShape(10)
+	shape.window = time.Hour
+	tellOn(t, shape, func(s script) {
+		s.others()[0].stop(killed)
+		s.runFor(5 * time.Second)
+		c, began := s.newClient(), s.now
+		c.offset = epoch + (15 * time.Second).Microseconds()
+		wr := c.draft(s.keys[0])
+		wr.request.Ops, wr.request.Lineage = wr.request.Ops[:2], ""
+		wr.request.Ops[1].GetAdd().Max = nil
+		s.Equal(api.Outcome_APPLIED, s.ask(s.owner(0), wr.copy(), wr).Outcome)
+		s.InDelta(2*time.Second, s.now-began, float64(300*time.Millisecond))
+	})
+}
+
 // A start of three of five, one on a slow clock, has to take the earliest. The other two settle it.
 func TestTiedClocksFenceNothingUntilTheyAreSettled(t *testing.T) {
 	tell(t, 5, func(s script) {
