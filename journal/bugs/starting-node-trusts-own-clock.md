@@ -14,14 +14,13 @@ control/admin/revoke.go:41 takes `until` from the same clock.
 
 **Fix.** A node dates no revocation until it has cluster time. Until then it refuses a token that had ended by the last time in its log.
 It adds what its own monotonic clock has run since, and the time that it was stopped, if its machine stayed up.
-If that has rebooted, and its wall clock is earlier than at its last note of the time, it takes no token until the clock is mended or it has cluster time.
 
-**What can't be fixed.** A token that ended while the machine was off, or any on a node that has not opened a log yet, is still judged by its own clock, if that is slow by less than the outage, for `init`, `catalog rebuild` and reports. Those must work where no majority is.
+**Tried.** A rebooted node took no token while its wall clock was earlier than at its last note of the time. But a fast clock that has been mended looks the same, and [its node could not rebuild the catalog](mended-clock-refuses-all-tokens.md). We undid it.
+
+**What can't be fixed.** A token that ended while the machine was off, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
 Two histories look the same to a node that is alone: it boots a minute after the token's end on a clock that is two minutes slow, or a minute before its end on a right one. To refuse all tokens would leave no way to rebuild the catalog.
 
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them. A lone node whose boot clock has leapt needs a token that lasts so much longer.
-One whose fast clock was mended while it was off needs its peers, or that clock as it was, before it rebuilds the catalog.
 
 **Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` and `TestANodeWithoutTheTimeGoesByItsMonotonicClockToo` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
-`TestARebootOnAClockThatWentBackVouchesForNoToken` in `internal/engine/clock`.
 `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

@@ -49,8 +49,6 @@ type Now struct {
 	Covered time.Duration
 	// SteadyFrom is the cluster time since which the node has kept the time, with no jump, leap or pause.
 	SteadyFrom uint64
-	// Lead is the most that another node's time may be ahead.
-	Lead time.Duration
 	// Leapt is the Mono after the last step that may have been a leap. A wait that began before it may have been shorter than it seems.
 	Leapt time.Duration
 }
@@ -98,7 +96,6 @@ type Clock struct {
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
 	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
-	c.mark.rebooted = saved.Floor != 0 && saved.Age == 0
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
 	c.fence.ahead = int64(saved.Ahead)
 	c.random = rand.New(rand.NewPCG(nonce, 0))
@@ -180,7 +177,6 @@ func (c *Clock) vote() {
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))
 	now.Late = lag > c.patience && min(own.guess, c.reached(func(r *row) int64 { return r.guess + c.age(r) }))-int64(now.Cluster) > tolerance
 	now.Covered = max(now.Covered, time.Duration(c.covered(int64(now.Cluster)))*time.Microsecond)
-	now.Lead = Lead(len(c.rows))
 	c.weighAhead()
 	c.crossOutage()
 }
@@ -215,7 +211,8 @@ func (c *Clock) steer() {
 // borneOut returns the nearest time to the guess that the rows allow for. If that is far off, it returns their best time.
 func (c *Clock) borneOut() int64 {
 	after := func(halvesOfTrips int64) int64 {
-		return c.reached(func(r *row) int64 { return r.guess + c.aged(r, halvesOfTrips) })
+		aged := func(r *row) int64 { return r.guess + c.aged(r, halvesOfTrips) }
+		return max(c.reached(aged), c.freshReached(aged))
 	}
 	if near := min(max(c.own.guess, after(0)), after(2)); max(near-c.own.guess, c.own.guess-near) <= tolerance {
 		return near

@@ -253,19 +253,35 @@ func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
 	require.NotZero(t, f.nodes[0].Now().Told())
 }
 
-func TestARebootOnAClockThatWentBackVouchesForNoToken(t *testing.T) {
-	for off, ended := range map[time.Duration]bool{0: false, -time.Second: false, -time.Minute: true} {
-		f := newFleet(t, 3)
+func TestBothHalvesTellTheTimeBesideASlowLink(t *testing.T) {
+	for _, size := range []int{4, 6} {
+		f := newFleet(t, size)
 		f.run(5*time.Second, nil)
-		f.way = func(int, int) time.Duration { return -1 }
-		f.start(0, off)
-		hasEnded := func() bool { return f.nodes[0].Reckoned() > uint64((epoch + time.Hour).Microseconds()) }
-		f.run(time.Second, nil)
-		require.Equal(t, ended, hasEnded(), off)
-		f.way = nil
-		f.run(3*time.Second, nil)
-		require.False(t, hasEnded(), off)
+		began := f.now
+		f.way = func(from, to int) time.Duration {
+			if from%2 != to%2 {
+				return (f.now - began) / 3
+			}
+			return 0
+		}
+		f.run(30*time.Second, func(m *machine) {
+			f.tells(0, round)(m)
+			require.NotZero(t, m.Now().Told())
+		})
 	}
+}
+
+func TestARebootOnAMendedClockEndsNoLongToken(t *testing.T) {
+	f := newFleet(t, 3)
+	for i := range f.nodes {
+		f.start(i, time.Hour)
+	}
+	f.run(5*time.Second, nil)
+	f.stop(1)
+	f.stop(2)
+	f.start(0, 0)
+	f.run(time.Second, nil)
+	require.Less(t, f.nodes[0].Reckoned(), uint64((epoch + 2*time.Hour).Microseconds()))
 }
 
 func TestNotesOfBothFormatsAreRead(t *testing.T) {

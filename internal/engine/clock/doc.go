@@ -25,7 +25,7 @@
 //     less the lead. It is only ever copied, and never aged, so errors don't add up in it. The guess is raised to the floor.
 //   - It tells its guess if the vote on guesses, with the rows' ages, bears that out. Otherwise it tells the time of that vote.
 //     So late rows don't hold the time back, and a wrong wall clock gains nothing. An age counts for the patience at most,
-//     which is therefore all that a wrong monotonic clock can gain.
+//     which is therefore all that a wrong monotonic clock can gain. If half of the rows are no older than that, they alone can bear the guess out.
 //
 // # The stopwatch (stopwatch.go)
 //

@@ -20,8 +20,6 @@ type Mark struct {
 	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood.
 	own         uint64
 	ran, waited time.Duration
-	// rebooted is set if the machine could not tell for how long the node was stopped.
-	rebooted bool
 	// atStart is what the mark was as the process started, by the monotonic clocks of its machine alone.
 	atStart uint64
 }
@@ -44,13 +42,7 @@ func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 }
 
 // Reckoned returns how far the mark would have got if the node had kept the time. Only its own machine vouches for that.
-// If that was off, only the wall clock tells for how long. One that has gone back tells nothing, so any token may have ended.
-func (c *Clock) Reckoned() uint64 {
-	if c.now.Cluster == 0 && c.mark.rebooted && c.wentBack(c.own.wall) {
-		return anyTime
-	}
-	return c.mark.atStart + uint64(c.own.uptime)
-}
+func (c *Clock) Reckoned() uint64 { return c.mark.atStart + uint64(c.own.uptime) }
 
 // crossOutage spares the mark its wait, as far as the machine has itself counted a gap.
 func (c *Clock) crossOutage() {

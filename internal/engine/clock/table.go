@@ -109,11 +109,13 @@ func (t *table) count() (lag int64, enough bool) {
 			}
 		}
 	}
-	if len(t.counted) < max(t.least, (t.voters+1)/2) {
+	if !t.suffice(len(t.counted)) {
 		return 0, false
 	}
 	return -t.reached(func(r *row) int64 { return -t.age(r) }), true
 }
+
+func (t *table) suffice(rows int) bool { return rows >= max(t.least, (t.voters+1)/2) }
 
 // reached returns the vote on a value.
 func (t *table) reached(value func(*row) int64) int64 {
@@ -123,6 +125,21 @@ func (t *table) reached(value func(*row) int64) int64 {
 	}
 	slices.Sort(t.values)
 	return t.values[max(len(t.values)-(t.voters/2+1), 0)]
+}
+
+// freshReached returns a time that all rows within the patience have reached, or 0 if they are too few.
+// Half of the nodes would vote so if the others were cut off, and a slow link must cost them no more than that.
+func (t *table) freshReached(time func(*row) int64) int64 {
+	t.values = t.values[:0]
+	for _, r := range t.counted {
+		if t.age(r) <= t.patience {
+			t.values = append(t.values, time(r))
+		}
+	}
+	if !t.suffice(len(t.values)) {
+		return 0
+	}
+	return slices.Min(t.values)
 }
 
 // covered returns a moment before which no node had told or logged more than a time, or 0 if the rows do not show one.
