@@ -12,3 +12,4 @@
 **Fix.** That wait is for rows that have only just come. It now counts from when they did, and not from when the map made them enough (`weighFew` in `clock/clock.go`).
 
 **Test.** `TestRowsThatARemovalMakesHalfAreNotWaitedOnAgain` in `internal/engine/clock`. The second seed passes with that change, and fails without it.
+`TestAShardWithASidelinedVoterGetsAnOwner` and `TestNodesThatARemovalMakesHalfTellTheTime` in `internal/verify/sim` run the two seeds. We don't know which change made the first pass.

@@ -189,6 +189,21 @@ func TestSlotsAreSweptThoughEveryTickLogsTheTime(t *testing.T) {
 	require.Nil(t, Run(SettingSeeds+21000127, nil).Failure)
 }
 
+// A client took its seq from a node whose time lagged by 3.8 s.
+func TestALateTimeShortensNoOutcome(t *testing.T) {
+	require.Nil(t, Run(TightSeeds+77000017, nil).Failure)
+}
+
+// A removal during a split made three nodes exactly half, and they waited for better rows.
+func TestNodesThatARemovalMakesHalfTellTheTime(t *testing.T) {
+	require.Nil(t, Run(RealStoreSeeds+90000039, nil).Failure)
+}
+
+// A shard with one voter sidelined and another lost had no owner 45 s after the faults.
+func TestAShardWithASidelinedVoterGetsAnOwner(t *testing.T) {
+	require.Nil(t, Run(ForkSeeds+Darkness+91001211, nil).Failure)
+}
+
 func testFamily(t *testing.T, first uint64, marks []Mark) {
 	checkSeeds(t, first, defaultSeeds).checkReached(t, seedsToReachAll, marks...)
 	require.Equal(t, Run(first, nil).Digest, Run(first, nil).Digest)
