@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/engine/changes"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // pageAt also asks nodes that are paused: a real one may answer a query before it reads its peers' news.
@@ -113,7 +114,7 @@ func TestAStoppedReplicaIsAwaitedForAWhile(t *testing.T) {
 }
 
 func TestEmptyLogsLeaveNoShardStuck(t *testing.T) {
-	const pages = 2000
+	pages := effort.Of(2000, 20_000)
 	shape := calmShape(3)
 	shape.window, shape.keepOutcomes = 4*time.Second, 30*time.Second
 	shape.shards, shape.checkpointSize, shape.retainedLog = 19, 128, 0
