@@ -28,7 +28,7 @@ All at once would be up to 16,000 searches on disks, within the 5 s that a clien
 That errs on the safe side: nothing may have gone from a restored log. It also holds for the open places in an older program's cursor.
 
 Exact places alone give a consumer one minute for its first round of all shards, at about a page each. So a run in the first round covers 30 s of the log, and that doubles with each round, up to `keep-log`.
-In `TestASlowConsumerGetsAwayFromTheTrimming`, with only 8 shards, a consumer 4 times as fast as the writers was overtaken without that. With it, twice as fast is enough.
+In `TestASlowConsumerGetsAwayFromTheTrimming`, with only 8 shards, a consumer 4 times as fast as the writers was overtaken without that. With it, twice as fast is enough if the load is even, but [not with a hot shard](bugs/hot-shard-overtakes-a-quick-consumer.md).
 
 **Not chosen.** A longer head start for more shards leaves out changes that a quick consumer could have had. To list the shard as `lost` unasked moves a consumer that does not look there.
 
