@@ -15,6 +15,7 @@
 //	upgrade.go the upgrade that stops all nodes    stranded.go a rebuild that was cut short
 //	provisional.go a number that an empty disk has found in a map
 //	standback.go, forgotten.go  members that may have forgotten an edit, and a catalog that has
+//	trail.go   which states a map was made from
 package catalog
 
 import (

@@ -111,7 +111,7 @@ func (e *editor) try(ctx context.Context, conn *conn) error {
 	if err := e.change(draft); err != nil {
 		return changeError{err}
 	}
-	draft.Revision++
+	draft.succeed(conn.state)
 	err := conn.put(ctx, draft.seal(), e.fence)
 	if !errors.Is(err, errConflict) {
 		e.sent, e.over = draft, conn.version
@@ -201,8 +201,8 @@ func (c *conn) read(ctx context.Context, known *State) error {
 	if len(resp.Kvs) == 0 {
 		return fmt.Errorf("%w: none", errBadValue)
 	}
-	if heir, is := bytes.CutPrefix(resp.Kvs[0].Value, []byte(heirPrefix)); is {
-		return fmt.Errorf("%w: %w", errBadValue, heirError(heir))
+	if heir, is := readHeir(resp.Kvs[0].Value); is {
+		return fmt.Errorf("%w: %w", errBadValue, heir)
 	}
 	s := known
 	if value := resp.Kvs[0].Value; string(value) != string(known.encoded) {
@@ -214,7 +214,7 @@ func (c *conn) read(ctx context.Context, known *State) error {
 		return fmt.Errorf("%w: revision %d of %s, after %d of %s", errBadValue, s.Revision, s.Charter.ID, known.Revision, known.Charter.ID)
 	}
 	if s.Revision < known.Revision {
-		return fmt.Errorf("%w: %w", errBadValue, behindError{s.Revision, known.Revision, resp.Kvs[0].ModRevision})
+		return fmt.Errorf("%w: %w", errBadValue, behindError{s.stamp(), known.Revision, resp.Kvs[0].ModRevision})
 	}
 	c.state, c.version = s, resp.Kvs[0].ModRevision
 	return nil

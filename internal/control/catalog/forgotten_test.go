@@ -63,7 +63,7 @@ func TestOneLaterMapEndsNoCatalog(t *testing.T) {
 	n.voterID()
 	awaitRevision(n.touch(), nodes...)
 	later := n.State().draft()
-	later.Revision += 10
+	later.succeed(n.State())
 	client, err := n.net.dialEtcd(n.cfg.Listen)
 	require.NoError(t, err)
 	defer client.Close()
@@ -88,12 +88,14 @@ func TestHeirThatWasStoppedRebuildsTheCatalogWhenItIsBack(t *testing.T) {
 		n.voterID()
 	}
 	heir, other := nodes[0], nodes[1]
+	last := heir.State().stamp()
+	awaitRevision(heir.touch(), nodes...)
 	heir.stop()
 	client, err := other.net.dialEtcd(other.cfg.Listen)
 	require.NoError(t, err)
 	defer client.Close()
 	eventually(t, func(c *assert.CollectT) {
-		_, err := client.Put(t.Context(), stateKey, heirPrefix+heir.cfg.Name)
+		_, err := client.Put(t.Context(), stateKey, string(heirError{heir.cfg.Name, last}.encode()))
 		require.NoError(c, err)
 	})
 	require.ErrorIs(t, other.Check(t.Context()), ErrDown)

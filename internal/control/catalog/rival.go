@@ -28,6 +28,14 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 	if (c.seated(ours) || !c.keepsPlace(ours, s) || s.retires(ours)) && c.Check(ctx) == nil && c.State().Revision < s.Revision {
 		return errors.New("the catalog has not made it")
 	}
+	if _, forks := s.traces(c.State().stamp()); forks {
+		// Each has edits that the other lacks. If the catalog has come as far as theirs, this takes its state.
+		conn, err := c.connect(ctx, s, 0)
+		if err != nil {
+			return fmt.Errorf("it lacks an edit of ours, and %w", err)
+		}
+		return conn.Close()
+	}
 	return c.adopt(s)
 }
 

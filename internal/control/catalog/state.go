@@ -28,6 +28,8 @@ type State struct {
 	Charter Charter           `json:"charter"`
 	// LastCut is the cluster time of the latest backup that has said so.
 	LastCut uint64 `json:"last_cut,omitempty"`
+	// Trail has the digests of the last states before this one, oldest first.
+	Trail []uint64 `json:"trail,omitempty"`
 
 	encoded []byte
 }
@@ -100,7 +102,7 @@ func (s *State) draft() *State {
 	d.Seats = slices.Clone(s.Seats)
 	d.Pins = map[uint32]uint64{}
 	maps.Copy(d.Pins, s.Pins)
-	d.encoded = nil
+	d.Trail, d.encoded = nil, nil
 	return &d
 }
 
