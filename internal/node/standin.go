@@ -35,8 +35,9 @@ func (n *Node) standIn(ctx context.Context) {
 	}
 }
 
-// matesOf returns the other nodes of a node's group.
+// matesOf returns the other nodes of a node's group. A drained one is nobody's mate, as its pod may be gone for good.
 func matesOf(self cluster.NodeID, nodes []cluster.Node) (mates []cluster.Node) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n.Draining && n.ID != self })
 	groups := (len(nodes) + groupSize - 1) / groupSize
 	at := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == self })
 	for i, n := range nodes {

@@ -63,3 +63,10 @@ func TestNoGroupOfALargeClusterIsSmallOrLarge(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyStandsInForDrainedNodes(t *testing.T) {
+	nodes := []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, Draining: true}, {ID: 5, Draining: true}}
+	reports := map[cluster.NodeID]cluster.Report{2: {Readiness: cluster.Ready}, 3: {Readiness: cluster.Ready}}
+	require.True(t, isSpared(1, true, len(matesOf(1, nodes)), reports))
+	require.Equal(t, nodes[:3], matesOf(4, nodes))
+}

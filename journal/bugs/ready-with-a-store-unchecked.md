@@ -18,6 +18,7 @@ With 4 TB a node the search takes over four hours, and a rolling restart of 36 p
 **The last fix.** Kubernetes has one readiness for its load balancer, its disruption budget and the operator. The chart's probe now asks `/readyz?pod`, which waits for the search unless under half of the pods would then be ready.
 Just enough searching nodes then stand in (`node/standin.go`). They settle that by each other's reports, in groups of up to eight. So the service has pods after a start of all, and yet some pod is unready for as long as any store is unchecked, which keeps the budget from evicting a ready one.
 A cluster of one node is the exception, and has no other copy to take away.
+Drained nodes are in no group. At first they were, and an independent test found all three pods ready during a search, as one stood in for two that were drained and off (`TestNobodyStandsInForDrainedNodes`).
 
 Two other ways were weighed. To publish unready pods would send clients to dead ones. To change `/readyz?traffic` itself would make the libraries take a searching node for a far one, and leave their region for hours.
 A restart of pods one at a time now takes each one's search. Clients that enter by the service use half of the nodes after a start of all, and a stand-in's place is taken some seconds after it dies.
