@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Open in part. The case that showed it is fixed. What is left needs a copy that did without a node, or that made the same move.
+**State.** Open in part. The case that showed it is fixed. What is left needs a copy that did without a node or made the same move, or the removal of all of a replica's old peers.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -36,7 +36,11 @@ The first try left a real replica unready: the copy's heartbeats had told it of 
 A copy's replica that a snapshot used to replace now waits for an operator.
 
 **Third fix.** After over 32 elections the lists no longer overlap, and that passed for agreement. A voter that none of its old peers' disks has weighed since its start now takes no such snapshot or removal (`lostWitnesses` in `shard/vouch.go`).
-It names those peers as waited for, and `do-without` lets it go on. A sound replica pays the same wait if it was away for 32 elections, and all its old peers are down or have lost their disks. Its shard serves meanwhile.
+It names those peers as waited for, and `do-without` lets it go on. A sound replica pays the same wait if it was away for 32 elections, and all its old peers are down or have lost their disks. Its shard serves meanwhile, but with a replica less.
+
+An independent test found two faults in that fix. A node that was only paused named no wait, so `do-without` could not end it: waits were listed only after a start or without an owner. This one now always is.
+And a replica waited for nodes that had been removed. Like every other wait for a witness, it now passes over those, and those that are drained and off. That gives up the third row below, for the sake of plain replacement of machines.
+The tests are `TestRunningReplicaThatNoTermLooksBackOnGoesOnWithLeave` and `TestReplicaThatNoTermLooksBackOnWaitsForNoRemovedNode`.
 
 **Left.** In each case a real disk has not seen the original since the copy, and the shard has moved.
 
@@ -44,6 +48,7 @@ It names those peers as waited for, and `do-without` lets it go on. A sound repl
 |---|---|
 | The copy did without a voter that stays, and the disks that ran in both histories are gone. The original has had over 32 terms since. | That voter has no mark against the copy, which follows it. A snapshot may then replace the copy's history unasked, or the histories mix. |
 | The disks that ran in both are gone, and the copy last served before format 6. The original has had under 32 terms since its upgrade. | The copy has no ids, and a snapshot replaces its history unasked. |
+| The replica's other voters were all removed, or drained and switched off. The history that did so has had over 32 terms since. | The snapshot replaces the replica's history unasked. |
 | Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
 | Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
 

@@ -261,17 +261,18 @@ func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(o
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
-	if !c.config.Identity.Doubted() && len(c.standing.awaited) == 0 && !c.standing.health.ownerless || !c.hasWaited() {
+	if !c.hasWaited() {
 		return nil
 	}
+	unsettled := c.config.Identity.Doubted() || len(c.standing.awaited) > 0 || c.standing.health.ownerless
 	shards := map[cluster.NodeID][]uint32{}
-	if c.standing.caution == shard.InDoubt {
+	if unsettled && c.standing.caution == shard.InDoubt {
 		for _, node := range c.unheard() {
 			shards[node] = nil
 		}
 	}
 	for _, s := range c.slots {
-		if s.replica != nil {
+		if s.replica != nil && (unsettled || s.replica.LacksWitnesses()) {
 			for _, node := range s.replica.WaitsFor() {
 				shards[node] = append(shards[node], s.shard)
 			}
@@ -318,12 +319,12 @@ func (c *Core) DoWithout(node cluster.NodeID) bool {
 	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
 		return false
 	}
-	c.waive(append(c.doubt.waived, node))
 	for _, s := range c.slots {
 		if s.replica != nil {
 			s.replica.DoWithout(node)
 		}
 	}
+	c.waive(append(c.doubt.waived, node))
 	return true
 }
 

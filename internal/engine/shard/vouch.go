@@ -82,7 +82,7 @@ func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
 func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 	forked := r.forksFrom(theirs)
 	if r.strangers.untraced = theirs.outruns(r.doubt.past()); !forked && r.doubt.isVouched() {
-		return len(r.lostWitnesses()) > 0
+		return r.LacksWitnesses()
 	}
 	for _, node := range senders {
 		if node != r.state.Replica.Node() && r.roster.listed(node) {
@@ -93,7 +93,7 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 }
 
 // lostWitnesses returns the replica's other voters, if none of their disks has weighed ours, and the ids of terms can't make up for that.
-// Nothing then tells it from the last replica of another history, so only an operator may give it up.
+// Nothing then tells it from the last replica of another history, so only an operator may give it up: by doing without them, or removing them.
 func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
 	if !r.strangers.untraced || !r.roster.votes() {
 		return nil
@@ -103,12 +103,15 @@ func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
 		case !m.Votes() || m.ID == r.state.Replica:
 		case r.doubt.agreesWith(m):
 			return nil
-		case !slices.Contains(r.strangers.excused, m.ID.Node()):
+		case r.roster.mayReturn(m.ID.Node()) && !slices.Contains(r.strangers.excused, m.ID.Node()):
 			nodes = append(nodes, m.ID.Node())
 		}
 	}
 	return nodes
 }
+
+// LacksWitnesses reports whether the replica refuses snapshots for want of those. It may have heard an owner all along.
+func (r *Replica) LacksWitnesses() bool { return len(r.lostWitnesses()) > 0 }
 
 // DoWithout keeps an operator's leave until the next snapshot comes. The node's own ends at once if the other runs on a new disk.
 func (r *Replica) DoWithout(node cluster.NodeID) {

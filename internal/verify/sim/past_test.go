@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -171,5 +172,45 @@ func TestReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// missTerms has n3 away while its shard leaves n1 and n2, those lose their disks, and the shard outruns it.
+func (s script) missTerms(leave func(script, *machine, time.Duration), meanwhile func()) {
+	const absence = 80 * timeout.Longest
+	s.place(0, 1, 2, 3)
+	s.rest()
+	back := s.now + absence
+	leave(s, s.machine(3), absence)
+	s.moveAndWipe(4, 5, 3)
+	meanwhile()
+	s.outrun()
+	s.Less(s.now, back)
+	s.runFor(back - s.now + 4*timeout.Longest)
+}
+
+func TestRunningReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
+	for _, name := range []string{"paused", "cut off"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 6, func(s script) {
+				s.missTerms(absences[name], func() {})
+				s.True(s.doWithout(func(m *machine) bool { return m.id <= 2 }))
+			})
+		})
+	}
+}
+
+func TestReplicaThatNoTermLooksBackOnWaitsForNoRemovedNode(t *testing.T) {
+	for name, leave := range absences {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 6, func(s script) {
+				s.missTerms(leave, func() {
+					s.destroy(s.machine(1))
+					s.destroy(s.machine(2))
+				})
+				s.Empty(s.machine(3).process.core.Report().Waits)
+				s.NoError(s.machine(3).process.core.Ready())
+			})
+		})
 	}
 }
