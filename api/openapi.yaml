@@ -491,14 +491,12 @@ components:
         trace: {description: "In a look-up with a lineage: say `NEVER_ARRIVED`, and not `LOST`, if a forced recovery has left no trace of the write in any shard.", type: boolean}
         doubted: {$ref: "#/components/schemas/Doubted"}
     Doubted:
-      description: In a look-up by an outbox of 1.0.0 or 1.1.0. The answer is `EXPIRED`, with a `position`, if this write may have been sent under another id.
+      description: In a look-up by an outbox of 1.1.0. The answer is `EXPIRED`, with a `position`, if this write has left its event under the look-up's client.
       type: object
       additionalProperties: false
       required: [write]
       properties:
         write: {description: "Its `key`, `ops` and `then`.", type: object}
-        since: {$ref: "#/components/schemas/Uint64"}
-        anyTag: {description: "Any client of the look-up's name may have sent it.", type: boolean}
     Answer:
       type: object
       properties:

@@ -1522,7 +1522,7 @@ type WriteID struct {
 	// If the token does not cover the key, answer all the same, but without results. So a write that
 	// was refused as out of scope can be settled, though an earlier copy may have had a wider token.
 	FateSuffices bool `protobuf:"varint,7,opt,name=fate_suffices,json=fateSuffices,proto3" json:"fate_suffices,omitempty"`
-	// In a look-up: say EXPIRED, with a position, if this write may have been sent under an id that the client does not know.
+	// In a look-up: say EXPIRED, with a position, if this write has left its event under the client, which is its own.
 	Doubted       *Doubted `protobuf:"bytes,8,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1614,15 +1614,11 @@ func (x *WriteID) GetDoubted() *Doubted {
 	return nil
 }
 
-// Doubted is a write in an outbox of 1.0.0 or 1.1.0, whose file may be a backup.
+// Doubted is a write in an outbox of 1.1.0, whose file may be a backup.
 type Doubted struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only its key, which is the look-up's, its operations and its follow-ups count.
-	Write *WriteRequest `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	// Any id that it was sent under has this seq or a later one. If outcomes are not kept from then on, the record must show that it has not applied.
-	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// It may have been sent by any client NAME/TAG, and not only by the look-up's.
-	AnyTag        bool `protobuf:"varint,3,opt,name=any_tag,json=anyTag,proto3" json:"any_tag,omitempty"`
+	Write         *WriteRequest `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,20 +1658,6 @@ func (x *Doubted) GetWrite() *WriteRequest {
 		return x.Write
 	}
 	return nil
-}
-
-func (x *Doubted) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *Doubted) GetAnyTag() bool {
-	if x != nil {
-		return x.AnyTag
-	}
-	return false
 }
 
 type KeyRequest struct {
@@ -4509,11 +4491,9 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04seal\x18\x05 \x01(\rR\x04seal\x12\x14\n" +
 	"\x05trace\x18\x06 \x01(\bR\x05trace\x12#\n" +
 	"\rfate_suffices\x18\a \x01(\bR\ffateSuffices\x12-\n" +
-	"\adoubted\x18\b \x01(\v2\x13.waybill.v1.DoubtedR\adoubted\"h\n" +
+	"\adoubted\x18\b \x01(\v2\x13.waybill.v1.DoubtedR\adoubted\"9\n" +
 	"\aDoubted\x12.\n" +
-	"\x05write\x18\x01 \x01(\v2\x18.waybill.v1.WriteRequestR\x05write\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x17\n" +
-	"\aany_tag\x18\x03 \x01(\bR\x06anyTag\"H\n" +
+	"\x05write\x18\x01 \x01(\v2\x18.waybill.v1.WriteRequestR\x05write\"H\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +

@@ -506,8 +506,6 @@ func (m *Doubted) CloneVT() *Doubted {
 	}
 	r := new(Doubted)
 	r.Write = m.Write.CloneVT()
-	r.Since = m.Since
-	r.AnyTag = m.AnyTag
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2313,12 +2311,6 @@ func (this *Doubted) EqualVT(that *Doubted) bool {
 		return false
 	}
 	if !this.Write.EqualVT(that.Write) {
-		return false
-	}
-	if this.Since != that.Since {
-		return false
-	}
-	if this.AnyTag != that.AnyTag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5257,21 +5249,6 @@ func (m *Doubted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AnyTag {
-		i--
-		if m.AnyTag {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Since != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.Write != nil {
 		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
@@ -8518,12 +8495,6 @@ func (m *Doubted) SizeVT() (n int) {
 	if m.Write != nil {
 		l = m.Write.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Since != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
-	}
-	if m.AnyTag {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12438,45 +12409,6 @@ func (m *Doubted) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
-			}
-			m.Since = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Since |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnyTag", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AnyTag = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

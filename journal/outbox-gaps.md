@@ -43,7 +43,7 @@ As one copy now decides for all, it must not give up lightly: while the lineage 
 
 Each of these has two histories that look the same to the file and to all that the cluster still holds. One needs the write sent, and the other must not have it.
 An event bears its write's id, so the first three hold only where no event is left. The log bears it too, also for a follow-up, so they hold only once that is trimmed. Their pages say what was tried.
-Where a recovery has lost a claim, the outbox now says that nobody knows, as far as a write's age shows it to be in doubt. So it does for the files of older libraries, and a revoked name's last ids are now remembered.
+Where a recovery has lost a claim, the outbox now says that nobody knows, as far as a write's age shows it to be in doubt. A revoked name's last ids are now remembered.
 
 | Bug | It must be sent | It must not |
 |---|---|---|

@@ -71,8 +71,8 @@ func (d *driver) requestsOf(call machine.Call) (requests []*api.Request) {
 	for _, item := range call.Items {
 		e, _, _ := d.file.queue.byNumber[uint64(item.Number)].decode() // It was decoded at Open, or encoded since.
 		id := &api.WriteID{Client: item.Client, Seq: uint64(item.Seq), Lineage: item.Lineage, Key: e.Write.ID.Key, Trace: call.Kind == machine.Look, FateSuffices: true}
-		if item.Since != 0 {
-			id.Doubted = &api.Doubted{Write: &api.WriteRequest{Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then}, Since: uint64(item.Since), AnyTag: item.AnyTag}
+		if item.Doubted {
+			id.Doubted = &api.Doubted{Write: &api.WriteRequest{Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then}}
 		}
 		request := &api.Request{Request: &api.Request_Outcome{Outcome: id}}
 		switch call.Kind {

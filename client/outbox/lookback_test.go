@@ -61,23 +61,12 @@ func TestAnOlderFileThatHasLainForLongSendsAllItsWrites(t *testing.T) {
 	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
 	require.NoError(t, os.CopyFS(filepath.Dir(config.Path), os.DirFS("testdata/1.0.0")))
 	require.NoError(t, os.Chtimes(config.Path, time.Time{}, time.Now().AddDate(0, -1, 0)))
+	// Neither an equal write of its name, nor a field that exists, is a sign of them.
+	other := open(t, configFor(t, config.Client.Addrs...))
+	requireTotal(t, other, collect(t, other, "parcel"), 4000)
 	box := open(t, config)
-	requireTotal(t, box, 1, 4000)
-	requireTotal(t, box, 2, 8000)
-}
-
-func TestAnOlderFileThatMayHaveBeenSentLongAgoSendsNothing(t *testing.T) {
-	t.Parallel()
-	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
-	original := open(t, configFor(t, config.Client.Addrs...))
-	require.NoError(t, os.CopyFS(filepath.Dir(config.Path), os.DirFS("testdata/1.0.0")))
-	require.NoError(t, os.Chtimes(config.Path, time.Time{}, time.Now().AddDate(0, -1, 0)))
-	queueOffline(t, config, outbox.Write{Key: "parcel", Ops: []client.Op{client.Add("cod_cents", 4000)}}) // That must not make the file look new.
-	requireTotal(t, original, collect(t, original, "parcel"), 4000)
-	box := open(t, config)
-	require.ErrorIs(t, await(t, box, 1).Err, client.ErrExpired)
-	require.ErrorIs(t, await(t, box, 2).Err, client.ErrExpired)
-	requireTotal(t, box, 3, 8000)
+	requireTotal(t, box, 1, 8000)
+	requireTotal(t, box, 2, 12000)
 }
 
 // The releases made these files, less most of the zeros at their ends. The first write is forgotten, the second

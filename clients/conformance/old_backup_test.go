@@ -7,32 +7,34 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestABackupOf100FindsTheSecondID saves a file whose first write has an id that never arrives. 1.0.0 then sends both writes, under a new identity.
-func TestABackupOf100FindsTheSecondID(t *testing.T) {
-	withEach(t, releases[:1], func(t *testing.T, older, newer string) {
-		r := newRig(t, older, window, 1)
-		settings, path := withOutbox(t)
-		r.network.setOnline(false)
-		d := r.start(settings)
-		d.put(parcel, "1")
-		d.put(parcel, "2")
-		r.network.trap(leaving, d.kill)
-		r.network.setOnline(true)
-		_, replied := d.try("wait", object{"number": 1})
-		require.False(t, replied)
-		backup := copyOf(t, path)
-		time.Sleep(pastWindow)
-		requireApplied(t, r.start(settings).wait(2), collected(2)...)
+// TestASoundOlderFileOutlastsAllOutcomes has a bare move of a field that exists, which would leave no sign if it had been sent.
+func TestASoundOlderFileOutlastsAllOutcomes(t *testing.T) {
+	withEach(t, releases[:2], func(t *testing.T, older, newer string) {
+		t.Run("outcomes-forgotten", func(t *testing.T) {
+			r := newRig(t, older, window, 1)
+			settings, _ := withOutbox(t)
+			r.network.setOnline(false)
+			d := r.start(settings)
+			d.do("put", object{"key": parcel, "note": "", "ops": []object{move("state", "out", "delivered")}})
+			d.kill()
+			r.network.setOnline(true)
 
-		r.command = newer
-		d = r.start(backup)
-		require.Equal(t, "EXPIRED", d.wait(1).Outcome)
-		require.Equal(t, "EXPIRED", d.wait(2).Outcome)
-		r.requireStored(parcel, "1", "2")
+			r.command = newer
+			others, _ := withOutbox(t)
+			d = r.start(others)
+			awaitForgotten(t, d, d.write(parcel, move("state", "", "out")))
+			require.Equal(t, "APPLIED", r.start(settings).wait(1).Outcome)
+			require.Equal(t, "APPLIED", d.write(parcel, move("state", "delivered", "paid")).Outcome)
+		})
 	})
 }
 
-// TestABackupOf110OutlastsItsOutcomes has a write that leaves an event, and one that leaves only a total.
+func awaitForgotten(t *testing.T, d *driver, sent reply) {
+	require.Equal(t, "APPLIED", sent.Outcome)
+	require.Eventually(t, func() bool { return d.do("outcome", object{"id": sent.ID}).Outcome == "EXPIRED" }, patience, 200*time.Millisecond)
+}
+
+// TestABackupOf110OutlastsItsOutcomes has a write that leaves an event.
 func TestABackupOf110OutlastsItsOutcomes(t *testing.T) {
 	withEach(t, releases[1:2], func(t *testing.T, older, newer string) {
 		t.Run("outcomes-forgotten", func(t *testing.T) {
@@ -41,22 +43,16 @@ func TestABackupOf110OutlastsItsOutcomes(t *testing.T) {
 			r.network.setOnline(false)
 			d := r.start(settings)
 			d.put(parcel, "1")
-			d.do("put", object{"key": "hub", "note": "", "ops": []object{add("bags", 1)}})
 			d.kill()
 			backup := copyOf(t, path)
 			r.network.setOnline(true)
 			d = r.start(settings)
-			for _, sent := range []reply{d.wait(1), d.wait(2)} {
-				require.Equal(t, "APPLIED", sent.Outcome)
-				require.Eventually(t, func() bool { return d.do("outcome", object{"id": sent.ID}).Outcome == "EXPIRED" }, patience, 200*time.Millisecond)
-			}
+			awaitForgotten(t, d, d.wait(1))
 
 			r.command = newer
 			d = r.start(backup)
 			require.Equal(t, "EXPIRED", d.wait(1).Outcome)
-			require.Equal(t, "EXPIRED", d.wait(2).Outcome)
 			r.requireStored(parcel, "1")
-			requireApplied(t, d.write("hub", add("bags", 1)), "2")
 		})
 	})
 }

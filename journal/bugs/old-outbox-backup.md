@@ -1,6 +1,6 @@
 # old-outbox-backup
 
-**State.** Fixed for writes that an outbox sends under [a claim](../outbox-claims.md). For those of 1.0.0 and 1.1.0 it is fixed if the backup has kept its file's time, and open if not.
+**State.** Fixed for writes that an outbox sends under [a claim](../outbox-claims.md). Fixed for a write of 1.1.0 whose outcome or event is kept. Open for the rest, with two histories: two attempts lost writes of sound files.
 
 **Found by** the design of the outbox, before 1.0.0.
 
@@ -33,22 +33,26 @@ The search does not read the log either, which by default is gone five days befo
 It mended the script, if the restore kept the file's time, which a plain `cp` does not. But the first history above has the same time. A sound file of 1.0.0 or 1.1.0 that had lain for longer than `--keep-outcomes`, 24 hours in an older cluster, gave up all its unsent writes:
 a scanner that was off over a weekend and then got the new library lost its "delivered". That is plain use, and stored outboxes must open whole, while this bug takes a restored backup. A review of the change had it taken out before any release.
 
-**Fix: the file's time, and then the record.** The time now only says which writes are in doubt. Their look-up brings the write, and the owner clears it if the record lacks something that it would have left:
-the record itself, one of its fields, or its event in a history that is whole and has at most 10,000. A write of 1.1.0 has an identity of its own, so no other's follow-up can pass for it. Any other such write ends as `EXPIRED`.
-Once one is cleared, so are the later ones of its key, in the same commit. Otherwise the first would pass for a sign of the second.
+**Built, and undone: the file's time, and then the record.** The time only said which writes were in doubt. The owner cleared one if its record lacked something that it would have left: the record itself, a field, or its event. Any other ended as `EXPIRED`.
+That mended the script, and sent most scans. But these have the same file, time and record:
 
-A write of 1.0.0 has no identity. So an equal write or event of that name counts, if it is later than the last id that the file has for that key. Without one, it must be later than the file's time by 2 s and a thousandth of its age, as a sound file may have sent an equal write just before.
+1. A scanner queued `add cod 40` for a record that has a `cod`, lay for longer than `--keep-outcomes`, and got the new library. Another device added 40. It must send.
+2. The scanner sent that write itself, and its backup was put back. It must not.
 
-**Cost.** A sound file of those releases that has lain for longer than `--keep-outcomes` gives up each write that appends nothing and changes only fields which exist, as in the first history. A scan that appends is sent, unless its history is trimmed or that long.
-A backlog of 1.0.0 takes a look-up and a claim for each key. If devices share a name, one's equal write ends the other's as `EXPIRED`.
+So a sound file lost each bare `add` or `move` of a field that exists, a "delivered" too. So it did at once, if the file's time was ahead of the clock.
 
-**What is left.** A plain `cp` gives the restored file a new time. An event with the identity of a write of 1.1.0 is still a sign. Without one, these are the same in file, time and cluster:
+A write of 1.0.0 has no identity, so an equal write or event of that name counted as its sign. An independent test of the libraries lost sound writes in two ways by that:
+`depot/van-2` made an equal write, which ended three of `depot/van-1`; and a file's own follow-up appended the same text as its later write. Neither attempt was released.
 
-1. 1.1.0 queued the write a minute ago, and the device was upgraded. It must send.
-2. It was queued and sent long ago, and the backup was put back a minute ago. It must not.
+**The rule.** An older library's write without an id ends as `EXPIRED` only on a sign that this very write was sent, never for want of proof that it was not.
+A write of 1.1.0 has an identity of its own, so no other write or follow-up can pass for it. Its look-up brings the write, and the owner looks for an outcome of that identity, and then for its first event among the newest 10,000, in at most 8 pages.
+The file's time plays no part, also after a forced recovery. Only a write with a floor, which an earlier id leaves, is [judged by its age](lost-claim-doubles-a-follow-up.md) then.
 
-To say "unknown" in both would give up such writes at every upgrade. A write also passes for unsent if others have since deleted its record or field, if the one before it to that key failed its condition, or if 1.0.0 sent it within that margin.
+**Cost.** One bounded search of a history for each queued write of 1.1.0 that appends.
 
-**Test.** `TestABackupOf110OutlastsItsOutcomes` in `clients/conformance`, Go's `TestAnOlderFileThatMayHaveBeenSentLongAgoSendsNothing`, the stories `sent-long-ago`, `sent-too-long-ago` and `lain-for-long`, and `doubted_test.go` and `signs_test.go` in `internal/engine/owner`.
-`TestOlderFilesThatHaveLainForLong` and Go's `TestAnOlderFileThatHasLainForLongSendsAllItsWrites` have the sound file. Claims have the conformance cases `outbox-old-backup-forgotten` and `outbox-two-copies`, and `TestAStreamsOwnFollowUpIsNoSignOfAnUnsentWrite`.
-`test/known/old-outbox-backup` restores with a new time, and is expected to fail.
+**What is left.** A backup applies a write again that 1.0.0 has sent, or that 1.1.0 has sent if its outcome is gone and no event of it is found.
+
+**Test.** `TestABackupOf110OutlastsItsOutcomes` in `clients/conformance`, the stories `sent-long-ago` and `sent-too-long-ago`, and `doubted_test.go` and `signs_test.go` in `internal/engine/owner`.
+`TestASoundOlderFileOutlastsAllOutcomes`, `TestOlderFilesThatHaveLainForLong`, Go's `TestAnOlderFileThatHasLainForLongSendsAllItsWrites`, and the stories `lain-for-long` and `lain-through-a-recovery` have the sound file.
+Claims have the conformance cases `outbox-old-backup-forgotten` and `outbox-two-copies`, and `TestAStreamsOwnFollowUpIsNoSignOfAnUnsentWrite`.
+`test/known/old-outbox-backup` has a bare `add`, and is expected to fail.

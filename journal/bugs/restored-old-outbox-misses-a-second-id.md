@@ -1,6 +1,6 @@
 # restored-old-outbox-misses-a-second-id
 
-**State.** Fixed.
+**State.** Open, with two histories. Two fixes were tried, and both gave up writes of sound files.
 
 **Found by** an independent test of the latest fixes.
 
@@ -25,11 +25,11 @@ File and cluster are the same in both, events too.
 |---|---|
 | [The file's time](old-outbox-backup.md) | 1.0.0 may make a second id as soon as the window has closed, and a sound file that went offline in mid-send is as old. |
 | Give the write up only if its record exists | A parcel's record nearly always does, so most such sound files would lose a write. |
-| **Look for an outcome with the write's fingerprint, under any client of that name** | Chosen. It tells the first history from all but the second. |
+| Look for an outcome with the write's fingerprint, under any client of that name | Built, and undone. |
 
-**Fix.** The look-up of an id of 1.0.0 brings its write. If the shard has a later outcome of an equal write under that name, the answer is `EXPIRED`. The store sorts outcomes by their client's length and then its bytes, so a name's are one run for each length.
-A second id is later than the first, so its outcome is kept for as long as the first can be called `NEVER_ARRIVED`. The backup's writes without an id are [looked for in the same way](old-outbox-backup.md).
+**Built, and undone.** The look-up of a write of 1.0.0 brought the write. If the shard had a later outcome of an equal write under that name, the answer was `EXPIRED`. That mended the script.
+But the second history ended as `EXPIRED` too, and it is plain use: devices share a name, or a program repeats `add bags 1`. An independent test of the libraries [showed such losses](old-outbox-backup.md) with files that were never copied.
+The bug takes a restore that 1.0.0 forbade, so it is the lesser one.
 
-**Cost.** The second history ends as `EXPIRED` too. A token that does not cover the key, or a node of an older format, refuses such a look-up, and the write is then judged as before.
-
-**Test.** `TestABackupOf100FindsTheSecondID` in `clients/conformance` has the real libraries of 1.0.0. The story `second-id-of-1.0.0` holds all four to the rule, and `older-libraries` has the sound file.
+**Test.** The story `older-libraries` and `TestAnOlderFileThatHasLainForLongSendsAllItsWrites` have the sound file, and `TestOutboxesOfEarlierReleasesOpenWithNothingLost` today's second id.
+What is left is in `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.

@@ -1,6 +1,5 @@
 """Makes the machine's calls over HTTP, once each."""
 
-import json
 import threading
 from typing import Any
 from urllib.parse import urlencode
@@ -82,9 +81,7 @@ def _text_of(call: Call, item: Item, write: Content) -> str:
     if call.kind == "send":
         return write.json
     text = key_alone(write.key, trace=call.kind == "look", fate_suffices=True)
-    if not item.since:
-        return text
-    return f'{{"doubted":{{"write":{write.json},"since":"{item.since}","anyTag":{json.dumps(item.any_tag)}}},{text[1:]}'
+    return f'{{"doubted":{{"write":{write.json}}},{text[1:]}' if item.doubted else text
 
 
 def _request_of(call: Call, writes: list[Content]) -> tuple[str, str]:

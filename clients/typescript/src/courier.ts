@@ -11,8 +11,8 @@ const recordOf = (stream: string): string => `\uFDD0outbox/${stream}`;
 const idOf = ({ client, seq, lineage, after }: Omit<Item, "number">): Body =>
   ({ client, seq, lineage: lineage || undefined, after: after || undefined, strict: after ? true : undefined });
 
-const lookUpOf = ({ since, anyTag }: Item, write: Content): Body =>
-  ({ key: write.key, trace: true, fateSuffices: true, doubted: since ? { write, since, anyTag } : undefined });
+const lookUpOf = ({ doubted }: Item, write: Content): Body =>
+  ({ key: write.key, trace: true, fateSuffices: true, doubted: doubted ? { write } : undefined });
 
 /** The writes are those of the call's items. */
 export function requestOf(call: Call, writes: readonly Content[]): [path: string, body?: Body] {

@@ -3,22 +3,20 @@ package owner
 import (
 	"errors"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// The outboxes of 1.0.0 and 1.1.0 made no claims. So a backup of one's file does not know under which id, if any, a write has been sent since.
-// Its look-up brings the write. While outcomes are kept, those tell. Before that, only the record can show that the write has not applied.
+// The outboxes of 1.1.0 made no claims. So a backup of one's file does not know under which id, if any, a write has been sent since.
+// But each write has a client of its own, and its event outlasts its outcome. Its look-up brings the write.
+// The lack of a sign proves nothing, and must not end the write: a sound file lacks one too.
 
-// A history shows that only if it can be read whole, and that is bounded.
+// The search of a history is bounded.
 const maxEvidenceEvents, maxEvidencePages = 10_000, 8
 
-// answerDoubted gives a look-up its answer, unless the write that it brings may have been sent.
+// answerDoubted gives a look-up its answer, unless the write that it brings has left its event.
 func (o *Owner) answerDoubted(t *task, answer *api.Answer) {
 	if t.answered() {
 		return
@@ -30,95 +28,44 @@ func (o *Owner) answerDoubted(t *task, answer *api.Answer) {
 		o.answerSearch(t, answer)
 		return
 	}
-	d := doubt{shard: o.shard, id: id.CloneVT(), now: o.env.Now.Cluster}
-	var sign uint64
-	var absent bool
+	id = id.CloneVT()
+	shard, sign := o.shard, uint64(0)
 	o.scan(func(store state.Reader) (err error) {
-		if sign, err = d.twin(store); err == nil && sign == 0 {
-			sign, absent, err = d.inRecord(store)
-		}
+		sign, err = eventOf(store, shard, id)
 		return err
 	}, func() {
-		switch since := d.id.Doubted.Since; {
-		case sign != 0:
-			answer = &api.Answer{Outcome: api.Outcome_EXPIRED, Position: sign, Reason: "an equal write of this name was sent under another id, and may be this one"}
-		case since < o.applied.Times.KeptFrom && !absent:
-			answer = &api.Answer{Outcome: api.Outcome_EXPIRED, Position: since + 1, Reason: "this write may have been sent under an id whose outcome is no longer kept"}
+		if sign != 0 {
+			answer = &api.Answer{Outcome: api.Outcome_EXPIRED, Position: sign, Reason: "this write has left its event under another id"}
 		}
 		o.answerSearch(t, answer)
 	})
 }
 
-// doubt is such a look-up, as the goroutine that reads the store has it.
-type doubt struct {
-	shard uint32
-	id    *api.WriteID
-	now   uint64
-}
-
-func (d doubt) prefix() string {
-	name, _, _ := strings.Cut(d.id.Client, "/")
-	return name + "/"
-}
-
-// twin returns the seq of an equal write under any tag, if those count, or 0.
-func (d doubt) twin(store state.Reader) (seq uint64, _ error) {
-	doubted := d.id.Doubted
-	if !doubted.AnyTag {
+// eventOf returns the seq of the event that a doubted write has left, or 0.
+func eventOf(store state.Reader, shard uint32, id *api.WriteID) (uint64, error) {
+	ops := id.Doubted.Write.Ops
+	i := slices.IndexFunc(ops, func(op *api.Op) bool { return op.GetAppend() != nil })
+	if i < 0 {
 		return 0, nil
 	}
-	fingerprint := call.New(&api.Request{Request: &api.Request_Write{Write: doubted.Write}}, nil).Brief().Fingerprint
-	err := store.Decided(d.shard, d.prefix(), doubted.Since, func(other state.Decision) {
-		if other.Fingerprint == fingerprint {
-			seq = max(seq, other.Seq)
-		}
-	})
-	return seq, err
-}
-
-// inRecord returns the seq of an event that the write may have left, or else whether the record lacks something that it would have.
-func (d doubt) inRecord(store state.Reader) (sign uint64, absent bool, _ error) {
-	ops := d.id.Doubted.Write.Ops
-	head, err := store.Head(d.shard, d.id.Key)
-	if i := slices.IndexFunc(ops, func(op *api.Op) bool { return op.GetAppend() != nil }); i >= 0 && len(head) > 0 {
-		sign, absent, err = d.inHistory(store, head, ops[i].GetAppend())
+	head, err := store.Head(shard, id.Key)
+	if err != nil || len(head) == 0 {
+		return 0, err
 	}
-	absent = absent || len(head) == 0 || lacksAField(record.Read(head), ops)
-	return sign, absent && !slices.ContainsFunc(ops, d.mayLeaveNothing), err
-}
-
-func lacksAField(fields *api.Record, ops []*api.Op) bool {
-	lacksState := func(field string) bool { _, has := fields.States[field]; return !has }
-	return slices.ContainsFunc(ops, func(op *api.Op) bool {
-		_, counts := fields.Counters[op.GetAdd().GetField()]
-		return op.GetAdd() != nil && !counts || op.GetMove().GetTo() != "" && lacksState(op.GetMove().Field) || op.GetSet().GetTo() != "" && lacksState(op.GetSet().Field)
-	})
-}
-
-func (d doubt) mayLeaveNothing(op *api.Op) bool {
-	ttl := uint64((time.Duration(op.GetExpire().GetTtlSeconds()) * time.Second).Microseconds())
-	return op.GetDelete() != nil || ttl != 0 && d.id.Doubted.Since+ttl <= d.now
-}
-
-func (d doubt) inHistory(store state.Reader, head []byte, wanted *api.Append) (sign uint64, absent bool, _ error) {
+	wanted := ops[i].GetAppend()
 	history := record.HistoryOf(head, wanted.Field, 0)
-	prefix := d.prefix()
-	isIts := func(e *api.Event) bool {
-		return e.Event == wanted.Event && (e.Client == d.id.Client || d.id.Doubted.AnyTag && e.Seq >= d.id.Doubted.Since && strings.HasPrefix(e.Client, prefix))
-	}
-	first := max(history.First, history.Length+1-min(history.Length, maxEvidenceEvents))
-	next := first
+	next := max(history.First, history.Length+1-min(history.Length, maxEvidenceEvents))
 	for pages := 0; next <= history.Length && pages < maxEvidencePages; pages++ {
-		events, err := store.Events(d.shard, d.id.Key, wanted.Field, next, history.Length)
+		events, err := store.Events(shard, id.Key, wanted.Field, next, history.Length)
 		if errors.Is(err, state.ErrNoEvent) {
 			break
 		} else if err != nil {
-			return 0, false, err
+			return 0, err
 		}
-		if i := slices.IndexFunc(events, isIts); i >= 0 {
-			return events[i].Seq, false, nil
+		if i := slices.IndexFunc(events, func(e *api.Event) bool { return e.Client == id.Client && e.Event == wanted.Event }); i >= 0 {
+			return events[i].Seq, nil
 		}
 		next += uint64(len(events))
 	}
-	return 0, first == 1 && next > history.Length, nil
+	return 0, nil
 }

@@ -21,5 +21,5 @@ func TestALookUpIsNoCopyOfOneThatDoubtsItsWrite(t *testing.T) {
 	lookUp := func(doubted *api.Doubted) *Call {
 		return New(&api.Request{Request: &api.Request_Outcome{Outcome: &api.WriteID{Client: "c", Seq: someTime, Key: "k", Doubted: doubted}}}, nil)
 	}
-	require.False(t, lookUp(nil).IsCopy(lookUp(&api.Doubted{Since: someTime})))
+	require.False(t, lookUp(nil).IsCopy(lookUp(&api.Doubted{Write: &api.WriteRequest{Key: "k"}})))
 }

@@ -92,10 +92,10 @@ type Found struct {
 	Latest uint64
 }
 
-// Decision is a completion record without its answer.
+// Decision is the id of a completion record.
 type Decision struct {
-	Client           string
-	Seq, Fingerprint uint64
+	Client string
+	Seq    uint64
 }
 
 // Summary is what a replica knows of its applied state, besides the data.

@@ -16,9 +16,9 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 	defer r.finish(&err)
 
 	start := []byte(prefix)
-	take := func(client []byte, seq, fingerprint uint64) {
+	take := func(client []byte, seq uint64) {
 		if seq >= since {
-			visit(state.Decision{Client: string(client), Seq: seq, Fingerprint: fingerprint})
+			visit(state.Decision{Client: string(client), Seq: seq})
 		}
 	}
 	var w entry.Write
@@ -26,7 +26,7 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 		for e := range b.blocks.each(b.entries) {
 			for range walk(0, b.blocks.writes(e), &w) {
 				if w.Completes() && bytes.HasPrefix(w.Client, start) {
-					take(w.Client, w.Seq, w.Fingerprint)
+					take(w.Client, w.Seq)
 				}
 			}
 		}
@@ -39,7 +39,7 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 			var c recordCursor
 			more = c.start(s, in, from, slotKey(nil, r.slot+1))
 			for ; more && c.slot == r.slot && len(c.client) == size && bytes.HasPrefix(c.client, start); more = c.next() {
-				take(c.client, c.seq, c.Fingerprint)
+				take(c.client, c.seq)
 			}
 			size, more = max(size+1, len(c.client)), more && c.slot == r.slot
 			c.close()

@@ -53,9 +53,6 @@ func (m *Machine) claim(lanes []*lane) {
 		} else if writes := givingUp(lanesOf[s]); len(writes) > 0 {
 			m.claimIDs(s, writes, noMoreIDs)
 		} else if writes := m.unclaimed(lanesOf[s]); len(writes) > 0 {
-			for _, e := range writes {
-				m.endDoubts(e)
-			}
 			m.claimIDs(s, writes, m.lineage)
 		}
 		if s.busy {

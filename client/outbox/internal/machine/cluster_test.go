@@ -227,16 +227,16 @@ func (c *cluster) claim(call Call) Answer {
 	return s.add(r)
 }
 
-// doubt is for a look-up that brings its write. No two scans are equal, and none leaves an event.
+// doubt is for a look-up that brings its write. Each scan leaves an event.
 func (c *cluster) doubt(id Item, w *scan, a Answer) Answer {
 	if w.outOfScope || w.malformed {
 		return c.write(id, w)
 	}
 	noSign := a.Outcome == "EXPIRED" && a.Position == 0 || a.Cause == "NEVER_ARRIVED" || a.Cause == "SUPERSEDED" || a.Cause == "STILL_OPEN"
 	if noSign && slices.ContainsFunc(c.shardOf(w.key).log, func(r record) bool {
-		return id.AnyTag && r.scan == w && r.seq >= id.Since || id.Since < c.now-c.keep && r.scan != nil && r.scan.key == w.key
+		return r.scan == w && r.client == id.Client
 	}) {
-		return Answer{Outcome: "EXPIRED", Position: id.Since}
+		return Answer{Outcome: "EXPIRED", Position: id.Seq}
 	}
 	return a
 }
@@ -278,7 +278,7 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && s.latest[id.Client] >= c.now-c.keep {
 				a.Position = s.latest[id.Client]
 			}
-			if id.Since != 0 {
+			if id.Doubted {
 				a = c.doubt(id, scans[i], a)
 			}
 			for _, r := range s.orphans {

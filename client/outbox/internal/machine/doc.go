@@ -19,7 +19,7 @@
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
 //     So does its age, if a sign would be forgotten by now, and its claims' shard has since been recovered.
-//     For an older library's write, the owner also looks for an equal one, and at the record (older.go).
+//     For a write of 1.1.0, the owner also looks for its event (older.go).
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).
 //

@@ -9,8 +9,6 @@ type search struct {
 	floor       int64
 	lineage     string
 	done, found bool
-	// doubted is the number of the only write that it speaks of, or 0.
-	doubted int64
 	// These are from an answer that showed no sign.
 	keptFrom, claimsLost int64
 }
@@ -35,14 +33,13 @@ func (m *Machine) queuedAt(e *entry) int64 {
 // cleared reports whether the record of claims is sure to list any id that e has had.
 func (m *Machine) cleared(l *lane, e *entry) bool {
 	s := l.search
-	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage && !m.outOfSight(s, e) &&
-		(e.Release == "" || s.doubted == e.Number)
+	return e.Lineage == m.lineage || s.done && !s.found && s.stream == e.stream && s.lineage == m.lineage && !m.outOfSight(s, e)
 }
 
 // wasFound reports whether the first write must be given up: the search has found a sign of it, or could not have.
 func (m *Machine) wasFound(l *lane) bool {
 	first, s := l.writes[0], l.search
-	return s.stream == first.stream && first.Lineage != m.lineage && (s.found && s.floor == first.Floor && (s.doubted == 0 || s.doubted == first.Number) || m.outOfSight(s, first))
+	return s.stream == first.stream && first.Lineage != m.lineage && (s.found && s.floor == first.Floor || m.outOfSight(s, first))
 }
 
 // needsSearch is for a lane without ids. The look-up also shows when a dead shard is back.
@@ -59,9 +56,6 @@ func (m *Machine) searchItem(l *lane) Item {
 		return Item{Number: first.Number, Client: first.Stream, Seq: first.Former}
 	}
 	l.search = search{stream: first.stream, floor: first.Floor, lineage: m.lineage}
-	if first.Release != "" {
-		l.search.doubted = first.Number
-	}
 	return Item{Number: first.Number, Client: first.Stream, Seq: max(first.Floor+1, api.MinSeq)}
 }
 

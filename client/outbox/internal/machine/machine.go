@@ -38,7 +38,7 @@ func New(config Config, writes []Write) *Machine {
 		contact: contact{shards: 1, patience: firstPatience},
 	}
 	m.own = m.newStream()
-	streams, seqs := map[string]*stream{}, map[string]int64{}
+	streams := map[string]*stream{}
 	for _, w := range writes {
 		if streams[w.Stream] == nil && w.Stream == "" {
 			streams[w.Stream] = m.newStream()
@@ -46,7 +46,7 @@ func New(config Config, writes []Write) *Machine {
 			streams[w.Stream] = &stream{name: w.Stream}
 		}
 		e := &entry{Write: w, stream: streams[w.Stream]}
-		if m.date(e, seqs) || w.Stream == "" {
+		if m.date(e) || w.Stream == "" {
 			e.Stream = e.stream.name
 			m.changed[e.Number] = e
 		}

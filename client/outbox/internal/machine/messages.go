@@ -105,9 +105,8 @@ type Item struct {
 	Seq     int64  `json:"seq"`
 	Lineage string `json:"lineage,omitempty"`
 	After   int64  `json:"after,omitempty"`
-	// A look-up with Since has the write as `doubted`, with these two.
-	Since  int64 `json:"since,omitempty"`
-	AnyTag bool  `json:"anyTag,omitempty"`
+	// Doubted says that a look-up brings the write.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 // Reply is what a node said to a call. Anything else is silence.

@@ -164,16 +164,12 @@ func (m *Machine) addIDs(b *batch, l *lane, kind string) {
 	most := min(4*int(m.limit), maxItems)
 	open := l.unanswered()
 	if len(open) == 0 && len(b.items) < most {
-		b.add(l, l.writes[0], m.doubted(l.writes[0], m.searchItem(l)))
+		b.add(l, l.writes[0], doubted(l.writes[0], m.searchItem(l)))
 	}
 	for i, e := range open {
 		if len(b.items) == most || i > 0 && (b.apart || kind == Cancel) {
 			break
 		}
-		if kind == Cancel {
-			b.add(l, e, e.item(0))
-		} else {
-			b.add(l, e, m.doubted(e, e.item(0)))
-		}
+		b.add(l, e, e.item(0))
 	}
 }

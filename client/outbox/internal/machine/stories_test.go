@@ -352,7 +352,7 @@ var stories = []story{
 		w.sleep(30 * day)
 		d.open()
 	}, "APPLIED"},
-	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. An opening while offline does not make the file look new.", func(w *world, d *device) {
+	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. Its event is found, also after an opening while offline.", func(w *world, d *device) {
 		sent := w.newScan(here)
 		d.queue(sent, Write{Stream: "van/a", Release: Release11})
 		d.written = w.now + skew
@@ -373,18 +373,17 @@ var stories = []story{
 		w.run(5 * second)
 		d.open()
 	}, "APPLIED APPLIED MALFORMED"},
-	{"second-id-of-1.0.0", "1.0.0 has sent a write under a second id, and those behind it. Only the last was never sent.", func(w *world, d *device) {
-		d.queue(w.newScan(here), Write{Stream: "van/derived", Client: "van/first", Seq: w.now, Release: Release10})
-		for _, key := range []string{here, there, there} {
-			d.queue(w.newScan(key), Write{Release: Release10})
-		}
+	{"lain-through-a-recovery", "Sound files of older libraries are older than all outcomes, and than a recovery of every shard. That is no sign.", func(w *world, d *device) {
+		d.queue(w.newScan(here), Write{Release: Release10})
+		d.queue(w.newScan(here), Write{Stream: "van/a", Release: Release11})
 		d.written = w.now + skew
 		w.sleep(hour)
-		for i, sent := range w.scans[:3] {
-			w.write(Item{Client: "van/second", Seq: w.now + int64(i)}, sent)
+		for _, s := range w.shards {
+			w.recover(s, 0)
 		}
+		w.sleep(w.keep + day)
 		d.open()
-	}, "EXPIRED EXPIRED EXPIRED APPLIED"},
+	}, "APPLIED APPLIED"},
 	{"lost-claim-and-a-clock-set-back", "As lost-claim-long-ago, but by the device's clock the put is yet to come. So it may have any age.", func(w *world, d *device) {
 		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since += 2 * w.keep })
 	}, "APPLIED,EXPIRED"},

@@ -8,7 +8,6 @@ from .event import NO_MORE_IDS, Claim, parse_claim
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
-from .older import end_doubts
 from .settle import take_id
 from .state import MAX_ITEMS, State
 
@@ -63,8 +62,6 @@ def _claim_ids(m: State, record: Record, writes: list[Entry], lineage: str) -> N
     seq = m.next_seq()
     for e in writes:
         seq = m.above(m.above(seq, e.floor), e.seq)
-        if lineage != NO_MORE_IDS:
-            end_doubts(m, e)
     seq += 1  # A search must not ask for this very id: if its record says LOST, that would pass for no sign.
     m.high = seq + len(writes) - 1
     m.used += weight_of(writes)

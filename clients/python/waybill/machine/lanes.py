@@ -100,8 +100,6 @@ class Search:
     # These are from an answer that showed no sign.
     kept_from: int = 0
     claims_lost: int = 0
-    # The number of the only write that it speaks of, or 0.
-    doubted: int = 0
 
 
 @dataclass(slots=True, eq=False)

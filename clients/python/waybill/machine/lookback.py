@@ -10,10 +10,10 @@ _MIN_SEQ = 1_577_836_800_000_000
 
 def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
-    return 0 < max(e.floor, queued_at(m, e) if e.since else 0) < min(s.kept_from, s.claims_lost)
+    return 0 < max(e.floor, _queued_at(m, e) if e.since else 0) < min(s.kept_from, s.claims_lost)
 
 
-def queued_at(m: State, e: Entry) -> int:
+def _queued_at(m: State, e: Entry) -> int:
     """Returns e.since as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any."""
     age = m.epoch + m.now - e.since
     return max(m.earliest() - age, 1) if age >= -m.window else 1
@@ -22,14 +22,14 @@ def queued_at(m: State, e: Entry) -> int:
 def cleared(m: State, lane: Lane, e: Entry) -> bool:
     """Whether the record of claims is sure to list any id that e has had."""
     s = lane.search
-    no_sign = s.done and not s.found and s.record is e.record and s.lineage == m.lineage and (not e.release or s.doubted == e.number)
+    no_sign = s.done and not s.found and s.record is e.record and s.lineage == m.lineage
     return e.lineage == m.lineage or no_sign and not _out_of_sight(m, s, e)
 
 
 def was_found(m: State, lane: Lane) -> bool:
     """Whether the first write must be given up: the search has found a sign of it, or could not have."""
     first, s = lane.writes[0], lane.search
-    found = s.found and s.floor == first.floor and s.doubted in (0, first.number)
+    found = s.found and s.floor == first.floor
     return s.record is first.record and first.lineage != m.lineage and (found or _out_of_sight(m, s, first))
 
 
@@ -45,7 +45,7 @@ def search_item(m: State, lane: Lane) -> Item:
     if first.former and first.absent_under != m.lineage:
         lane.search = Search(lineage=m.lineage)
         return Item(first.number, first.stream, first.former)
-    lane.search = Search(first.record, first.floor, m.lineage, doubted=first.number if first.release else 0)
+    lane.search = Search(first.record, first.floor, m.lineage)
     return Item(first.number, first.stream, max(first.floor + 1, _MIN_SEQ))
 
 

@@ -71,9 +71,8 @@ class Item:
     seq: int
     lineage: str = ""
     after: int = 0
-    # A look-up with the first has the write as `doubted`, with these two.
-    since: int = 0
-    any_tag: bool = False
+    # A look-up brings the write.
+    doubted: bool = False
 
 
 @dataclass(slots=True)

@@ -100,6 +100,6 @@ def _add_ids(m: State, batch: Flight, lane: Lane) -> None:
         return
     room, writes = min(4 * m.limit, MAX_ITEMS) - len(batch.entries), lane.unanswered()
     if not writes and room:
-        batch.add(lane, lane.writes[0], doubted(m, lane.writes[0], search_item(m, lane)))
+        batch.add(lane, lane.writes[0], doubted(lane.writes[0], search_item(m, lane)))
     for e in writes[: min(room, 1) if batch.apart or batch.call.kind == "cancel" else room]:
-        batch.add(lane, e, e.item() if batch.call.kind == "cancel" else doubted(m, e, e.item()))
+        batch.add(lane, e, e.item())

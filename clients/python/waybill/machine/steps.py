@@ -35,12 +35,11 @@ class Machine(State):
         # The writes of the last step.
         self._saving: list[Entry] = []
         records: dict[str, Record] = {}
-        seqs: dict[str, int] = {}
         for write in writes:
             if write.stream not in records:
                 records[write.stream] = Record(write.stream) if write.stream else self.new_stream()
             self.enqueue(e := Entry(write, records[write.stream]))
-            if date(e, written, seqs) or not write.stream:
+            if date(e, written) or not write.stream:
                 self.changed[e.number] = e
 
     def token(self, issued: int, expires: int) -> None:

@@ -6,7 +6,6 @@ import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.j
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
-import { endDoubts } from "./older.js";
 import { maxItems } from "./send.js";
 import { isDecision, takeID } from "./settle.js";
 
@@ -81,9 +80,6 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
 function claimIDs(m: Machine, s: Stream, writes: Entry[], listed: string): void {
   if (writes.length === 0) {
     return;
-  }
-  if (listed !== noMoreIDs) {
-    writes.forEach((e) => endDoubts(m, e));
   }
   // One more, as a search must not ask for this very id: if its record says LOST, that would pass for no sign.
   const seq = writes.reduce((least, { state }) => m.above(m.above(least, state.floor), state.seq), m.nextSeq()) + 1;

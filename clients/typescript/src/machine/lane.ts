@@ -86,8 +86,6 @@ export interface Search {
   lineage?: string;
   done?: boolean;
   found?: boolean;
-  /** The number of the only write that it speaks of. */
-  doubted?: number;
   // These are from an answer that showed no sign.
   keptFrom?: number;
   claimsLost?: number;

@@ -14,20 +14,20 @@ function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { stat
 }
 
 /** Returns a write's `since` as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
-export function queuedAt(m: Machine, since: number): number {
+function queuedAt(m: Machine, since: number): number {
   const age = m.config.epoch + m.now - since;
   return age >= -m.window ? Math.max(m.earliest() - age, 1) : 1;
 }
 
 /** Whether the record of claims is sure to list any id that e has had. */
 export function cleared(m: Machine, { search: s }: Lane, e: Entry): boolean {
-  const noSign = Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage && (!e.state.release || s.doubted === e.number);
+  const noSign = Boolean(s.done) && !s.found && s.stream === e.stream && s.lineage === m.lineage;
   return e.state.lineage === m.lineage || (noSign && !outOfSight(m, s, e));
 }
 
 /** Whether the first write must be given up: the search has found a sign of it, or could not have. */
 export function wasFound(m: Machine, { search: s, writes: [first] }: Lane): boolean {
-  const found = s.found && s.floor === first.state.floor && (s.doubted ?? first.number) === first.number;
+  const found = s.found && s.floor === first.state.floor;
   return s.stream === first.stream && first.state.lineage !== m.lineage && (found || outOfSight(m, s, first));
 }
 
@@ -39,12 +39,12 @@ export function needsSearch(m: Machine, l: Lane): boolean {
 
 /** It has no lineage, so that the owner judges it by its records alone. */
 export function searchItem(m: Machine, l: Lane): Item {
-  const { number, stream, absentUnder, state: { floor, former, release } } = l.writes[0];
+  const { number, stream, absentUnder, state: { floor, former } } = l.writes[0];
   if (former && absentUnder !== m.lineage) {
     l.search = { lineage: m.lineage };
     return { number, client: stream.name, seq: former };
   }
-  l.search = { stream, floor, lineage: m.lineage, doubted: release ? number : undefined };
+  l.search = { stream, floor, lineage: m.lineage };
   return { number, client: stream.name, seq: Math.max(floor + 1, minSeq) };
 }
 

@@ -53,12 +53,11 @@ export class Machine extends Contact {
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.#own = this.#newStream();
     const streams = new Map<string, Stream>();
-    const seqs = new Map<string, number>();
     for (const write of writes) {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
       streams.set(name, e.stream);
-      if (date(e, config.written, seqs) || !name) {
+      if (date(e, config.written) || !name) {
         this.changed.add(e);
       }
       this.#enqueue(e);
@@ -77,7 +76,7 @@ export class Machine extends Contact {
   /** Whether an answer is on its way that would give a put its id. The driver asks again after each event, for up to putWait. */
   shouldWait(now: number, key: string): boolean {
     this.now = now;
-    const last = this.lanes.get(this.shardOf(key))?.writes.at(-1);
+    const last = this.lanes.get(this.#shardOf(key))?.writes.at(-1);
     if (last && !last.hasID()) { // Without this wait, a busy key would need claims for ever once it had needed one.
       return last.claimed && last.stream === this.#own && now - last.stream.claimedAt < putWait;
     }
@@ -96,7 +95,7 @@ export class Machine extends Contact {
       this.#own = this.#newStream();
     }
     const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor: this.high } }, this.#own);
-    const shard = this.shardOf(key);
+    const shard = this.#shardOf(key);
     e.isNew = true;
     if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
       const l = this.lanes.get(shard);
@@ -176,7 +175,7 @@ export class Machine extends Contact {
         continue;
       }
       this.entries.delete(e.number);
-      const l = this.lanes.get(this.shardOf(e.key))!;
+      const l = this.lanes.get(this.#shardOf(e.key))!;
       l.writes = l.writes.filter((other) => other !== e);
       if (l.writes.length === 0) {
         this.lanes.delete(l.shard);
@@ -215,7 +214,7 @@ export class Machine extends Contact {
   }
 
   /** A put asks three times. */
-  shardOf(key: string): number {
+  #shardOf(key: string): number {
     if (this.#hashed.key !== key) {
       this.#hashed = { key, hash: hashOf(key) };
     }
@@ -223,7 +222,7 @@ export class Machine extends Contact {
   }
 
   #enqueue(e: Entry): void {
-    const shard = this.shardOf(e.key);
+    const shard = this.#shardOf(e.key);
     const l = this.lanes.get(shard) ?? new Lane(shard);
     l.writes.push(e);
     this.lanes.set(shard, l);

@@ -79,9 +79,8 @@ export interface Item {
   seq: number;
   lineage?: string;
   after?: number;
-  // A look-up with the first has the write as `doubted`, with these two.
-  since?: number;
-  anyTag?: boolean;
+  /** A look-up brings the write. */
+  doubted?: boolean;
 }
 
 export type ItemsKind = "send" | "look" | "cancel";

@@ -144,9 +144,7 @@ function addIDs(m: Machine, b: Batch, l: Lane, kind: ItemsKind): void {
   }
   const [open, room] = [l.unanswered(), Math.min(4 * m.limit, maxItems) - b.items.length];
   if (open.length === 0 && room > 0) {
-    b.add(l, l.writes[0], doubted(m, l.writes[0], searchItem(m, l)));
+    b.add(l, l.writes[0], doubted(l.writes[0], searchItem(m, l)));
   }
-  open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => {
-    b.add(l, e, kind === "cancel" ? e.item(0) : doubted(m, e, e.item(0)));
-  });
+  open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => b.add(l, e, e.item(0)));
 }

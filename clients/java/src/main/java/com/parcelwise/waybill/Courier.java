@@ -79,9 +79,8 @@ final class Courier {
             if (call.kind == Call.Kind.LOOK) {
                 content = "{\"trace\":true," + content.substring(1);
             }
-            if (item.since != 0) {
-                String doubted = "{\"write\":" + writes.get(i).json + ",\"since\":\"" + item.since + "\",\"anyTag\":" + item.anyTag + "}";
-                content = "{\"doubted\":" + doubted + "," + content.substring(1);
+            if (item.doubted) {
+                content = "{\"doubted\":{\"write\":" + writes.get(i).json + "}," + content.substring(1);
             }
             list.append(i == 0 ? "" : ",").append(WriteId.body(item.client, item.seq, item.lineage, item.after, content));
         }

@@ -20,9 +20,8 @@ public final class Call {
     public static final class Item {
         public final long number, seq, after;
         public final String client, lineage;
-        /** A look-up with the first has the write as "doubted", with these two. */
-        public long since;
-        public boolean anyTag;
+        /** A look-up brings the write. */
+        public boolean doubted;
 
         Item(long number, String client, long seq, String lineage, long after) {
             this.number = number;

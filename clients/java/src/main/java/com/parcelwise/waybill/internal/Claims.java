@@ -136,9 +136,6 @@ final class Claims {
         long seq = contact.nextSeq();
         for (Pending write : writes) {
             seq = contact.above(contact.above(seq, write.floor), write.seq);
-            if (!lineage.equals(NO_MORE_IDS)) {
-                Older.endDoubts(machine, write);
-            }
         }
         seq++; // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
         contact.high = seq + writes.size() - 1;

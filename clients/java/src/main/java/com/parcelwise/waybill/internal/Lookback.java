@@ -12,8 +12,6 @@ final class Lookback {
         long floor;
         String lineage = "";
         boolean done, found;
-        /** The number of the only write that it speaks of, or 0. */
-        long doubted;
         /** These are from an answer that showed no sign. */
         long keptFrom, claimsLost;
     }
@@ -33,7 +31,7 @@ final class Lookback {
     }
 
     /** Returns its "since" as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
-    long queuedAt(Pending write) {
+    private long queuedAt(Pending write) {
         long age = machine.epoch + machine.now - write.since;
         return age >= -contact.window ? Math.max(contact.earliest() - age, 1) : 1;
     }
@@ -42,7 +40,7 @@ final class Lookback {
     boolean isCleared(Lane lane, Pending write) {
         Search search = lane.search;
         boolean noSign = search.done && !search.found && search.stream == write.record && search.lineage.equals(contact.lineage);
-        return write.lineage.equals(contact.lineage) || noSign && (write.release.isEmpty() || search.doubted == write.number) && !isOutOfSight(search, write);
+        return write.lineage.equals(contact.lineage) || noSign && !isOutOfSight(search, write);
     }
 
     /** Whether the first write must be given up: the search has found a sign of it, or could not have. */
@@ -50,7 +48,7 @@ final class Lookback {
         Search search = lane.search;
         Pending first = lane.first();
         return search.stream == first.record && !first.lineage.equals(contact.lineage)
-                && (search.found && search.floor == first.floor && (search.doubted == 0 || search.doubted == first.number) || isOutOfSight(search, first));
+                && (search.found && search.floor == first.floor || isOutOfSight(search, first));
     }
 
     /** This is for a lane without ids. The look-up also shows when a dead shard is back. */
@@ -70,7 +68,6 @@ final class Lookback {
         }
         search.stream = first.record;
         search.floor = first.floor;
-        search.doubted = first.release.isEmpty() ? 0 : first.number;
         lane.search = search;
         return new Call.Item(first.number, first.stream, Math.max(first.floor + 1, MIN_SEQ), "", 0);
     }

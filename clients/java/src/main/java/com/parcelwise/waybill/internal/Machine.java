@@ -69,13 +69,12 @@ public final class Machine {
         limit = firstLimit = Math.min(FIRST_LIMIT, maxInFlight);
         own = newStream();
         Map<String, Stream> streams = new HashMap<>();
-        Map<String, Long> seqs = new HashMap<>();
         for (Queued queued : writes) {
             if (!streams.containsKey(queued.stream)) {
                 streams.put(queued.stream, queued.stream.isEmpty() ? newStream() : new Stream(queued.stream));
             }
             Pending write = new Pending(queued, streams.get(queued.stream));
-            if (Older.date(write, written, seqs) || queued.stream.isEmpty()) {
+            if (Older.date(write, written) || queued.stream.isEmpty()) {
                 save(write);
             }
             enqueue(write);
@@ -339,7 +338,7 @@ public final class Machine {
         pending.put(write.number, write);
     }
 
-    long shardOf(String key) {
+    private long shardOf(String key) {
         return KeyHash.shardOf(key, contact.shards);
     }
 

@@ -144,13 +144,13 @@ final class Sending {
         long most = Math.min(4 * machine.limit, MAX_ITEMS);
         List<Pending> open = lane.unanswered();
         if (open.isEmpty() && batch.writes.size() < most) {
-            batch.add(lane, lane.first(), Older.doubted(machine, lane.first(), machine.lookback.begin(lane)));
+            batch.add(lane, lane.first(), Older.doubted(lane.first(), machine.lookback.begin(lane)));
         }
         for (Pending write : open) {
             if (batch.writes.size() == most || write != open.get(0) && (batch.apart || batch.call.kind == Kind.CANCEL)) {
                 break;
             }
-            batch.add(lane, write, batch.call.kind == Kind.CANCEL ? write.item(0) : Older.doubted(machine, write, write.item(0)));
+            batch.add(lane, write, write.item(0));
         }
     }
 }
