@@ -18,7 +18,4 @@ A window for replies was not tried.
 Counting the peers' late links too changed nothing, and nor did windows that start at 64 KiB and grow only as they are used. A lease of 12 s on late links passes the test.
 It was not kept: a paused node would hold its shards for over 10 s, and these writes wait for the links, whoever owns their shards.
 
-[A patch](../runs/jammed-links.patch) counts the lease from when the latest new acknowledgement came, once it is at its bound and all nodes say that their links are late.
-It passes the test, with no change of owner where there were 94. A node that fails in such a jam is left up to 8 s later. It is not applied, as it has not yet passed all of the thorough simulator.
-
 **Test.** `test/known/full-links-cost-leases`, which is expected to fail.
