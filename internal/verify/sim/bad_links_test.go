@@ -177,11 +177,7 @@ func TestNoSoundNodeGivesWayForThinLinks(t *testing.T) {
 	}
 }
 
-// This still fails: journal/bugs/full-links-cost-leases.md.
 func TestNoOwnerChangesHoweverThinTheLinks(t *testing.T) {
-	if !*findings {
-		t.Skip("give -findings")
-	}
 	const d = 25 * time.Second
 	for _, o := range playLinks(allLinksBad("in one longer queue", sharing(0.15), d), allLinksBad("in one long queue", sharing(0.3), d), allLinksBad("thin", thinTo(0.3), d)) {
 		assert.Zero(t, o.figures.OwnerChanges, "%v", o)

@@ -1,0 +1,41 @@
+package liveness_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// jam lets the round trip grow to a length, half of it each way. It returns whether contact lasted throughout.
+func (p *pair) jam(trip time.Duration) bool {
+	var queue [][2]liveness.Heartbeat
+	lasted := true
+	for beat := range time.Minute / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
+		queue = append(queue, [2]liveness.Heartbeat{p.a.Heartbeat(2, 0), p.b.Heartbeat(1, 0)})
+		if beat%4 != 3 || time.Duration(len(queue))*timeout.Heartbeat > trip/2 {
+			p.b.Receive(1, &queue[0][0], identity.Sound, p.now)
+			p.a.Receive(2, &queue[0][1], identity.Sound, p.now)
+			queue = queue[1:]
+		}
+		lasted = lasted && p.a.InContact(2)
+	}
+	return lasted
+}
+
+func TestAJamKeepsContactOnlyWhileNewAcksCome(t *testing.T) {
+	p := livePair(t)
+	p.True(p.jam(6 * time.Second))
+	for range timeout.Longest / timeout.Heartbeat {
+		p.wait(timeout.Heartbeat)
+	}
+	p.False(p.a.InContact(2))
+}
+
+func TestAJamMayBeOnlySoLong(t *testing.T) {
+	p := livePair(t)
+	p.False(p.jam(13 * time.Second))
+}
