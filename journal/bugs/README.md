@@ -9,10 +9,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
+- [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
-- [feed-beside-silent-ones](feed-beside-silent-ones.md)
-- [full-links-cost-leases](full-links-cost-leases.md)
+- [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
@@ -22,6 +23,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
+- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
@@ -29,7 +31,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
-- [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
 ## Fixed in part
 
@@ -39,6 +40,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
+- [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
@@ -58,12 +60,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
+- [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
+- [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
 ## Fixed
 
@@ -175,8 +179,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [export-omits-put-off-records](export-omits-put-off-records.md)
 - [failed-put-applies](failed-put-applies.md)
 - [failures-seen-once](failures-seen-once.md)
+- [fast-client-waits-while-a-node-is-down](fast-client-waits-while-a-node-is-down.md)
 - [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [feed-ends-too-early](feed-ends-too-early.md)
 - [feed-readers-refused](feed-readers-refused.md)
 - [feeds-begun-together-starve-writes](feeds-begun-together-starve-writes.md)
@@ -273,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-node](late-node.md)
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
+- [late-owner-erases-early](late-owner-erases-early.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
 - [later-write-passes-a-queued-one](later-write-passes-a-queued-one.md)
@@ -304,6 +311,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
+- [mended-clock-refuses-all-tokens](mended-clock-refuses-all-tokens.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
@@ -504,7 +512,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
 - [restored-old-outbox-applies-twice](restored-old-outbox-applies-twice.md)
-- [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [restored-old-outbox-under-another-name](restored-old-outbox-under-another-name.md)
 - [restored-outbox-after-recovery](restored-outbox-after-recovery.md)
 - [restored-outbox-applies-again](restored-outbox-applies-again.md)
@@ -517,6 +524,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
 - [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
 - [returned-node-makes-no-majority](returned-node-makes-no-majority.md)
+- [returning-follower-says-trimmed](returning-follower-says-trimmed.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-cuts-a-silent-node-off](revocation-cuts-a-silent-node-off.md)
@@ -562,9 +570,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-link](slow-link.md)
+- [slow-link-between-two-regions-stops-clients](slow-link-between-two-regions-stops-clients.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
-- [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [slow-link-stops-consumers](slow-link-stops-consumers.md)
+- [slow-link-stops-list-and-history](slow-link-stops-list-and-history.md)
 - [slow-link-stops-the-verb](slow-link-stops-the-verb.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
