@@ -1,6 +1,6 @@
 # Independent tests of the fixes since 11942f21
 
-Each find has its page in [the bugs](../bugs). None of these tests lost or doubled an acknowledged write in a cluster. This page has what held, and the leads that nobody has followed.
+Each find has its page in [the bugs](../bugs). One lost an acknowledged write in a cluster: [a recovery that revived more than it had listed](../bugs/recover-revives-unlisted-shards.md). This page has what held, and the leads that nobody has followed.
 
 | Part | What held |
 |---|---|
@@ -9,6 +9,11 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 | The same, with the ids of terms | Seven runs named no fork. All seven were faulted for an `EXPIRY` without its record, which [is now allowed](../bugs/expired-record-in-a-start.md), and for nothing else. |
 | Clients and connectors | About 112,000 changes in four libraries, and 135,000 mixed writes, under kills, pauses and closes. 81,420 writes went to PostgreSQL, a fake Kafka and files through a live upgrade. No real Kafka was to be had. |
 | The operator's tools | Upgrades from formats 2, 4 and 5 under load and kills, also with sidelined voters. About 60 rounds of `do-without`. S3 with killed workers. |
+| The record of requests, at 1f5343d6 | Ten of 11 runs, among them 34 minutes with 321 faults, and 100 nodes. Only two judged the 10 s. The other had late deadlines and waits of 11 s on a starved machine, and was not repeated. |
+| Clients, at 1f5343d6 | 36,000 mixed plain and asynchronous writes under faults. Programs and outboxes of 50b458a6 and 11942f21 in four languages. |
+| The operator's tools, at 1f5343d6 | Restores of restored clusters under kills, an encrypted backup of 0.75 GB, and the console in a browser. |
+
+Outside scripts that could no longer set themselves up [are ported](findings-ported.patch), and passed at 1f5343d6. Those with wrong clocks need the `preload.c` of `test/known`.
 
 ## Tests that are weaker than before
 
@@ -17,9 +22,18 @@ Each find has its page in [the bugs](../bugs). None of these tests lost or doubl
 - The simulator takes a start's current tips from its oracle, so it does not try the real proofs.
 - With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
+- The simulator excuses any `TRIMMED` on small logs, and has no revocations. The newest rules on which disks to trust have no planted bugs.
+- A burst on a full disk, a bad sector in a folder and the check of a backup's key were shown on real processes, and now have only simulated or unit tests.
 
 ## Leads
 
 All are from reading, unless they say otherwise.
 
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
+- `do-without` takes a wrong name's refused dial to mean that the node is gone (`catalog.CheckGone`).
+- Seats take a stray map that is over 64 edits ahead, and `catalog rebuild` would use it. A copy's edits pass for forgotten ones if the original has made none since.
+- A rehearsed disk halts a node for all its shards, though the argument for that covers only the revived ones.
+- A restore takes the revocations of a rehearsal that was backed up to the same place.
+- A destination does not notice that one share's cursor was removed.
+- A start from `oldest` may pick a returning follower's old log, and get `TRIMMED` at once.
+- Replacement can fill an empty node's disk past 85%, as its shared log has yet to grow.
