@@ -1,6 +1,7 @@
 package once
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -30,6 +31,9 @@ var RolledKey = string([]byte{entry.PrivateMark, 'v'})
 
 // RollsKey is the private record of a name's rolls.
 func RollsKey(name string) string { return RolledKey + "/" + name }
+
+// IsOfRolls reports whether key is RolledKey or a RollsKey.
+func IsOfRolls(key []byte) bool { return bytes.HasPrefix(key, []byte(RolledKey)) }
 
 // RollSpan returns the seqs that a revocation may have left unanswered. It is dated to the second, and a device takes a while to notice it.
 func (p Policy) RollSpan(revoked uint64) (from, to uint64) {

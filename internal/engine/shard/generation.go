@@ -56,18 +56,30 @@ func (r *Replica) askIfReplaced() {
 }
 
 // Blank reports whether no client can have been told of anything that the replica holds.
-func (r *Replica) Blank() bool {
-	closed := r.state.Times.Fence == entry.Closed
-	if !closed && (r.state.Highest != 0 || r.state.Times.Fence != 0) {
+func (r *Replica) Blank() bool { return r.state.blankWith(r.Log().Unapplied()) }
+
+func (s *Summary) blankWith(unapplied []raftlog.Entry) bool {
+	closed := s.Times.Fence == entry.Closed
+	if !closed && (s.Highest != 0 || s.Times.Fence != 0) {
 		return false
 	}
-	return !slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
+	return !slices.ContainsFunc(unapplied, func(e raftlog.Entry) bool {
 		if !hasWrites(e) {
 			return false
 		}
 		reader := entry.Read(e.Data)
-		return closed && reader.Times.Fence != entry.Closed || !closed && reader.Len() > 0
+		return closed && reader.Times.Fence != entry.Closed || !closed && !onlyRolls(reader)
 	})
+}
+
+// onlyRolls holds for all that an owner logs in an empty cluster, to which a restore first gives the old one's revocations.
+func onlyRolls(reader entry.Reader) bool {
+	for w := new(entry.Write); reader.Next(w); {
+		if !once.IsOfRolls(w.Key) {
+			return false
+		}
+	}
+	return reader.Err() == nil
 }
 
 // Idle reports whether all that the replica has decided is in its applied state.
