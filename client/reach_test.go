@@ -54,6 +54,31 @@ func TestAClientFollowsMostOfItsAddressesToARestoredCluster(t *testing.T) {
 	})
 }
 
+func TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		config.Addrs = []string{"n0:7400", "n1:7400", "n2:7400"}
+		c := f.dial(config)
+		f.killAll()
+		var before int
+		f.with(func() {
+			for _, n := range f.nodes[:2] {
+				n.health, n.cluster = healthy, "restored"
+			}
+			f.nodes[2].health, before = paused, f.nodes[1].dials
+		})
+		w := issue(t.Context(), c, key, "a")
+		for dials := before; dials == before; time.Sleep(10 * time.Millisecond) {
+			f.with(func() { dials = f.nodes[1].dials })
+		}
+		f.with(func() {
+			f.nodes[1].health = killed
+			f.handOver(1, 0)
+			f.handOver(2, 0)
+		})
+		w.applied(t)
+	})
+}
+
 func TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere(t *testing.T) {
 	for last := range 3 {
 		t.Run(fmt.Sprint("n", last), func(t *testing.T) {

@@ -20,7 +20,7 @@ type node struct {
 	seed      bool   // from Config.Addrs, and so kept even if no map lists it
 	listed    bool   // in the latest map
 	wasListed bool   // in any map
-	cluster   string // that its last dial found, if any. It is taken for the client's own until then.
+	cluster   string // that it has named since the client's own last answered. It is taken for that until a dial ends.
 
 	place *place
 

@@ -156,7 +156,10 @@ func (s *Session) DialFailed(now time.Duration, d *Dial, err error) {
 	} else if wanted := s.links.endDial(d); wanted && d.node.link != nil {
 		d.node.widenAt = s.now + refusedExtra
 	} else if wanted {
-		s.trouble, d.node.cluster = err, ""
+		s.trouble = err
+		if d.node.cluster == s.cluster.id {
+			d.node.cluster = "" // An address that has named another still counts for that.
+		}
 		s.links.failed(d.node, s.now)
 		if d.Patient {
 			s.window.shut(s.now)

@@ -65,6 +65,7 @@ var ruleCases = []testCase{
 	{"repeated-answers", time.Hour, repeatedAnswers(true)},
 	{"repeated-answers-unnamed", time.Hour, repeatedAnswers(false)},
 	{"another-cluster", time.Hour, anotherCluster},
+	{"restored-cluster-loses-an-address", time.Hour, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
 	{"too-large-for-a-gateway", time.Hour, tooLargeForAGateway},

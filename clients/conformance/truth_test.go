@@ -68,19 +68,19 @@ func gatewayAnswers(t *testing.T, r *rig) {
 	}
 }
 
-// anotherCluster gives the address that the device uses to another cluster, and then all but one. At last it gives that all addresses, as a restore would.
-func anotherCluster(t *testing.T, r *rig) {
+// startStranger starts another cluster, and returns the means to give it addresses.
+func startStranger(t *testing.T, r *rig) (giveAway func(given func(*http.Request) bool)) {
 	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
 	require.NoError(t, err)
-	defer other.Close()
+	t.Cleanup(func() { other.Close() })
 	target, err := url.Parse(other.Nodes()[0].URL())
 	require.NoError(t, err)
 	stranger := httputil.NewSingleHostReverseProxy(target)
 	stranger.ErrorLog = log.New(io.Discard, "", 0)
-	giveAway := func(given func(host string) bool) {
+	return func(given func(*http.Request) bool) {
 		r.network.change(func() {
 			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
-				if !given(r.Host) {
+				if !given(r) {
 					return false
 				}
 				stranger.ServeHTTP(w, r)
@@ -89,22 +89,47 @@ func anotherCluster(t *testing.T, r *rig) {
 		})
 		r.network.setOnline(true)
 	}
+}
 
+// anotherCluster gives the address that the device uses to another cluster, and then all but one. At last it gives that all addresses, as a restore would.
+func anotherCluster(t *testing.T, r *rig) {
+	giveAway := startStranger(t, r)
 	d := r.start(nil)
 	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
 	var next atomic.Value
-	giveAway(func(host string) bool {
-		next.CompareAndSwap(nil, host)
-		return next.Load() == host
+	giveAway(func(r *http.Request) bool {
+		next.CompareAndSwap(nil, r.Host)
+		return next.Load() == r.Host
 	})
 	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
 	r.requireStored(parcel, "first", "second")
 
 	// The one that is left has failed before, so the device comes to it last.
-	giveAway(func(host string) bool { return next.Load() != host })
+	giveAway(func(r *http.Request) bool { return next.Load() != r.Host })
 	requireApplied(t, d.write(parcel, collect("third")...), collected(3)...)
 
-	giveAway(func(string) bool { return true })
+	giveAway(func(*http.Request) bool { return true })
+	requireFollows(t, r, d)
+}
+
+// restoredClusterLosesAnAddress gives two addresses to another cluster, and leaves the third dead. The second dies once it has answered.
+func restoredClusterLosesAnAddress(t *testing.T, r *rig) {
+	giveAway := startStranger(t, r)
+	d := r.start(nil)
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	var first, second atomic.Value
+	giveAway(func(r *http.Request) bool {
+		// A probe's answer counts for nothing, so it must not be the only one.
+		if r.URL.Path != "/readyz" && (first.CompareAndSwap(nil, r.Host) || first.Load() == r.Host || second.CompareAndSwap(nil, r.Host)) {
+			return true
+		}
+		panic(http.ErrAbortHandler)
+	})
+	requireFollows(t, r, d)
+}
+
+// requireFollows makes a write, which must be the first in the other cluster.
+func requireFollows(t *testing.T, r *rig, d *driver) {
 	moved := d.write(parcel, collect("moved")...)
 	if r.language == "go" && moved.Cause == "NEVER_ARRIVED" {
 		// It was put on a stream to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.

@@ -58,7 +58,7 @@ class Link:
         self._wary_until = -math.inf
         # The cluster that requests are meant for, and the one that each address has named since that last answered.
         self._cluster, self._named = "", [""] * len(self._nodes)
-        self._outvoted_at: int | None = None  # The visit at which most had named another.
+        self._outvoted_at: dict[int, int] = {}  # For each address, its first visit at which most had named another.
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
@@ -119,12 +119,10 @@ class Link:
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
                 votes, count = self._named.count(cluster), len(self._nodes)
-                went_round = False
-                if 2 * votes > count:
-                    self._outvoted_at = visit if self._outvoted_at is None else self._outvoted_at
-                    went_round = visit > self._outvoted_at and (visit - self._outvoted_at) % count == 0
+                # Any address may close the round, as the one that began it may have died.
+                went_round = 2 * votes > count and visit > self._outvoted_at.setdefault(visit % count, visit)
                 if self._cluster in ("", cluster) or votes == count or went_round:
-                    self._cluster, self._named, self._outvoted_at = cluster, [""] * count, None
+                    self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
 
     def leave(self, visit: int) -> bool:
         """Goes on to another address, or returns False if only an old connection has broken."""

@@ -43,8 +43,8 @@ export class Link {
   // The cluster that requests are meant for, and the one that each address has named since that last answered.
   #cluster = "";
   readonly #named: string[] = [];
-  /** The visit at which most had named another. */
-  #outvotedAt: number | undefined;
+  /** For each address, its first visit at which most had named another. */
+  readonly #outvotedAt: number[] = [];
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions) {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
@@ -161,15 +161,12 @@ export class Link {
       this.#named[visit % this.#nodes.length] = cluster;
       const votes = this.#named.filter((named) => named === cluster).length;
       const count = this.#nodes.length;
-      let wentRound = false;
-      if (2 * votes > count) {
-        this.#outvotedAt ??= visit;
-        wentRound = visit > this.#outvotedAt && (visit - this.#outvotedAt) % count === 0;
-      }
+      // Any address may close the round, as the one that began it may have died.
+      const wentRound = 2 * votes > count && visit > (this.#outvotedAt[visit % count] ??= visit);
       if (!this.#cluster || this.#cluster === cluster || votes === count || wentRound) {
         this.#cluster = cluster;
         this.#named.fill("");
-        this.#outvotedAt = undefined;
+        this.#outvotedAt.length = 0;
       }
     }
   }

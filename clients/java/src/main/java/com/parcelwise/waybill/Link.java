@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -42,8 +44,8 @@ final class Link {
     /** The cluster that requests are meant for, and the one that each address has named since that last answered. */
     private volatile String cluster = "";
     private final String[] named;
-    /** The visit at which most had named another, or -1. */
-    private long outvotedAt = -1;
+    /** For each address, its first visit at which most had named another. */
+    private final Map<Integer, Long> outvotedAt = new HashMap<>();
 
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
@@ -120,15 +122,17 @@ final class Link {
         if (told != null && told.matches("[!-~]+")) {
             named[addressOf(visit)] = told;
             int votes = Collections.frequency(Arrays.asList(named), told);
-            boolean wentRound = false;
-            if (2 * votes > named.length) {
-                outvotedAt = outvotedAt < 0 ? visit : outvotedAt;
-                wentRound = visit > outvotedAt && addressOf(visit) == addressOf(outvotedAt);
+            // Any address may close the round, as the one that began it may have died.
+            Long before = outvotedAt.get(addressOf(visit));
+            boolean outvoted = 2 * votes > named.length;
+            boolean wentRound = outvoted && before != null && visit > before;
+            if (outvoted && before == null) {
+                outvotedAt.put(addressOf(visit), visit);
             }
             if (cluster.isEmpty() || cluster.equals(told) || votes == named.length || wentRound) {
                 cluster = told;
                 Arrays.fill(named, null);
-                outvotedAt = -1;
+                outvotedAt.clear();
             }
         }
     }
