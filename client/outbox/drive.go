@@ -80,8 +80,8 @@ type driver struct {
 func newDriver(o *Outbox, writes []machine.Write) *driver {
 	return &driver{Outbox: o, machine: machine.New(machine.Config{
 		Name: o.config.Client.Name, MaxInFlight: int64(o.config.MaxInFlight), Jitter: 750 + mathrand.Int64N(501),
-		Epoch: time.Now().UnixMicro() - now(), Written: o.file.written,
-		Tag: func() string { return rand.Text()[:session.SuffixSize] },
+		Epoch: time.Now().UnixMicro() - now(),
+		Tag:   func() string { return rand.Text()[:session.SuffixSize] },
 	}, writes)}
 }
 

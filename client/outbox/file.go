@@ -21,24 +21,17 @@ type file struct {
 	disk sync.Mutex
 	log  *mirror.Log // nil once closed
 
-	// written is when the file was last changed before this opening, or 0.
-	written int64
-
 	// Only the driver changes the queue, and so reads it without mu.
 	mu    sync.Mutex
 	queue queue
 }
 
 func openFile(path string) (*file, error) {
-	var written int64
-	if info, err := os.Stat(path); err == nil {
-		written = info.ModTime().UnixMicro()
-	}
 	log, records, err := mirror.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &file{log: log, written: written, queue: newQueue()}
+	f := &file{log: log, queue: newQueue()}
 	for _, encoded := range records {
 		var r record
 		if err := json.Unmarshal(encoded, &r); err != nil {

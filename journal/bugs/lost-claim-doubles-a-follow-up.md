@@ -42,11 +42,16 @@ We had concluded that nothing could be done, which assumed that B's write must b
 
 **Cost of that.** A sound backlog ends as `EXPIRED` if it is older than `--keep-outcomes` and its claims' shard was recovered meanwhile. Keeping the outcomes of the lost span for ever would spare it, but the store drops them by time alone.
 
-**Wrong or missing ages.** A write of format 5 has no age, and goes by its floor. With no floor either, it now takes [its file's time](old-outbox-backup.md). One whose put is yet to come by the device's clock now counts as old, unless its floor shows otherwise.
+**Wrong or missing ages.** A write of format 5 has no age, and goes by its floor. With no floor either, it counts as young.
 Two cases can't be told from their twins, as only the device was there at the put:
 
-- The clock was set back by less than the write's age, or a restore gave a file of format 5 a new time. The write looks like one that was queued later, and is sent.
+- The clock was set back, or the write is of format 5 and has no floor. The write looks like one that was queued later, and is sent.
 - The clock was behind at the put, and was put right before the next opening. The write looks like one that was queued before an old recovery of its claims' shard, and ends as `EXPIRED`.
 
+**Built, and undone: an unknown age counts as old.** A put that was yet to come by the device's clock was taken to be of any age, and a write of format 5 without a floor took its file's time of modification.
+An independent review of the libraries led to what that costs. A sound file's unsent write ended as `EXPIRED` if the clock went back by over a window and its claims' shard had ever been recovered, even long before the put.
+So did one of format 5 whose file's time was before both a recovery and all outcomes. Allowing a day for the window would still lose the writes of a device whose clock starts again at 1970.
+A clock goes back far more often than an old backup meets a lost claim, so all four libraries do again what 1f5343d6 did. Such a backup sends its write a second time.
+
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
-and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `lost-claim-and-a-clock-set-back`, `lost-claim-of-format-5`, `offline-for-long` and `queued-after-a-recovery`.
+and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `clock-set-back-after-a-recovery`, `format-5-through-a-recovery`, `offline-for-long` and `queued-after-a-recovery`.

@@ -73,7 +73,7 @@ class Keeper(Dispatcher[FilePut]):
             if not self._machine:
                 self._at_hand.clear()
             try:
-                machine = self._machine or self._start_machine((rows.state_in(*row) for row in self._queue.unsettled()), self._queue.written)
+                machine = self._machine or self._start_machine(rows.state_in(*row) for row in self._queue.unsettled())
                 puts = self._take_puts(machine)
             except Exception as error:
                 while self._waiting:  # A doubt is of an earlier change.

@@ -6,7 +6,6 @@ import os
 import secrets
 import sqlite3
 import threading
-import time
 import weakref
 import zlib
 from typing import Any, Iterator, NamedTuple
@@ -131,15 +130,12 @@ class Queue:
             _open.add(self)
             try:
                 files.make_if_missing(self._path)
-                changed = os.stat(self._path).st_mtime_ns
                 try:
                     self._take_over()
                 except sqlite3.OperationalError:
                     self._disconnect()
                     self._room.give(_COMMIT_ROOM)
                     self._take_over()
-                # When it was last changed before this opening, in microseconds. The file system may have another clock.
-                self.written = (time.time_ns() - os.stat(self._path).st_mtime_ns + changed) // 1000
                 self._lengthen_journal(0)
             except BaseException:
                 self._release()

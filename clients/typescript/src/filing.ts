@@ -96,7 +96,7 @@ export class Filing extends Dispatcher<FilePut> {
       this.damage = error;
       this.tell();
     }
-    this.start(writes, this.queue.written);
+    this.start(writes);
     return this.machine!;
   }
 

@@ -1,7 +1,6 @@
 // The outbox's file. clients/README.md gives the reasons for its settings.
 
 import { randomBytes } from "node:crypto";
-import { statSync } from "node:fs";
 import Database from "better-sqlite3";
 
 import { checksum, entryOf, rowOf, rowSize, type Entry, type Row } from "./entry.js";
@@ -71,8 +70,6 @@ export const earlierDoubt = (error: unknown): unknown => (error instanceof InDou
 
 /** Numbered entries. Each change is on disk when it returns. */
 export class Queue {
-  /** When the file was last changed before this opening, in microseconds. */
-  readonly written: number;
   readonly #path: string;
   readonly #room: files.Room;
   readonly #lock: Database.Database;
@@ -97,10 +94,8 @@ export class Queue {
     this.#lock = files.lock(this.#path);
     try {
       files.makeIfMissing(this.#path);
-      const changed = statSync(this.#path).mtimeMs;
       this.#db = new Database(this.#path, { timeout: 2000 }); // A backup may be reading it.
       this.#using(() => this.#withRoom(() => this.#takeOver()));
-      this.written = 1000 * Math.trunc(Date.now() - statSync(this.#path).mtimeMs + changed); // The file system may have another clock.
     } catch (error) {
       this.#disconnect();
       throw error;

@@ -17,17 +17,10 @@ type search struct {
 func (m *Machine) outOfSight(s search, e *entry) bool {
 	since := e.Floor
 	if e.Since != 0 {
-		since = max(since, m.queuedAt(e))
+		// Only its age is taken from the device's clock.
+		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
 	}
 	return since != 0 && since < s.keptFrom && since < s.claimsLost
-}
-
-// queuedAt returns e.Since as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any.
-func (m *Machine) queuedAt(e *entry) int64 {
-	if age := m.config.Epoch + m.now - e.Since; age >= -m.window {
-		return max(m.earliest()-age, 1)
-	}
-	return 1
 }
 
 // cleared reports whether the record of claims is sure to list any id that e has had.

@@ -46,7 +46,7 @@ func New(config Config, writes []Write) *Machine {
 			streams[w.Stream] = &stream{name: w.Stream}
 		}
 		e := &entry{Write: w, stream: streams[w.Stream]}
-		if m.date(e) || w.Stream == "" {
+		if w.Stream == "" {
 			e.Stream = e.stream.name
 			m.changed[e.Number] = e
 		}

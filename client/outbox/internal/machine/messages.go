@@ -14,9 +14,8 @@ type Config struct {
 	MaxInFlight int64 `json:"maxInFlight"`
 	// Jitter scales each pause, in thousandths. It is drawn from 750 to 1,250.
 	Jitter int64 `json:"jitter"`
-	// Epoch is what the device's wall clock read when `now` was 0, and Written what it read at the file's last change before this opening.
-	Epoch   int64 `json:"epoch"`
-	Written int64 `json:"written,omitempty"`
+	// Epoch is what the device's wall clock read when `now` was 0.
+	Epoch int64 `json:"epoch"`
 	// Tag returns a new random text of 12 letters or digits.
 	Tag func() string `json:"-"`
 }

@@ -3,15 +3,6 @@ package machine
 // The releases that made no claims. The first drew a new identity at each start.
 const Release10, Release11 = "1.0.0", "1.1.0"
 
-// date reports whether e lacked all that could tell its age. A write of those releases gets none, as only a sign may end it.
-func (m *Machine) date(e *entry) bool {
-	if e.Seq != 0 || e.Since != 0 || e.Floor != 0 || e.Release != "" {
-		return false
-	}
-	e.Since = m.config.Written
-	return e.Since != 0
-}
-
 // doubted has the search for a write of 1.1.0 ask for its event too. Only there is a stream one write's own.
 func doubted(e *entry, item Item) Item {
 	item.Doubted = e.Release == Release11 && e.Seq == 0 && e.Lineage == "" && !e.undoubted && e.Size <= maxRequest/2

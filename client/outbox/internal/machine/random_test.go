@@ -179,7 +179,6 @@ func (w *world) quiesce() {
 // queueOldWrites fills a file as 1.0.0 or 1.1.0 would have, and has some of its writes sent since it was saved.
 func (d *device) queueOldWrites(copied bool) {
 	used := map[*shard]bool{}
-	d.written = d.now + skew - 21*minute
 	for i := range 1 + d.rand.IntN(6) {
 		s, seq := d.randomScan(), d.now-pick[int64](d.world, second, 10*minute, 20*minute)
 		write := Write{Stream: fmt.Sprint("van/old", i), Release: Release11}

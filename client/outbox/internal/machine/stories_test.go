@@ -355,7 +355,6 @@ var stories = []story{
 	{"sent-too-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is forgotten. Its event is found, also after an opening while offline.", func(w *world, d *device) {
 		sent := w.newScan(here)
 		d.queue(sent, Write{Stream: "van/a", Release: Release11})
-		d.written = w.now + skew
 		w.write(Item{Client: "van/a", Seq: w.now + second}, sent)
 		w.sleep(w.keep + minute)
 		w.offline = true
@@ -366,7 +365,7 @@ var stories = []story{
 		d.queue(w.newScan(here), Write{Stream: "van/a", Release: Release11})
 		d.queue(w.newScan(here), Write{Stream: "van/b", Release: Release11})
 		d.queue(w.newScan(there), Write{Stream: "van/c", Release: Release11})
-		w.scans[2].malformed, d.written = true, w.now+skew
+		w.scans[2].malformed = true
 		w.sleep(w.keep + day)
 		w.shardOf(here).fullUntil = w.now + minute
 		d.open()
@@ -376,7 +375,6 @@ var stories = []story{
 	{"lain-through-a-recovery", "Sound files of older libraries are older than all outcomes, and than a recovery of every shard. That is no sign.", func(w *world, d *device) {
 		d.queue(w.newScan(here), Write{Release: Release10})
 		d.queue(w.newScan(here), Write{Stream: "van/a", Release: Release11})
-		d.written = w.now + skew
 		w.sleep(hour)
 		for _, s := range w.shards {
 			w.recover(s, 0)
@@ -384,12 +382,23 @@ var stories = []story{
 		w.sleep(w.keep + day)
 		d.open()
 	}, "APPLIED APPLIED"},
-	{"lost-claim-and-a-clock-set-back", "As lost-claim-long-ago, but by the device's clock the put is yet to come. So it may have any age.", func(w *world, d *device) {
-		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since += 2 * w.keep })
-	}, "APPLIED,EXPIRED"},
-	{"lost-claim-of-format-5", "The same for a write that has neither an age nor a floor. The file's time stands in.", func(w *world, d *device) {
-		loseClaimLongAgo(w, d, func(queued *Write) { queued.Since, queued.Floor = 0, 0 })
-	}, "APPLIED,EXPIRED"},
+	{"clock-set-back-after-a-recovery", "A new file queues a write long after a recovery, and then the device's clock goes back. That does not make the write old.", func(w *world, d *device) {
+		_, claims := d.keyApartFromClaims()
+		d.close()
+		w.recover(claims, 0)
+		w.sleep(30 * day)
+		d.queue(w.newScan(here), Write{Stream: w.lives[0].machine.own.name, Since: w.now + skew + 365*day})
+		d.open()
+	}, "APPLIED"},
+	{"format-5-through-a-recovery", "A sound file's write has neither an age nor a floor. It is sent, though it has lain through a recovery and for longer than outcomes are kept.", func(w *world, d *device) {
+		_, claims := d.keyApartFromClaims()
+		d.close()
+		d.queue(w.newScan(here), Write{Stream: w.lives[0].machine.own.name})
+		w.sleep(hour)
+		w.recover(claims, 0)
+		w.sleep(w.keep + day)
+		d.open()
+	}, "APPLIED"},
 	{"own-cancel-forgotten", "A device dies once it has cancelled an invalid write, and returns after the window. That write is still invalid, and a person's cancel still a cancel.", func(w *world, d *device) {
 		withIDs(d, here, there)
 		w.scans[0].malformed, w.scans[1].cancelled = true, true
@@ -576,7 +585,6 @@ var stories = []story{
 		sent := w.newScan(here)
 		d.queue(sent, Write{Stream: "van/a", Release: Release11})
 		d.queue(w.newScan(here), Write{Stream: "van/b", Release: Release11})
-		d.written = w.now + skew
 		w.write(Item{Client: "van/a", Seq: w.now}, sent)
 		w.sleep(w.keep - minute)
 		d.open()
@@ -730,18 +738,4 @@ func TestReopeningKeepsTheBoundOnIDs(t *testing.T) {
 	d.open()
 	w.run(minute)
 	w.expect(Claim, 0)
-}
-
-// loseClaimLongAgo opens a backup of one write, which edit has changed, once its claim is lost and its outcome forgotten.
-func loseClaimLongAgo(w *world, d *device, edit func(*Write)) {
-	key, claims := d.keyApartFromClaims()
-	d.scanOffline(key)
-	backup := d.copy()
-	queued := backup.rows[1]
-	edit(&queued.Write)
-	backup.rows[1] = queued
-	w.drain(5 * second)
-	w.recover(claims, 0)
-	w.sleep(w.keep + hour)
-	w.newDevice(backup).open()
 }

@@ -103,14 +103,12 @@ type row struct {
 type file struct {
 	rows map[int64]row
 	last int64
-	// written is when it was last changed, by the device's clock.
-	written int64
 }
 
 // skew is how wrong each device's wall clock is.
 const skew = -3 * day
 
-func (f file) copy() file { return file{maps.Clone(f.rows), f.last, f.written} }
+func (f file) copy() file { return file{maps.Clone(f.rows), f.last} }
 
 // device drives a machine as the libraries do.
 type device struct {
@@ -142,7 +140,7 @@ func (d *device) open() *device {
 	for _, number := range slices.Sorted(maps.Keys(d.rows)) {
 		writes = append(writes, d.rows[number].Write)
 	}
-	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - second, Written: d.written}
+	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - second}
 	d.life = newTranscript(config, fmt.Sprint("t", len(d.lives), "x"), writes)
 	d.lives, d.opened, d.wakeAt, d.waiting = append(d.lives, d.life), d.now, 0, nil
 	d.step()
@@ -216,7 +214,7 @@ func (d *device) step() {
 	}
 	for _, save := range out.Saves {
 		s := d.rows[save.Number].scan
-		s.stream, d.written = save.Stream, d.now+skew
+		s.stream = save.Stream
 		if d.rows[save.Number] = (row{save.Write, s}); save.Result != nil {
 			s.results = append(s.results, save.Result)
 			delete(d.rows, save.Number)

@@ -10,13 +10,10 @@ _MIN_SEQ = 1_577_836_800_000_000
 
 def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
-    return 0 < max(e.floor, _queued_at(m, e) if e.since else 0) < min(s.kept_from, s.claims_lost)
-
-
-def _queued_at(m: State, e: Entry) -> int:
-    """Returns e.since as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any."""
-    age = m.epoch + m.now - e.since
-    return max(m.earliest() - age, 1) if age >= -m.window else 1
+    since = e.floor
+    if e.since:  # Only its age is taken from the device's clock.
+        since = max(since, m.earliest() - (m.epoch + m.now - e.since))
+    return 0 < since < min(s.kept_from, s.claims_lost)
 
 
 def cleared(m: State, lane: Lane, e: Entry) -> bool:

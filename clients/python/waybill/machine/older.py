@@ -5,14 +5,6 @@ from .messages import Answer, Item
 from .state import MAX_REQUEST
 
 
-def date(e: Entry, written: int) -> bool:
-    """Returns whether e lacked all that could tell its age. A write of those releases gets none, as only a sign may end it."""
-    if e.seq or e.since or e.floor or e.release:
-        return False
-    e.since = written
-    return written != 0
-
-
 def doubted(e: Entry, item: Item) -> Item:
     """Has the search for a write of 1.1.0 ask for its event too. Only there is a stream one write's own."""
     item.doubted = e.release == "1.1.0" and not (e.seq or e.lineage or e.undoubted) and e.size <= MAX_REQUEST // 2

@@ -8,7 +8,6 @@ from .claim import claim, claim_answered, read_answered
 from .lanes import Entry, Lane, Record, by_number, weight_of
 from .lookback import needs_search
 from .messages import MILLISECOND, SECOND, Output, Reply, Write
-from .older import date
 from .send import send
 from .settle import settle
 from .state import State
@@ -26,10 +25,10 @@ _LAST_MOMENTS = 5 * SECOND
 class Machine(State):
     """One opening of an outbox. Each `now` is from a clock that counts through sleep, and is never set."""
 
-    def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int, written: int) -> None:
+    def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int) -> None:
         """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text.
 
-        epoch is what the device's wall clock read when `now` was 0, and written what it read at the file's last change before this opening.
+        epoch is what the device's wall clock read when `now` was 0.
         """
         super().__init__(name, max_in_flight, jitter, tag, epoch)
         # The writes of the last step.
@@ -39,7 +38,7 @@ class Machine(State):
             if write.stream not in records:
                 records[write.stream] = Record(write.stream) if write.stream else self.new_stream()
             self.enqueue(e := Entry(write, records[write.stream]))
-            if date(e, written) or not write.stream:
+            if not write.stream:
                 self.changed[e.number] = e
 
     def token(self, issued: int, expires: int) -> None:

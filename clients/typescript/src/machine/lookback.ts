@@ -9,14 +9,9 @@ const minSeq = 1_577_836_800_000_000;
 
 /** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
 function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
-  const since = Math.max(state.floor, state.since ? queuedAt(m, state.since) : 0);
+  // Only its age is taken from the device's clock.
+  const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
   return since !== 0 && since < keptFrom && since < claimsLost;
-}
-
-/** Returns a write's `since` as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
-function queuedAt(m: Machine, since: number): number {
-  const age = m.config.epoch + m.now - since;
-  return age >= -m.window ? Math.max(m.earliest() - age, 1) : 1;
 }
 
 /** Whether the record of claims is sure to list any id that e has had. */

@@ -10,7 +10,6 @@ import { byNumber, Entry, Lane, Stream, weightOf } from "./lane.js";
 import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
-import { date } from "./older.js";
 import { send } from "./send.js";
 import { settle } from "./settle.js";
 
@@ -57,7 +56,7 @@ export class Machine extends Contact {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
       streams.set(name, e.stream);
-      if (date(e, config.written) || !name) {
+      if (!name) {
         this.changed.add(e);
       }
       this.#enqueue(e);

@@ -13,8 +13,6 @@ export interface Config {
   jitter: number;
   /** What the device's wall clock read when `now` was 0. */
   epoch: number;
-  /** What it read at the file's last change before this opening. */
-  written?: number;
   /** Returns a new random text. */
   tag: () => string;
 }

@@ -4,15 +4,6 @@ import type { Entry } from "./lane.js";
 import type { Answer, Item } from "./messages.js";
 import { maxRequest } from "./send.js";
 
-/** Returns whether the write lacked all that could tell its age. One of those releases gets none, as only a sign may end it. */
-export function date({ state }: Entry, written: number | undefined): boolean {
-  if (state.seq || state.since || state.floor || state.release || !written) {
-    return false;
-  }
-  state.since = written;
-  return true;
-}
-
 /** Has the search for a write of 1.1.0 ask for its event too. Only there is a stream one write's own. */
 export function doubted(e: Entry, item: Item): Item {
   const { release, lineage, seq } = e.state;

@@ -85,14 +85,9 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         return trouble;
     }
 
-    /** When its file was last changed before this opening, or 0. */
-    long written() {
-        return 0;
-    }
-
     final void startMachine(List<Queued> writes) {
         long epoch = 1000 * System.currentTimeMillis() - Moment.micros();
-        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch, written());
+        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch);
         knownToken = null;
         noteToken();
     }

@@ -94,11 +94,6 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
     }
 
     @Override
-    long written() {
-        return queue.written;
-    }
-
-    @Override
     boolean hasWrites() {
         return !unsettled.isEmpty();
     }

@@ -6,7 +6,6 @@ import com.parcelwise.waybill.Outbox.Damaged;
 import com.parcelwise.waybill.Outbox.Full;
 import com.parcelwise.waybill.Outbox.InDoubt;
 import com.parcelwise.waybill.Outbox.Locked;
-import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,8 +121,6 @@ final class Queue {
         }
     }
 
-    /** When the file was last changed before this opening, in microseconds. */
-    final long written;
     private final Storage storage;
     private Room room;
     private Head head;
@@ -139,10 +136,8 @@ final class Queue {
             if (path == null || path.isEmpty()) {
                 throw new IOException("an outbox needs a file");
             }
-            long changed = new File(path).lastModified();
             room = new Room(path);
             withRoom(this::takeOver);
-            written = 1000 * (System.currentTimeMillis() - new File(path).lastModified() + changed); // The file system may have another clock.
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;

@@ -26,14 +26,9 @@ final class Lookback {
 
     /** Whether the write may have been sent with no claim to show for it, and too long ago for the search to find. */
     private boolean isOutOfSight(Search search, Pending write) {
-        long since = Math.max(write.floor, write.since == 0 ? 0 : queuedAt(write));
+        // Only its age is taken from the device's clock.
+        long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
         return since != 0 && since < search.keptFrom && since < search.claimsLost;
-    }
-
-    /** Returns its "since" as a cluster time. Only its age is taken from the device's clock, and if that was set back, it may be any. */
-    private long queuedAt(Pending write) {
-        long age = machine.epoch + machine.now - write.since;
-        return age >= -contact.window ? Math.max(contact.earliest() - age, 1) : 1;
     }
 
     /** Whether the record of claims is sure to list any id that the write has had. */

@@ -58,9 +58,9 @@ public final class Machine {
 
     /**
      * Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. Epoch is what
-     * the device's wall clock read when "now" was 0, and written what it read at the file's last change before this opening.
+     * the device's wall clock read when "now" was 0.
      */
-    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long written) {
+    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch) {
         this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
@@ -74,7 +74,7 @@ public final class Machine {
                 streams.put(queued.stream, queued.stream.isEmpty() ? newStream() : new Stream(queued.stream));
             }
             Pending write = new Pending(queued, streams.get(queued.stream));
-            if (Older.date(write, written) || queued.stream.isEmpty()) {
+            if (queued.stream.isEmpty()) {
                 save(write);
             }
             enqueue(write);

@@ -5,15 +5,6 @@ final class Older {
     private Older() {
     }
 
-    /** Returns whether the write lacked all that could tell its age. One of those releases gets none, as only a sign may end it. */
-    static boolean date(Pending write, long written) {
-        if (write.seq != 0 || write.since != 0 || write.floor != 0 || !write.release.isEmpty()) {
-            return false;
-        }
-        write.since = written;
-        return written != 0;
-    }
-
     /** Has the search for a write of 1.1.0 ask for its event too. Only there is a stream one write's own. */
     static Call.Item doubted(Pending write, Call.Item item) {
         item.doubted = write.release.equals("1.1.0") && write.seq == 0 && write.lineage.isEmpty() && !write.undoubted && write.size <= Sending.MAX_REQUEST / 2;
