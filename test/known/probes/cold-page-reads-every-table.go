@@ -37,7 +37,7 @@ func TestKnownColdPageReadsEveryTable(t *testing.T) {
 	list := func() {
 		disk.reads = 0
 		page := firstHeads{through: "van/17/~", most: 100}
-		require.NoError(t, s.List(shards, "van/17/", &page))
+		require.NoError(t, s.List(shards, "van/17/", &page, func() {}))
 		require.Len(t, page.heads, 1)
 	}
 	if list(); os.Getenv("CONTROL") != "" {
