@@ -18,7 +18,7 @@ var plantedBugs = []struct {
 	{
 		// A write's stream would make up for the id, so that goes too.
 		"id-not-saved-before-the-send", "rows.py",
-		map[string]string{`_STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since")`: "_STATE = ()"},
+		map[string]string{`_STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since", "release")`: "_STATE = ()"},
 		"outbox-killed", "Not equal",
 	},
 	{
