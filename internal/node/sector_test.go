@@ -140,7 +140,6 @@ func TestFolderOnABadSectorCostsOnlyWhatWasInIt(t *testing.T) {
 		"long log":   {folder: "root/data/long-log", kept: true},
 		"its copies": {folder: "root/data/long-log/copies", kept: true},
 		"its inode":  {folder: "root/data/long-log", inode: true},
-		"catalog":    {folder: "root/data/catalog", kept: true},
 		"data":       {folder: "root/data"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,4 +162,20 @@ func TestFolderOnABadSectorCostsOnlyWhatWasInIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUnreadableFolderWithTheMapStaysInPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const folder = "root/data/catalog"
+		sound := failingDisk(t, func(string) bool { return false }).FS
+		require.NoError(t, sound.MkdirAll(folder, 0o755))
+		openDirectory(t, newDisk(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Path == folder && op.Kind == errorfs.OpList {
+				return syscall.EIO
+			}
+			return nil
+		})), "root"))
+		_, err := sound.List(folder)
+		require.NoError(t, err)
+	})
 }

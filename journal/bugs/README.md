@@ -29,12 +29,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
+- [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
 
 ## Fixed in part
 
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
+- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
@@ -86,7 +88,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
-- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [batch-reads-stop-writes](batch-reads-stop-writes.md)
 - [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
@@ -408,6 +409,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
 - [passing-error-costs-the-long-log](passing-error-costs-the-long-log.md)
+- [passing-error-discards-the-map](passing-error-discards-the-map.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
@@ -500,6 +502,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-across-an-upgrade-forgets-the-skip](restore-across-an-upgrade-forgets-the-skip.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
+- [restore-fails-after-a-revocation](restore-fails-after-a-revocation.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
 - [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)

@@ -1,6 +1,6 @@
 # bad-sector-in-a-folder
 
-**State.** Fixed.
+**State.** Fixed in part. The listing of `data/catalog` still keeps a node down, as [its fix could cost the only map](passing-error-discards-the-map.md). `WHERE=catalog test/known/unreadable-data-folder` shows that.
 
 **Found by** an independent test that made 280 single sectors unreadable, one at a time.
 

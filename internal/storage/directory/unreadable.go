@@ -12,8 +12,9 @@ import (
 // If it can't even be moved, as when that sector has its inode, all the data is set aside.
 
 // discardUnreadable is for the folders that a node can lose, and still keep its replicas. It reports whether one is left in the way.
+// The catalog's is not among them: it may have the only map, and the error may pass.
 func (d *Directory) discardUnreadable() (stuck bool, err error) {
-	for _, folder := range append(longlog.Folders(d.fs, d.LongLog()), d.Catalog()) {
+	for _, folder := range longlog.Folders(d.fs, d.LongLog()) {
 		// Any other error is left for the folder's user to meet.
 		if _, err := d.fs.List(folder); !durable.BadSector(err) {
 			continue
