@@ -17,6 +17,7 @@ var releases = []release{
 	{"1.1.0", "50b458a6", "java python typescript"},
 	{"format-5", "11942f21", "go java python typescript"},
 	{"format-6", "1f5343d6", "go java python typescript"},
+	{"format-7", "7f31f5b0", "go java python typescript"},
 }
 
 // TestOutboxesOfOlderReleases kills each older library with a result kept, a write in doubt and two behind it. Today's opens that file.

@@ -10,7 +10,7 @@ const (
 	// OldestFormat is the first that this program reads.
 	OldestFormat Format = 2
 	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
-	BaseFormat Format = 7
+	BaseFormat Format = 8
 	// NewestFormat is the last that this program reads and writes.
 	NewestFormat = BaseFormat
 )

@@ -24,7 +24,7 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{ if .Values.insecure }}http{{ else }}https{{ end }}
 {{- end }}
 
-{{- define "waybill.peerProtocol" }}7{{ end }}
+{{- define "waybill.peerProtocol" }}8{{ end }}
 
 {{/* A version with another protocol can't run beside this one. */}}
 {{- define "waybill.refuseToRoll" -}}

@@ -16,7 +16,7 @@ import (
 
 // The versions are laid out alike. But programs of an older base format read only older versions,
 // so they can't edit a map that this one wrote, and drop what they don't know.
-const firstVersion, version = 1, 4
+const firstVersion, version = 1, 5
 
 // MaxSize bounds a value, before and after compression.
 const MaxSize = 64 << 20
