@@ -607,7 +607,7 @@ components:
         cursor: {description: That of the last page which the consumer has dealt with., type: string}
         from: {description: "Where to start without a cursor: at the oldest change that is kept, now, or with each record as it is.", type: string, enum: [OLDEST, NOW, RECORDS]}
         prefix: {description: Only the keys that start with this. A cursor is good only with the prefix that it was made with., type: string, maxLength: 512}
-        part: {description: "Only one part of the shards, from 1 to `parts`.", type: integer, minimum: 0}
+        part: {description: "Only one part of the shards, from 1 to `parts`. 0 is the same as `parts`.", type: integer, minimum: 0}
         parts: {type: integer, minimum: 0}
         maxBytes: {description: "About how large the page may be, as protobuf: 1 MiB unless set, and 3 MiB at most.", type: integer, minimum: 0}
         waitMillis: {description: "If there is no change yet, how long to wait for one. A node may answer with none after 30 s.", type: integer, minimum: 0}

@@ -9,7 +9,7 @@
 //	ErrInvalid     malformed or not allowed: mend it
 //	ErrUnknown     the caller stopped waiting: save [UnknownError.Write], and
 //	               give it to [Client.Retry] or [Client.Cancel] in any process
-//	ErrExpired     the cluster no longer knows: it is too old, or a restore or a recovery lost it
+//	ErrExpired     the cluster no longer knows: it is too old, or a forced recovery lost it
 //
 // The library retries until the context ends. It never gives a write a new id.
 //

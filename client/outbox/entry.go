@@ -34,8 +34,8 @@ type Result struct {
 	//	client.ErrInvalid     the cluster would not take it, and it did not apply
 	//	client.ErrExpired     it may have applied, and the cluster no longer knows
 	//
-	// The last needs a forced recovery, or a file that has an id for the write and was not
-	// in touch for longer than outcomes are kept. An event that it appended would bear ID.
+	// The last takes a forced recovery, a restored or copied file, or an absence for longer than
+	// outcomes are kept: docs/clients/outbox.md has the cases. An event that it appended would bear ID.
 	Err error
 }
 
