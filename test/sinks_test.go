@@ -42,6 +42,8 @@ type destination struct {
 	lines func() string
 	// crash makes its present transactions fail.
 	crash func()
+	// removeCursor is an operator's mistake.
+	removeCursor func(sink.Share)
 	// sql runs statements, if it is PostgreSQL.
 	sql func(string)
 }
@@ -62,9 +64,9 @@ func (d destination) mustOpen(t *testing.T, prefix string, part, parts uint32) s
 	return out
 }
 
-// pageOf has one change.
+// pageOf has one change, in the first of any parts.
 func pageOf(key, cursor string) *api.ChangePage {
-	return &api.ChangePage{Cursor: cursor, Changes: []*api.Change{{Key: key, Kind: api.Change_EXPIRY}}}
+	return &api.ChangePage{Cursor: cursor, Changes: []*api.Change{{Shard: 1, Key: key, Kind: api.Change_EXPIRY}}}
 }
 
 var destinations = map[string]func(*testing.T) destination{"PostgreSQL": startPostgres, "Kafka": startFakeKafka}
@@ -116,7 +118,10 @@ func startPostgres(t *testing.T) destination {
 		_, err := conn.Exec(t.Context(), statements)
 		require.NoError(t, err)
 	}
-	return destination{url: address + "&table=public.Parcel%20changes", sql: sql, crash: func() { stop(); run() }, lines: func() (lines string) {
+	removeCursor := func(s sink.Share) {
+		sql(fmt.Sprintf(`DELETE FROM "Parcel changes_cursors" WHERE (prefix, part, parts) = ('%s', %d, %d)`, s.Prefix, s.Part, s.Parts))
+	}
+	return destination{url: address + "&table=public.Parcel%20changes", sql: sql, removeCursor: removeCursor, crash: func() { stop(); run() }, lines: func() (lines string) {
 		require.NoError(t, conn.QueryRow(t.Context(), `SELECT coalesce(string_agg(coalesce(original, json_build_object(
 			'shard', shard, 'position', position, 'time', (extract(epoch FROM time) * 1e6)::bigint, 'key', key, 'kind', kind, 'client', client,
 			'seq', seq, 'ops', ops, 'results', results, 'record', record)::text), E'\n' ORDER BY position), '') FROM "Parcel changes"`).Scan(&lines))
@@ -128,15 +133,24 @@ func startFakeKafka(t *testing.T) destination {
 	brokers, err := kfake.NewCluster(kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-256", "waybill", "p@ss"))
 	require.NoError(t, err)
 	t.Cleanup(brokers.Close)
+	connect := func(options ...kgo.Opt) *kgo.Client {
+		client, err := kgo.NewClient(append(options, kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.SASL(scram.Auth{User: "waybill", Pass: "p@ss"}.AsSha256Mechanism()))...)
+		require.NoError(t, err)
+		return client
+	}
 	return destination{
 		url: "kafka://waybill:p%40ss@" + strings.Join(brokers.ListenAddrs(), ",") + "/parcels?sasl=scram-sha-256",
 		crash: func() {
 			brokers.ControlKey(int16(kmsg.EndTxn), func(kmsg.Request) (kmsg.Response, error, bool) { return nil, os.ErrClosed, true })
 		},
+		removeCursor: func(s sink.Share) {
+			writer := connect()
+			defer writer.Close()
+			key := fmt.Appendf(nil, `{"prefix":%q,"part":%d,"parts":%d}`, s.Prefix, s.Part, s.Parts)
+			require.NoError(t, writer.ProduceSync(t.Context(), &kgo.Record{Topic: "parcels-cursors", Key: key}).FirstErr())
+		},
 		lines: func() string {
-			reader, err := kgo.NewClient(kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.SASL(scram.Auth{User: "waybill", Pass: "p@ss"}.AsSha256Mechanism()),
-				kgo.ConsumeTopics("parcels"), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
-			require.NoError(t, err)
+			reader := connect(kgo.ConsumeTopics("parcels"), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
 			defer reader.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
@@ -364,8 +378,8 @@ func TestADestinationTakesOneConsumerForEachChange(t *testing.T) {
 			t.Parallel()
 			d := startDestination(t)
 			page := &api.ChangePage{Cursor: "next", Changes: []*api.Change{
-				{Key: "a/1", Position: 1, Time: 1, Kind: api.Change_RECORD, Record: &api.Record{States: map[string]string{"state": "\x00"}, ExpiresAt: 2}},
-				{Key: "a/1", Position: 2, Time: 2, Kind: api.Change_EXPIRY},
+				{Shard: 1, Key: "a/1", Position: 1, Time: 1, Kind: api.Change_RECORD, Record: &api.Record{States: map[string]string{"state": "\x00"}, ExpiresAt: 2}},
+				{Shard: 1, Key: "a/1", Position: 2, Time: 2, Kind: api.Change_EXPIRY},
 			}}
 			slow, err := d.open(t, "a/", 1, 2)
 			require.NoError(t, err)

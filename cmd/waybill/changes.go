@@ -147,9 +147,8 @@ func (e sinkError) Unwrap() error { return e.error }
 
 // copy opens the destination, and goes on from its cursor until anything fails.
 func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error {
-	opening, cancel := context.WithTimeout(ctx, c.pace.Time())
-	out, err := c.open(opening)
-	if cancel(); err != nil {
+	out, err := c.open(ctx)
+	if err != nil {
 		return sinkError{err}
 	}
 	defer out.Close()

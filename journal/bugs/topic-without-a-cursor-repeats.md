@@ -11,6 +11,6 @@
 **Fix.** If no share has a cursor, the verb reads the topic up to its first committed change. If there is one it reads the cursors again, as another part may just have begun, and refuses if there is still none.
 Offsets alone would not do: a first page that was aborted leaves some, and so do other programs' messages.
 
-**Cost.** Until the first cursor, the verb needs the right to read a topic that is not empty. Like any reader, it does not see past a transaction that is still open. As with PostgreSQL, a cursor that is removed while other shares keep theirs goes unnoticed.
+**Cost.** Until the first cursor, the verb needs the right to read a topic that is not empty. A cursor that is removed while other shares keep theirs [was a bug of its own](share-without-a-cursor-repeats.md).
 
 **Test.** `TestATopicThatHasLostItsCursorIsRefused`.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"regexp"
 	"slices"
@@ -118,6 +117,8 @@ func parseKafka(address string) (topic string, options []kgo.Opt, _ error) {
 
 // prepareTopic makes a topic that is missing, and checks one that is not.
 func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
+	ctx, cancel := context.WithTimeout(ctx, k.pageTime)
+	defer cancel()
 	admin := kadm.NewClient(k.client)
 	topics, err := admin.ListTopics(ctx, topic)
 	if err != nil {
@@ -156,17 +157,20 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 	return nil
 }
 
-// findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one.
+// findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one, and only if the topic has none of its changes.
 func (k *kafka) findCursor(ctx context.Context) error {
-	for hasChanges := false; ; {
+	for found := (Share{}); ; {
 		values, err := k.claim(ctx)
 		if k.cursor = values[cursorKey{Share: k.share}]; err != nil || k.cursor != "" {
 			return err
 		}
 		var rivals []Share
-		var hasCursor bool
+		sought := NewShare("", 1, 1) // With no cursor at all, any change shows that some are lost.
 		for key, value := range values {
-			switch hasCursor = hasCursor || value != "" && !key.Claim; {
+			if value != "" && !key.Claim {
+				sought = k.share
+			}
+			switch {
 			case value == "" || key.Share == k.share || !key.overlaps(k.share):
 			case key.Claim:
 				rivals = append(rivals, key.Share)
@@ -181,63 +185,29 @@ func (k *kafka) findCursor(ctx context.Context) error {
 					return err
 				}
 			}
-		case hasCursor || k.isNew:
+		case k.isNew:
 			return nil
-		case hasChanges:
-			return fmt.Errorf("%w: %s has changes and %s has no cursor, so they could come twice", ErrUnfit, k.topic, k.cursors)
+		case found == sought:
+			return k.share.refuseOrphans(k.topic, k.cursors)
 		default:
-			// Another share may just have committed its first page, so the cursors are then read again.
-			if hasChanges, err = k.hasChanges(ctx); !hasChanges {
+			// Another consumer may just have committed its first page, so the cursors are then read again.
+			if hasChanges, err := k.hasChanges(ctx, sought); !hasChanges {
 				return err
 			}
+			found = sought
 		}
 	}
 }
 
-// hasChanges reports whether a reader of the topic would get any.
-func (k *kafka) hasChanges(ctx context.Context) (bool, error) {
-	admin := kadm.NewClient(k.client)
-	ends, err := admin.ListCommittedOffsets(ctx, k.topic)
-	if err = cmp.Or(err, ends.Error()); err != nil {
-		return false, err
-	}
-	starts, err := admin.ListStartOffsets(ctx, k.topic)
-	if err = cmp.Or(err, starts.Error()); err != nil {
-		return false, err
-	}
-	unread := ends[k.topic]
-	maps.DeleteFunc(unread, func(partition int32, end kadm.ListedOffset) bool {
-		return starts[k.topic][partition].Offset >= end.Offset
-	})
-	reader, err := k.reader(k.topic, kgo.KeepControlRecords()) // Nothing else shows the end of an aborted transaction.
-	if err != nil {
-		return false, err
-	}
-	defer reader.Close()
-	for len(unread) > 0 {
-		fetches := reader.PollFetches(ctx)
-		if err := fetches.Err(); err != nil {
-			return false, fmt.Errorf("looking for earlier changes in %s: %w", k.topic, err)
-		}
-		for record := range fetches.RecordsAll() {
-			if len(record.Headers) > 0 && record.Headers[0].Key == lineageHeader {
-				return true, nil
-			}
-			if record.Offset+1 >= unread[record.Partition].Offset {
-				delete(unread, record.Partition)
-			}
-		}
-	}
-	return false, nil
-}
-
-// reader returns a client that reads what a topic has committed, from its start.
-func (k *kafka) reader(topic string, more ...kgo.Opt) (*kgo.Client, error) {
-	return kgo.NewClient(append(slices.Concat(k.options, more), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))...)
+// reader returns a client that reads a topic from its start.
+func (k *kafka) reader(topic string, level kgo.IsolationLevel, more ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(append(slices.Concat(k.options, more), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(level))...)
 }
 
 // evict withdraws another share's claim, under that share's id.
 func (k *kafka) evict(ctx context.Context, rival Share) error {
+	ctx, cancel := context.WithTimeout(ctx, k.pageTime)
+	defer cancel()
 	client, err := k.producer(rival)
 	if err != nil {
 		return err
@@ -248,11 +218,13 @@ func (k *kafka) evict(ctx context.Context, rival Share) error {
 
 // claim commits one, and reads all that was committed before that.
 func (k *kafka) claim(ctx context.Context) (map[cursorKey]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, k.pageTime)
+	defer cancel()
 	claim := k.note(cursorKey{k.share, true}, []byte("claimed"))
 	if err := transact(ctx, k.client, nil, claim); err != nil {
 		return nil, err
 	}
-	reader, err := k.reader(k.cursors)
+	reader, err := k.reader(k.cursors, kgo.ReadCommitted())
 	if err != nil {
 		return nil, err
 	}

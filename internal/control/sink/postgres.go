@@ -56,13 +56,15 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 		return nil, fmt.Errorf("%w: the table's name must be under %d bytes, or that of its cursors would be cut to the same", ErrUnfit, maxNameSize)
 	}
 	p := &postgres{pageTime: pageTime, changes: quote(table), cursors: quote(table + "_cursors"), share: share}
-	if p.conn, err = pgx.ConnectConfig(ctx, config); err != nil {
+	connecting, cancel := context.WithTimeout(ctx, pageTime)
+	defer cancel()
+	if p.conn, err = pgx.ConnectConfig(connecting, config); err != nil {
 		return nil, err
 	}
 	if encoding := p.conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" && encoding != "SQL_ASCII" {
 		err = fmt.Errorf("%w: the database's encoding is %s, which lacks some characters of UTF8", ErrUnfit, encoding)
-	} else {
-		err = p.prepare(ctx, table)
+	} else if err = p.prepare(ctx, table); err == nil && p.cursor == "" {
+		err = p.checkNew(ctx, table)
 	}
 	if err != nil {
 		p.Close()
@@ -104,6 +106,8 @@ const lockShares = `SELECT pg_advisory_xact_lock(hashtext('waybill changes'))`
 
 // prepare makes the tables, and finds the share's cursor.
 func (p *postgres) prepare(ctx context.Context, table string) error {
+	ctx, cancel := context.WithTimeout(ctx, p.pageTime)
+	defer cancel()
 	garbled, garbledTable := p.garble(ctx, p.share.Prefix), p.garble(ctx, table)
 	return p.transact(ctx, func(tx pgx.Tx) error {
 		if err := checkGarbledTable(ctx, tx, table, garbledTable); err != nil {
@@ -121,6 +125,27 @@ func (p *postgres) prepare(ctx context.Context, table string) error {
 		p.cursor, p.hasRow = found.Cursor, found.Share == p.share
 		return err
 	})
+}
+
+// checkNew refuses a share that has rows and no cursor. It may have to read the whole table, so it has no time limit, and keeps no other consumer out.
+func (p *postgres) checkNew(ctx context.Context, table string) error {
+	var hasRows bool
+	s, garbled := p.share, p.garble(ctx, p.share.Prefix)
+	err := p.transact(ctx, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, fmt.Sprintf(`SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = %d`, p.pageTime.Milliseconds())); err != nil {
+			return err
+		}
+		return tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+p.changes+` WHERE shard % $1::bigint = $2 AND (starts_with(key COLLATE "C", $3) OR starts_with(key COLLATE "C", $4)))`,
+			s.Parts, s.Part%s.Parts, s.Prefix, garbled).Scan(&hasRows)
+	})
+	if err != nil || !hasRows {
+		return err
+	}
+	// Another consumer may just have committed its first page.
+	if err := p.prepare(ctx, table); err != nil || p.cursor != "" {
+		return err
+	}
+	return s.refuseOrphans(p.changes, p.cursors)
 }
 
 // garble returns text as the program of format 5 stored it, which sent it in the session's encoding. If that fails here, it failed then, and nothing was stored.
@@ -168,7 +193,7 @@ func (p *postgres) makeTables(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, `SELECT NOT EXISTS (TABLE `+p.cursors+`) AND EXISTS (TABLE `+p.changes+`)`).Scan(&orphaned); err != nil || !orphaned {
 		return err
 	}
-	return fmt.Errorf("%w: %s has rows and %s has no cursor, so changes could come twice", ErrUnfit, p.changes, p.cursors)
+	return p.share.refuseOrphans(p.changes, p.cursors)
 }
 
 type cursorRow struct {

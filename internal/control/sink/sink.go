@@ -30,6 +30,7 @@ var ErrUnfit = errors.New("the destination can't be used")
 var ErrOvertaken = errors.New("another consumer has taken over")
 
 // Open connects to the destination at a URL, and makes the tables or topics that it lacks. The destination gives up a page that takes longer than pageTime.
+// Each step of opening has as long, but for the search that a share without a cursor makes for changes of its own.
 //
 // The cluster may yet refuse the share. So until its first page has committed, it bars no other, and changes no cursor.
 func Open(ctx context.Context, address string, share Share, pageTime time.Duration) (Sink, error) {
@@ -69,6 +70,10 @@ func (s Share) overlaps(other Share) bool {
 
 func (s Share) refuse(other Share) error {
 	return fmt.Errorf("%w: it has a cursor for %v, so %v would bring changes twice", ErrUnfit, other, s)
+}
+
+func (s Share) refuseOrphans(changes, cursors string) error {
+	return fmt.Errorf("%w: %s has changes whose cursor is not in %s, so those of %v could come twice", ErrUnfit, changes, cursors, s)
 }
 
 // secrets matches all of a URL that could have a password.
