@@ -9,6 +9,7 @@
 | The name | The port puts it into each request's context, before any route. Calls and queries take it to other nodes. |
 | Work and waiting | One line for each name. The next place goes to the name that has the fewest, so long work earns no more than short. |
 | Memory | A name may claim three quarters of an equal part. That ends the largest requests of the name that holds most. |
+| What can't be taken back | Each name has a little of its own, beyond the shared bound: [one write's follow-ups](bugs/one-token-stops-follow-ups.md), and [some waiting reads](bugs/one-token-takes-all-waiting-reads.md). |
 
 `TestEveryWayInIsChargedToItsName` takes the routes, methods and frames from the schemas, and fails for one that it has no sample of, or whose work or pages its name does not pay for.
 
@@ -17,7 +18,7 @@
 | Option | Why not |
 |---|---|
 | A fixed part for each name | A fleet that shares one token would lose the rest. |
-| A reserve for names that hold little | Enough names use it up: six did, for [the port's buffers](bugs/unread-answers.md). It remains where nothing can be taken back: follow-ups, waiting reads and open requests. |
+| A reserve for names that hold little | Enough names use it up: six did, for [the port's buffers](bugs/unread-answers.md). It remains for open requests, which end within seconds, and as a first resort for follow-ups. |
 | Ending requests whenever memory is short | It would end honest uploads on slow links, with nobody waiting for their room. |
 | A bound on one request's open pages | A token may have 4,096 requests. |
 

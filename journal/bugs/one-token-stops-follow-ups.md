@@ -1,6 +1,6 @@
 # one-token-stops-follow-ups
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -18,10 +18,15 @@ A share of the list for each name would not have done: a line between two shards
 A name could still keep a source's queue full, by writing faster than it drains. So there is a reserve of an eighth more, of which one name may have a 128th of what is left (`followup/queue.go`). The name is the client's up to its slash, which a token vouches for.
 
 **Cost.** The longer list needs format 4: until `upgrade finalize` a full one holds its sources up as before. Only the disk bounds it, as it does histories. A queue may have 18 MiB.
-The reserve is for small follow-ups. Some hundreds of hostile names could use it up, for as long as they write faster than the queue drains.
 
-[The rule for other memory](../fair-shares.md) can't mend that, as an acknowledged follow-up can't be taken back. Take any number of names that each queue one small follow-up for a shard that is away, and then one more. The owner sees the same whether that last one is honest or hostile.
-So it must refuse an honest name at some point, or have no bound. A larger reserve would only raise the number of stolen tokens that it takes.
+**The remnant.** Some hundreds of hostile names could use up the reserve, and one could keep out others' large follow-ups. We had argued that an owner must refuse an honest name at some point, or have no bound.
+But the bound need not be one number. Only the operator makes names, so a bound for each name is one too.
 
-**Test.** `TestRefusedFollowUpsHoldUpNoOthers` and `TestNamesThatFillTheQueueLeaveRoomForOthers` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
-`test/known/one-token-stops-follow-ups` has 470 names use up the reserve, and is expected to fail.
+**Its fix.** A write under a token that finds no room goes into its name's own place, which takes one write at a time. What is there counts against no shared room: otherwise 32 names with the largest writes would close the queue for all targets.
+A new owner works out again which follow-ups had no room.
+
+**Its cost.** While a queue is full, each name that writes may add one write's follow-ups on disk, and about 100 bytes of memory for each. A name whose place is taken waits until that has been delivered.
+Without tokens there are no such places. Names are then free, and a hostile client could use its victim's.
+
+**Test.** `TestRefusedFollowUpsHoldUpNoOthers`, `TestNamesThatFillTheQueueLeaveRoomForOthers` and `TestNoNumberOfTokensTakesAnotherNamesPlace` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
+`TestHundredsOfTokensKeepNoFollowUpOut` in `test` has the load that showed the remnant, with a token for each name.

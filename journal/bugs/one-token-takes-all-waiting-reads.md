@@ -8,8 +8,10 @@
 
 **Cause.** Both counts were shared by all names, first come, first served.
 
-**Fix.** Each has an eighth more places, for names that have few (`owner/readers.go`, `server/quota.go`).
+**Tried.** Each had an eighth more places, for names that have few. Some hundreds of names used those up too.
 
-**Cost.** The memory of those reads. At the owner it needs format 4. Some hundreds of hostile names could use up the reserve too.
+**Fix.** When all places are taken, a name still gets an eighth of an equal part, and one at least (`fair/places.go`). To end another name's read instead would take a way to recall a call from another lane or node.
+
+**Cost.** The memory of those reads. If 500 names come one after another at a full node, and none lets go, that is half as much again. Beyond that, the port's connections bound the names.
 
 **Test.** `TestNamesThatTakeAllPlacesLeaveOneForANewReader` in `internal/engine/owner`, and `TestANameWithFewCallsMayWaitAtAFullPort` in `internal/transport/server`.

@@ -171,15 +171,17 @@ func (c *Core) Gathers() bool {
 func (c *Core) runLanes() error {
 	r := &c.round
 	r.busy = r.busy[:0]
-	waitingReads := 0
+	waitingReads, waiters := 0, 0
 	for _, l := range c.lanes {
 		waitingReads += l.shards.Owners.WaitingReads
+		waiters += l.shards.Owners.Waiters()
 		if r.beat || r.changed || l.hasWork() {
 			r.busy = append(r.busy, l)
 		}
 	}
 	for _, l := range r.busy {
 		l.shards.Owners.WaitingElsewhere = waitingReads - l.shards.Owners.WaitingReads
+		l.shards.Owners.WaitersElsewhere = waiters - l.shards.Owners.Waiters()
 	}
 	c.host.Parallel(len(r.busy), func(i int) { r.busy[i].run() })
 

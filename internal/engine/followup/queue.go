@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 )
 
 // overhead is what a follow-up counts for besides its bytes, so that bounds on bytes bound counts too.
@@ -22,8 +23,8 @@ type Item struct {
 	Size         uint32
 	// Sender is the name that its write was made under.
 	Sender call.Sender
-	// reserved is set if it counts against the reserve.
-	reserved bool
+	// reserved is set if it counts against the reserve, and apart if it is in its sender's own place, and counts against nothing else.
+	reserved, apart bool
 	// Data is an encoded api.QueuedFollowUp, or nil if only the slot has it.
 	Data []byte
 }
@@ -79,9 +80,11 @@ type Queue struct {
 	lines         map[uint32]*line
 	count, weight int
 	// bySender has the parts of weight that are not 0.
-	bySender map[call.Sender]int
+	bySender fair.Tally
 	// reserved is the part of weight that is in the reserve.
 	reserved int
+	// apart counts the items in each sender's own place, if it has any. They are no part of any weight.
+	apart fair.Tally
 	// last is the highest number given, and committed the highest that may be sent.
 	last, committed uint64
 	uncommitted     []uncommitted
@@ -112,13 +115,14 @@ type Found struct {
 func NewQueue(limits *limit.Table, memory *Memory, host Host, state State, found []Found, isNew bool) *Queue {
 	q := &Queue{
 		limits: limits, memory: memory, host: host, marks: map[uint32]Mark{}, allMarks: isNew,
-		lines: map[uint32]*line{}, bySender: map[call.Sender]int{}, last: state.Last, slots: state.Slots,
+		lines: map[uint32]*line{}, bySender: fair.Tally{}, apart: fair.Tally{}, last: state.Last, slots: state.Slots,
 	}
 	slices.SortFunc(found, func(a, b Found) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Slot, a.Slot)) })
 	for _, f := range found {
 		if f.Number == 0 {
 			q.blank = append(q.blank, f.Slot)
 		} else {
+			f.apart = !q.HasRoom(f.Target, f.Sender, int(f.Size))
 			q.push(f.Target, f.Item)
 		}
 	}
@@ -155,6 +159,10 @@ func (q *Queue) HasRoom(target uint32, sender call.Sender, size int) bool {
 	return !q.limits.Reached(limit.QueueBytes, q.taken(target)) || q.bySender[sender]+size+overhead <= left/reservePart
 }
 
+// HasPlace reports whether a sender's own place is free. That takes one write's follow-ups, for which there is no room.
+// Enough senders use up any reserve, and nothing queued can be taken back. But none can take another's place.
+func (q *Queue) HasPlace(sender call.Sender) bool { return q.apart[sender] == 0 }
+
 func (q *Queue) reserve() int { return q.limits.Of(limit.QueueBytes) / 8 }
 
 // taken counts a target's own line twice.
@@ -166,9 +174,9 @@ func (q *Queue) taken(target uint32) int {
 }
 
 // Add queues a follow-up whose write is logged at a shard time, in a term. The caller must log it in the
-// item's slot, in the same entry, and the state too if Slots has changed. The queue may keep data.
-func (q *Queue) Add(target uint32, data []byte, time, term uint64) Item {
-	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data)), Sender: SenderOf(data)}
+// item's slot, in the same entry, and the state too if Slots has changed. The queue may keep data. Apart puts it in its sender's own place.
+func (q *Queue) Add(target uint32, data []byte, time, term uint64, apart bool) Item {
+	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data)), Sender: SenderOf(data), apart: apart}
 	if l := q.lines[target]; (l == nil || !l.failing) && !q.limits.Reached(limit.QueueMemory, int(*q.memory)) {
 		item.Data = data
 		*q.memory += Memory(len(data))
@@ -198,14 +206,24 @@ func (q *Queue) line(target uint32) *line {
 func (q *Queue) push(target uint32, item Item) {
 	// A sender with much queued is here only with the rest of a write that had room.
 	item.reserved = q.taken(target) >= q.limits.Of(limit.QueueBytes) && q.bySender[item.Sender] <= q.reserve()/reservePart
-	if item.reserved {
-		q.reserved += item.weight()
-	}
 	l := q.line(target)
-	l.items, l.weight = append(l.items, item), l.weight+item.weight()
-	q.count, q.weight, q.last = q.count+1, q.weight+item.weight(), max(q.last, item.Number)
-	q.bySender[item.Sender] += item.weight()
+	l.items, q.last = append(l.items, item), max(q.last, item.Number)
+	q.charge(l, &item, 1)
 	q.uncommitted = append(q.uncommitted, uncommitted{item.Number, l})
+}
+
+// charge counts an item, or with a sign of -1 takes that back.
+func (q *Queue) charge(l *line, item *Item, sign int) {
+	if q.count += sign; item.apart {
+		q.apart.Add(item.Sender, sign)
+		return
+	}
+	weight := sign * item.weight()
+	q.weight, l.weight = q.weight+weight, l.weight+weight
+	q.bySender.Add(item.Sender, weight)
+	if item.reserved {
+		q.reserved += weight
+	}
 }
 
 // Commit lets the follow-ups up to a number be sent.
@@ -221,13 +239,7 @@ func (q *Queue) Commit(number uint64) {
 // shift removes the first of a line, and returns its slot.
 func (q *Queue) shift(l *line) (slot uint32) {
 	item := &l.items[0]
-	q.count, q.weight, l.weight = q.count-1, q.weight-item.weight(), l.weight-item.weight()
-	if q.bySender[item.Sender] -= item.weight(); q.bySender[item.Sender] == 0 {
-		delete(q.bySender, item.Sender)
-	}
-	if item.reserved {
-		q.reserved -= item.weight()
-	}
+	q.charge(l, item, -1)
 	q.forget(item)
 	l.items = l.items[1:]
 	return item.Slot

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -56,13 +57,15 @@ type Env struct {
 	Closed bool
 	// WaitingReads counts the reads that wait for events at these owners, and WaitingElsewhere those at the node's others.
 	WaitingReads, WaitingElsewhere int
-	Stats                          Stats
+	// WaitersElsewhere is the sum of Waiters at those others.
+	WaitersElsewhere int
+	Stats            Stats
 
 	// pendingSize is the bytes that all owners have pending, and waiting has those with writes that wait for room.
 	pendingSize int
 	waiting     []*Owner
 	// waitingBySender has the parts of WaitingReads that are not 0.
-	waitingBySender map[call.Sender]int
+	waitingBySender fair.Tally
 	// early is in order of seq.
 	early   []earlyWrite
 	created created

@@ -9,6 +9,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -63,6 +65,46 @@ func TestOneNameLeavesTheReserveHoweverManyTargetsAreAway(t *testing.T) {
 			r.acknowledge((*sent)[0])
 		}
 	}
+}
+
+func TestNoNumberOfTokensTakesAnotherNamesPlace(t *testing.T) {
+	r := newRig(t)
+	sent := r.catchDeliveries(3)
+	r.env.Limits.Set(limit.QueueBytes, 64<<10)
+	tags := 0
+	applies := func(name string, target uint32) bool {
+		tags++
+		w := r.withFollowUp(addOne(fmt.Sprint(name, "/", tags), start, 0), target)
+		w.Then[0].Ops = []*api.Op{{Op: &api.Op_Append{Append: &api.Append{Field: "h", Event: strings.Repeat("x", 4<<10)}}}}
+		a := &attempt{t: t}
+		c := call.New(&api.Request{Request: &api.Request_Write{Write: w}}, a)
+		c.Sender, c.Deadline = call.SenderOf(name), r.now.Mono+timeout.Call
+		r.owner.Submit(c)
+		return r.settled(a).answer().Outcome == api.Outcome_APPLIED
+	}
+	eachThief := func(want bool) {
+		for i := range 50 {
+			require.Equal(t, want, applies(fmt.Sprint("thief-", i), 1), i)
+		}
+	}
+	for applies("thief", 1) {
+	}
+	eachThief(true)
+	for range 2 {
+		eachThief(false)
+		require.True(t, applies("van", 2) && applies("van", 2), "own places take no room from other targets")
+		r.applied.Private, *sent = true, nil
+		r.failOver(0)
+	}
+	require.True(t, applies("scanner", 1))
+
+	for ; len(*sent) > 0; *sent = (*sent)[1:] {
+		r.acknowledge((*sent)[0])
+		r.settle()
+	}
+	for applies("thief", 1) {
+	}
+	eachThief(true)
 }
 
 func TestRefusedFollowUpsHoldUpNoOthers(t *testing.T) {

@@ -38,15 +38,26 @@ type source struct {
 
 // mayQueue reports whether a fresh write's follow-ups can be queued now. If not, the task is answered.
 func (s *source) mayQueue(t *task, then [][]byte) bool {
-	sender, size := call.SenderOfClient(t.call.Brief().Client()), 0
+	write := t.call.Brief()
+	target, full := s.fullFor(write, then)
+	// Only tokens bound the number of names, and so of their places.
+	if !full || t.call.Sender != 0 && s.queue.HasPlace(call.SenderOfClient(write.Client())) {
+		return true
+	}
+	s.owner.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
+	return false
+}
+
+// fullFor returns a target of the write's for which the queue has no room, if there is one.
+func (s *source) fullFor(write *call.Brief, then [][]byte) (target uint32, full bool) {
+	sender, size := call.SenderOfClient(write.Client()), 0
 	for _, f := range then {
 		size += len(f)
 		if target := s.targetOf(f); !s.queue.HasRoom(target, sender, size) {
-			s.owner.answer(t, api.Refusal(api.Cause_QUEUE_FULL, fmt.Sprintf("too many follow-ups are waiting for shard %d", target)))
-			return false
+			return target, true
 		}
 	}
-	return true
+	return 0, false
 }
 
 func (s *source) targetOf(followUp []byte) uint32 {
@@ -58,9 +69,10 @@ func (s *source) add(write *call.Brief, then [][]byte) {
 	o := s.owner
 	queue, open := s.queue, o.open()
 	slots := queue.Slots()
+	_, full := s.fullFor(write, then)
 	for _, f := range then {
 		target, data := s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f)
-		item := queue.Add(target, data, open.times.Time, o.applied.Term)
+		item := queue.Add(target, data, open.times.Time, o.applied.Term, full)
 		slot := followup.Slot{Number: item.Number, Term: item.Term, Target: target, Data: data}
 		o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
 		open.queued = item.Number

@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -66,25 +67,21 @@ type readers struct {
 	woken   []*call.Call
 }
 
-// readersPart is how much of what is left in the reserve one sender may have on a lane: see mayWait.
-const readersPart = 256
-
-// mayWait reports whether there is a place for one more read. One token could take them
-// all through several nodes, so an eighth more is reserved for senders that have few.
+// mayWait reports whether there is a place for one more read. One token could take them all, through several nodes.
 func (env *Env) mayWait(sender call.Sender) bool {
-	taken := env.WaitingReads + env.WaitingElsewhere
-	left := env.Limits.Of(limit.WaitingReads)*9/8 - taken
-	return !env.Limits.Reached(limit.WaitingReads, taken) || sender != 0 && env.waitingBySender[sender]*readersPart < left
+	return !env.Limits.Reached(limit.WaitingReads, env.WaitingReads+env.WaitingElsewhere) ||
+		sender != 0 && fair.MayExceed(env.Limits.Of(limit.WaitingReads), env.waitingBySender[sender], env.Waiters()+env.WaitersElsewhere)
 }
+
+// Waiters counts the names that have reads waiting at these owners.
+func (env *Env) Waiters() int { return len(env.waitingBySender) }
 
 func (env *Env) countWaiting(sender call.Sender, change int) {
 	env.WaitingReads += change
 	if env.waitingBySender == nil {
-		env.waitingBySender = map[call.Sender]int{}
+		env.waitingBySender = fair.Tally{}
 	}
-	if env.waitingBySender[sender] += change; env.waitingBySender[sender] == 0 {
-		delete(env.waitingBySender, sender)
-	}
+	env.waitingBySender.Add(sender, change)
 }
 
 func (o *Owner) awaitEvent(t *task, seen sight, first uint64) {

@@ -76,7 +76,9 @@ func TestTheBoundOnWaitingReadsIsTheNodes(t *testing.T) {
 }
 
 func TestNamesThatTakeAllPlacesLeaveOneForANewReader(t *testing.T) {
+	const places, names = 1024, 500
 	r := newRig(t)
+	r.env.Limits.Set(limit.WaitingReads, places)
 	waits := func(sender call.Sender) bool {
 		request := &api.HistoryRequest{Key: "hub", Field: "events", From: 1}
 		request.SetWait(time.Minute)
@@ -86,11 +88,12 @@ func TestNamesThatTakeAllPlacesLeaveOneForANewReader(t *testing.T) {
 		r.owner.Submit(c)
 		return r.settled(a).response == nil
 	}
-	for sender := range call.Sender(500) {
+	for sender := range call.Sender(names) {
 		for waits(sender + 1) {
 		}
 	}
 	require.True(t, waits(1000))
+	require.Less(t, r.env.WaitingReads, places*5/4+names)
 }
 
 func TestAPageIsNotReadAgainForAnotherHistorysEnd(t *testing.T) {

@@ -43,9 +43,11 @@ type account struct {
 	sender call.Sender
 	// open is the work of its open calls, and visiting that of its requests over HTTP and gRPC themselves.
 	open, visiting atomic.Int64
-	chores         *rate.Limiter
-	connections    atomic.Int64
-	buffered       *buffers
+	// waiting counts its reads that wait for events.
+	waiting     atomic.Int64
+	chores      *rate.Limiter
+	connections atomic.Int64
+	buffered    *buffers
 	// conns has those connections, and is guarded by the lock of accounts.
 	conns map[net.Conn]struct{}
 	// calling is set during a roll call of them.

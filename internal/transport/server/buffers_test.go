@@ -87,11 +87,23 @@ func TestNoStreamIsClosedForWhatRequestsHold(t *testing.T) {
 }
 
 func TestANameWithFewCallsMayWaitAtAFullPort(t *testing.T) {
-	calls, busy := &openWork{capacity: 4096}, &pass{account: new(account)}
-	calls.waiting.Store(calls.capacity / waitingWork)
-	busy.account.open.Store(100)
-	require.NotNil(t, calls.refusal(busy, true, 100))
-	require.Nil(t, calls.refusal(&pass{account: new(account)}, true, 0))
+	const places, names = 1024, 500
+	calls := &openWork{capacity: places * waitingWork}
+	q := calls.newQuota()
+	fill := func() (held int) {
+		for p := (&pass{account: new(account)}); calls.refusal(p, true, 0) == nil; held++ {
+			q.count(p.account, load{work: 1, waits: true}, 1)
+			t.Cleanup(func() { q.count(p.account, load{work: 1, waits: true}, -1) })
+		}
+		return held
+	}
+	t.Cleanup(func() { require.Zero(t, calls.waiters.Load()) })
+	require.Equal(t, places, fill())
+	for range names {
+		require.NotZero(t, fill())
+	}
+	require.Less(t, calls.waiting.Load(), int64(places*5/4+names))
+	require.NotNil(t, calls.refusal(new(pass), true, 0), "without tokens")
 }
 
 func TestCallsBearTheirTokensName(t *testing.T) {

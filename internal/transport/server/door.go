@@ -218,5 +218,5 @@ func (c *httpCall) Reply(response *api.Response) {
 }
 
 func (d *door) countOpen(a *account, c *call.Call, sign int64) {
-	a.countOpen(d.quota.count(loadOf(c), sign))
+	d.quota.count(a, loadOf(c), sign)
 }

@@ -32,3 +32,18 @@ func TestAPollWhoseClientHasHungUpFreesItsConnection(t *testing.T) {
 	}
 	require.Equal(t, http.StatusOK, <-status)
 }
+
+// The backend still holds the call, so hanging up must not make room for more.
+func TestAnAbandonedPollIsChargedToItsNameUntilItsCallEnds(t *testing.T) {
+	held := make(chan *call.Call, 1)
+	r := startRig(t, transport{}, func(c *call.Call) { held <- c })
+	p, abandoned := &pass{account: new(account)}, make(chan struct{})
+	close(abandoned)
+	r.door.ask(p, &api.Request{Request: &api.Request_History{History: &api.HistoryRequest{Key: "k", Field: "f", Cursor: "new"}}}, abandoned)
+	require.NotZero(t, p.account.open.Load())
+	require.Equal(t, p.account.open.Load(), r.calls.work.Load())
+
+	reply(<-held, &api.Response{Response: &api.Response_History{History: &api.HistoryPage{}}})
+	require.Zero(t, p.account.open.Load())
+	require.Zero(t, r.calls.work.Load())
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/call/fair"
 )
 
 // The port decides nothing about load. It reads what comes, and calls wait at their
@@ -20,7 +21,6 @@ const (
 	httpWork = 8
 	// waitingWork is how much of the capacity there must be for each read that waits. It leaves an HTTP request 80 KiB of the node's memory.
 	waitingWork = 4
-	fewCalls    = 8
 )
 
 // openWork counts the work of the calls that await their replies.
@@ -36,6 +36,8 @@ type openWork struct {
 	_    cpu.CacheLinePad
 	// waiting counts the reads that wait for events. They are no load, and no part of work.
 	waiting atomic.Int64
+	// waiters counts the names that have any of those.
+	waiters atomic.Int64
 	// held counts the streams that have input, and are not read.
 	held atomic.Int64
 	// behind counts the readers that have left input unread, for want of time or of room.
@@ -71,14 +73,24 @@ type load struct {
 func loadOf(c *call.Call) load { return load{work: int32(c.Charge().Work), waits: c.Waits()} }
 
 // count adds a call to the open ones, or with a sign of -1 takes it back. It returns the change in its client's work.
-func (q *quota) count(l load, sign int64) (work int64) {
+func (q *quota) count(a *account, l load, sign int64) (work int64) {
 	work = sign * int64(l.work)
 	if l.waits {
-		q.all.waiting.Add(sign)
+		q.all.countWaiting(a, sign)
 	} else {
 		q.add(work)
 	}
+	a.countOpen(work)
 	return work
+}
+
+func (o *openWork) countWaiting(a *account, sign int64) {
+	o.waiting.Add(sign)
+	if a != nil {
+		if has := a.waiting.Add(sign); has == 0 || has == sign {
+			o.waiters.Add(sign)
+		}
+	}
 }
 
 func (q *quota) setBehind(behind bool) {
@@ -118,19 +130,16 @@ func (o *openWork) refusal(p *pass, waits bool, mine int64) *api.Answer {
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is stopping: retry the same id on another")
 	case mine >= maxPerClient:
 		return overloaded("this client has too many requests open")
-	case waits && o.waiting.Load() >= o.placesToWait(p):
+	case waits && !o.mayWait(p.account):
 		return api.Refusal(api.Cause_OVERLOADED, "this node has too many reads that wait for events")
 	}
 	return nil
 }
 
-// placesToWait keeps an eighth more for names that have few calls open, as a handful of others could take the rest.
-func (o *openWork) placesToWait(p *pass) int64 {
+// mayWait reports whether there is a place for one more read. A handful of names could take them all.
+func (o *openWork) mayWait(a *account) bool {
 	places := o.capacity / waitingWork
-	if p.account != nil && p.account.open.Load() < fewCalls {
-		places += places / 8
-	}
-	return places
+	return o.waiting.Load() < places || a != nil && fair.MayExceed(int(places), int(a.waiting.Load()), int(o.waiters.Load()))
 }
 
 func overloaded(why string) *api.Answer {

@@ -176,9 +176,7 @@ func (st *stream) sendMap(request *api.Request, wish *api.MapRequest) {
 }
 
 func (st *stream) countOpen(l load, sign int64) {
-	work := st.quota.count(l, sign)
-	st.open.Add(work)
-	st.pass.account.countOpen(work)
+	st.open.Add(st.quota.count(st.pass.account, l, sign))
 }
 
 func (st *stream) refuse(k kind, tag uint64, refusal *api.Answer) {
