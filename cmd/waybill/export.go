@@ -1,10 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +41,9 @@ func newExportCommand() *cobra.Command {
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
 		}
-		return runTidily(cmd, func(ctx context.Context, out io.Writer) error { return backup.ExportCut(ctx, config, out) })
+		// There is nothing to tidy up, and a write to a stalled reader would not heed the context.
+		signal.Reset(os.Interrupt, syscall.SIGTERM)
+		return backup.ExportCut(cmd.Context(), config, cmd.OutOrStdout())
 	}
 	return cmd
 }

@@ -11,6 +11,6 @@
 **Fix.** `runTidily` overlooks further signals for 10 s after the first, and gives up blocked writes to the standard error too.
 To overlook them for 250 ms in `main` had left none in 60 runs, but changed every verb.
 
-**Cost.** Only SIGKILL ends such an export sooner.
+**Cost.** Only SIGKILL ended such an export sooner. [Files without names](killed-export-leaves-plain-text.md) have since replaced all this.
 
 **Test.** `TestAnExportThatIsCutShortLeavesNothingInTheClear` in `test`.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -69,11 +68,7 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.NewestFormat {
 		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
 	}
-	e := &cutExporter{exporter: exporter{prefix: config.Prefix, out: bufio.NewWriterSize(out, 64<<10)}}
-	if e.dir, err = os.MkdirTemp(config.Scratch, "waybill-export-"); err != nil {
-		return noScratch(err)
-	}
-	defer os.RemoveAll(e.dir)
+	e := &cutExporter{exporter: exporter{prefix: config.Prefix, out: bufio.NewWriterSize(out, 64<<10)}, dir: config.Scratch}
 	if e.followUps, err = newUnderWay(e.dir, len(plan.Images)); err != nil {
 		return err
 	}
@@ -107,17 +102,14 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 // fillStore exports shards through one new store, until it is worth deleting.
 func (e *cutExporter) fillStore(ctx context.Context) (err error) {
 	const enough, memory = 256 << 20, 8 << 20
-	dir, err := os.MkdirTemp(e.dir, "store-")
-	if err != nil {
-		return noScratch(err)
-	}
-	defer os.RemoveAll(dir)
+	files := newNamelessFS(e.dir)
+	defer files.close()
 	data, _, err := store.Open(store.Config{
-		Dir: dir, FilterMemory: memory, StageMemory: memory,
+		FS: files, Dir: "/store", FilterMemory: memory, StageMemory: memory,
 		Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}, // Its methods then return the error.
 	})
 	if err != nil {
-		return noScratch(err)
+		return err
 	}
 	defer func() { err = errors.Join(err, data.Close()) }()
 	plan := e.shards.plan

@@ -3,7 +3,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -29,12 +28,9 @@ func noScratch(err error) error {
 }
 
 func newSpool(dir string, shards int) (*spool, error) {
-	file, err := os.CreateTemp(dir, "waybill-restore-")
+	file, err := newNamelessFile(dir)
 	if err != nil {
-		return nil, noScratch(err)
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
 	}
 	return &spool{file: file, extents: make([][]extent, shards), buffers: make([][]byte, shards)}, nil
 }
