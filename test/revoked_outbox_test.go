@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -34,6 +36,37 @@ func (s *writeStopper) Request(_ client.Link, r *api.Request) bool {
 func (*writeStopper) Response(client.Link, *api.Response) bool { return true }
 
 func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
+	queuedWriteOutlasts(t, func(c secured, _ string) string {
+		revoked, err := c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", AnyDate: true})
+		require.NoError(t, err)
+		next := issued("scanner-17", token.Write, 0)
+		next.Issued, next.Follows = revoked.Until.Add(time.Second), revoked.Until.Add(time.Second)
+		return c.sign(c.KeysDir(), next)
+	})
+}
+
+func TestAQueuedWriteOutlastsARevocationThatIsDatedBack(t *testing.T) {
+	queuedWriteOutlasts(t, func(c secured, _ string) string {
+		c.revoke(c.Node("n1"), "scanner-17")
+		return c.issueNew("scanner-17")
+	})
+}
+
+func TestAQueuedWriteOutlastsARetiredKey(t *testing.T) {
+	queuedWriteOutlasts(t, func(c secured, old string) string {
+		fresh := c.foreignKeys()
+		require.NoError(t, os.Rename(filepath.Join(fresh, "token.key"), filepath.Join(c.KeysDir(), "token.key")))
+		require.NoError(t, os.Rename(filepath.Join(fresh, "token.pub"), filepath.Join(c.KeysDir(), "nodes", "n1", "token.pub")))
+		for end := time.Now().Add(patience); c.ask(c.Node("n1"), old, "/v1/time", nil).Status != http.StatusUnauthorized; {
+			require.True(t, time.Now().Before(end), "the key is still taken")
+			time.Sleep(10 * time.Millisecond)
+		}
+		return c.issueNew("scanner-17")
+	})
+}
+
+// queuedWriteOutlasts has end shut out a token whose write has an id and never arrived. That returns the next, which is used once the id is forgotten.
+func queuedWriteOutlasts(t *testing.T, end func(c secured, old string) (next string)) {
 	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second})
 	stopper := new(writeStopper)
 	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
@@ -46,8 +79,7 @@ func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
 	require.Eventually(t, func() bool { return stopper.last.Load() != nil }, patience, time.Millisecond)
 	require.NoError(t, box.Close())
 	sent := stopper.last.Load()
-	revoked, err := c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", AnyDate: true})
-	require.NoError(t, err)
+	config.Client.Token, config.Client.Tap = end(c, config.Client.Token), nil
 
 	depot, err := client.Dial(t.Context(), client.Config{Name: "depot", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("depot", token.Admin)})
 	require.NoError(t, err)
@@ -59,9 +91,6 @@ func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
 	c.Node("n1").Kill()
 	require.NoError(t, c.Node("n1").Restart())
 
-	next := issued("scanner-17", token.Write, 0)
-	next.Issued, next.Follows = revoked.Until.Add(time.Second), revoked.Until.Add(time.Second)
-	config.Client.Token, config.Client.Tap = c.sign(c.KeysDir(), next), nil
 	box, err = outbox.Open(config)
 	require.NoError(t, err)
 	defer box.Close()

@@ -1,6 +1,6 @@
 # revoked-token-expires-queued-write
 
-**State.** Fixed in the cluster, at the second try, for a revocation that is dated when it is made. It is open for one that is dated back, and for a retired key.
+**State.** Fixed, but for a remnant.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
@@ -36,10 +36,15 @@ A roll has no keys and no results, which `erase-within` would cover. It is not u
 
 **Cost.** An entry and about 50 bytes in every shard for each revocation, for ever, and some 35 more for each of the name's clients that wrote there. A shard does eight names a second. A name keeps its last 8 rolls, of 32 clients each.
 
+**A revocation that is dated back, and a retired key.** The first did not say when it was made, and the second names nobody. So the list has one more kind of entry: when a name was *cut off* (`revocation/cutoff.go`). It ends no token, and only has a roll made.
+`token revoke` adds it. For keys, a node remembers which names have shown it a good token for writing, and under which key (`token/writers.go`). It adds the entry when it first refuses one of those for a retired key.
+So a change of keys by the manual costs nothing, and whoever has stolen the old key can't add names afterwards. A roll of all names at each change of keys would be a share of all outcomes.
+A key that is retired under a whole fleet costs as much as revoking each of its names. The list takes 100,000 such entries in 366 days.
+
 **What is left.** Each of these ends as `EXPIRED`, which is true.
 
 - A write that was decided, and whose answer was lost. It is not lost itself.
-- A retired key names nobody, and a revocation with `--issued-until` does not say when it was made. A roll of all names would be a share of all outcomes.
+- A key that is retired while a node is stopped. That node has forgotten its writers.
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 
-**Test.** `TestAQueuedWriteOutlastsARevocationAndItsOutcome` in `test`, and `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`. `test/known/revoked-token-expires-queued-write` now dates its revocation back, and is expected to fail.
+**Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.

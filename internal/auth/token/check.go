@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -20,6 +19,8 @@ type Checker struct {
 	// Walls is what most of the nodes' wall clocks show. Witnessed has surely passed, whatever any clock shows now.
 	// Reckoned has passed by this machine's monotonic clocks, which count only while cluster time is unknown.
 	ClusterTime, Walls, Witnessed, Reckoned func() uint64
+
+	writers writers
 }
 
 // Revocations knows which tokens have been taken back.
@@ -27,6 +28,8 @@ type Revocations interface {
 	// Known is false until the node has asked what it missed while it was away.
 	Known() bool
 	Revoked(Claims) bool
+	// CutOff is told when a name that could write is first refused for a retired key. It must not block.
+	CutOff(name string, at time.Time)
 }
 
 // Check returns a token's grant, or the refusal.
@@ -42,18 +45,25 @@ func (c *Checker) Check(text string, now time.Time) (*Grant, *api.Answer) {
 
 // CheckAlone goes by the revocations that the node has, though it may have missed some.
 func (c *Checker) CheckAlone(text string, now time.Time) (*Grant, *api.Answer) {
-	grant, err := c.verify(text)
+	keys, at := c.Keys(), c.At(now)
+	grant, err := verify(text, keys)
 	if err != nil {
+		if old, err := verify(text, c.writers.retired(keys)); err == nil {
+			at.noteRetired(old)
+		}
 		return nil, unauthenticated("the token is no good: %.200v", err)
 	}
-	if refusal := c.Lapsed(grant, now); refusal != nil {
+	if refusal := at.Lapsed(grant); refusal != nil {
 		return nil, refusal
+	}
+	if grant.Role >= Write {
+		c.writers.add(grant, at.earlier)
 	}
 	return grant, nil
 }
 
-func (c *Checker) verify(text string) (*Grant, error) {
-	for _, key := range c.Keys() {
+func verify(text string, keys []ed25519.PublicKey) (*Grant, error) {
+	for _, key := range keys {
 		var p payload
 		_, err := parser.ParseWithClaims(text, &p, func(*jwt.Token) (any, error) { return key, nil })
 		if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
@@ -106,10 +116,17 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 		return unauthenticated("the token was issued in the future, by the cluster's clocks")
 	case c.Revocations.Revoked(g.Claims):
 		return unauthenticated("the token has been revoked, and a new one for its name may need `token issue --replace`")
-	case !slices.ContainsFunc(c.Keys(), func(key ed25519.PublicKey) bool { return string(key) == string(g.signer) }):
+	case !hasKey(c.Keys(), g.signer):
+		m.noteRetired(g)
 		return unauthenticated("the key that signed the token has been retired")
 	}
 	return nil
+}
+
+func (m *Moment) noteRetired(g *Grant) {
+	if c := m.checker; m.knowsTime && c.writers.remove(g) {
+		c.Revocations.CutOff(g.Name, m.latestDate.Add(-MaxAhead))
+	}
 }
 
 // KnowsTime is false while the node has only its own clock to go by.

@@ -26,10 +26,13 @@ type node struct {
 	keys     []ed25519.PublicKey
 	starting bool
 	revoked  string
+	cutOff   []string
 }
 
 func (n *node) Known() bool           { return !n.starting }
 func (n *node) Revoked(c Claims) bool { return c.Name == n.revoked }
+
+func (n *node) CutOff(name string, _ time.Time) { n.cutOff = append(n.cutOff, name) }
 
 func newChecker() (*Checker, *node) {
 	retiring, _, _ := ed25519.GenerateKey(nil)
@@ -108,6 +111,28 @@ func TestANodeWithoutTheTimeGoesByItsMonotonicClockToo(t *testing.T) {
 	checker.ClusterTime = func() uint64 { return uint64(now.UnixMicro()) }
 	_, refusal = checker.Check(text, now)
 	require.Nil(t, refusal)
+}
+
+func TestARetiredKeyCutsOffEachOfItsWritersOnce(t *testing.T) {
+	checker, n := newChecker()
+	show := func(name, role string) *Grant {
+		claims := goodClaims()
+		claims["sub"], claims["role"] = name, role
+		grant, _ := checker.Check(signed(t, jwt.SigningMethodEdDSA, key, claims), now)
+		return grant
+	}
+	stream := show("connected", "write")
+	show("dials-again", "write")
+	show("reader", "read")
+	show("has-a-new-token", "write")
+	n.keys = n.keys[1:]
+	for range 2 {
+		require.NotNil(t, checker.Lapsed(stream, now))
+		require.Nil(t, show("dials-again", "write"))
+		require.Nil(t, show("reader", "read"))
+		require.Nil(t, show("forged", "write"))
+	}
+	require.Equal(t, []string{"connected", "dials-again"}, n.cutOff)
 }
 
 func TestOnlyOneAlgorithm(t *testing.T) {

@@ -84,7 +84,7 @@ func revoke(spreader *revocation.Spreader, latest time.Time, isNode func(string)
 	}
 	// A replacement must work at once.
 	request.Made = slices.MinFunc([]time.Time{request.Made, request.Until, latest.Add(-token.MaxAhead)}, time.Time.Compare)
-	missed, err := spreader.Revoke(r.Context(), request)
+	missed, err := spreader.Revoke(r.Context(), request, latest.Add(-token.MaxAhead))
 	if errors.Is(err, revocation.ErrFull) {
 		err = refuse(http.StatusConflict, "%v", err)
 	}

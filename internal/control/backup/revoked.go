@@ -158,7 +158,7 @@ func (r *restorer) ownTokensEnd(now time.Time) (entries revocation.Entries) {
 // revoke carries over as much as the cluster takes, and says what is left. No list may keep the data from being restored.
 func (r *restorer) revoke(ctx context.Context, entries []revocation.Revocation) error {
 	send := func(request admin.RevokeRequest) error {
-		request.TokensOnly = true
+		request.TokensOnly, request.CarriedOver = true, true
 		return r.cluster.persist(ctx, func() error { return r.cluster.call(ctx, "revocations", request, new(admin.Revoked)) })
 	}
 	leftOut := 0

@@ -13,13 +13,14 @@ import (
 //
 // A token's time of issue is only its issuer's word. So a name may have a second entry, under the name and
 // anyDate, which ends each token that does not follow that second. A third, under the name and made, ends those that were
-// made up to that second and dated ahead on purpose.
+// made up to that second and dated ahead on purpose. For a fourth, see cutoff.go.
 type Entries map[string]int64
 
 // These are in no token's name.
 const (
 	anyDate = "/"
 	made    = "/made"
+	cutOff  = "/cut"
 )
 
 // Revocation is what Entries say of one name.
@@ -35,6 +36,8 @@ type Revocation struct {
 	DatesOnly bool `json:"dates_only,omitempty"`
 	// TokensOnly says in a request that the name is meant as a client's, though a node has it too.
 	TokensOnly bool `json:"tokens_only,omitempty"`
+	// CarriedOver says in a request that it is from a backup, and so cuts nobody off now.
+	CarriedOver bool `json:"carried_over,omitempty"`
 }
 
 // Entries returns the list of r alone.
@@ -52,6 +55,9 @@ func (r Revocation) Entries() Entries {
 // Revocations returns the fewest that make up the list, by name.
 func (e Entries) Revocations() (all []Revocation) {
 	for _, key := range slices.Sorted(maps.Keys(e)) {
+		if strings.HasSuffix(key, cutOff) {
+			continue
+		}
 		until := time.Unix(e[key], 0)
 		if name, ok := strings.CutSuffix(key, made); ok {
 			all = append(all, Revocation{Name: name, Until: until, Made: until})

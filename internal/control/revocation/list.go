@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -49,6 +48,7 @@ type List struct {
 	logger  *slog.Logger
 	current atomic.Pointer[version]
 	known   atomic.Bool
+	cutOffs cutOffs
 
 	mu    sync.Mutex // held to change current, and to save it
 	saved *version
@@ -67,23 +67,10 @@ func Open(path string, logger *slog.Logger) *List {
 
 func newVersion(entries Entries) *version {
 	var sum uint64
-	var byTime []once.Revoked
 	for name, until := range entries {
 		sum += xxhash.Sum64String(name + "/" + strconv.FormatInt(until, 10))
-		if isName(name) {
-			byTime = append(byTime, once.Revoked{At: uint64(max(entries.madeAt(name).UnixMicro(), 0)), Name: name})
-		}
 	}
-	slices.SortFunc(byTime, once.Revoked.Compare)
-	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum), byTime: byTime}
-}
-
-// madeAt returns when a name was last revoked, unless that was dated back. One without a date of its own covers tokens from clocks that are ahead.
-func (e Entries) madeAt(name string) time.Time {
-	if e[name+made] == e[name] {
-		return time.Unix(e[name], 0)
-	}
-	return time.Unix(e[name], 0).Add(-token.MaxAhead)
+	return &version{entries: entries, digest: fmt.Sprintf(`"%x"`, sum), byTime: entries.byTime()}
 }
 
 // Known reports whether the node has asked others for what it missed while it was away.
@@ -95,7 +82,7 @@ func (l *List) Revoked(c token.Claims) bool { return l.Entries().Ends(c) }
 // Entries returns the list, which the caller must not change.
 func (l *List) Entries() Entries { return l.current.Load().entries }
 
-// ByTime returns the names in the order of their revocations. The caller must not change that either.
+// ByTime returns the names in the order in which they were cut off. The caller must not change that either.
 func (l *List) ByTime() []once.Revoked { return l.current.Load().byTime }
 
 // merge adds news, drops the entries whose tokens have all expired, and saves the result. If only the saving fails, the news holds all the same.
@@ -133,6 +120,7 @@ func (l *List) merge(news Entries, limit int, now time.Time) error {
 			entries[key] = max(entries[key], until)
 		}
 	}
+	entries.takeCutOffs(news, oldest, limit)
 	if !maps.Equal(entries, l.Entries()) {
 		l.current.Store(newVersion(entries))
 	}

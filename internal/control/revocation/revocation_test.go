@@ -15,6 +15,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
@@ -95,13 +96,13 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 		return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
 	}}
 
-	_, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now})
+	_, err := knowing.Revoke(t.Context(), Revocation{Name: "before", Until: now}, now)
 	require.NoError(t, err)
 	require.False(t, left.List.Known())
 	left.CatchUp(t.Context())
 	require.True(t, left.List.Known())
 
-	_, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now})
+	_, err = knowing.Revoke(t.Context(), Revocation{Name: "after", Until: now}, now)
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan struct{})
@@ -109,7 +110,7 @@ func TestANodeThatWasLeftOutLearns(t *testing.T) {
 		left.Run(ctx)
 		close(done)
 	}()
-	require.Eventually(t, func() bool { return len(left.List.Entries()) == 2 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return left.List.Entries().Names() == 2 }, time.Minute, 10*time.Millisecond)
 	stop()
 	<-done
 }
@@ -118,8 +119,25 @@ func TestAFastClockForgetsNoRevocation(t *testing.T) {
 	then := time.Now().Add(-2 * token.MaxLifetime)
 	for _, clusterTime := range []uint64{0, uint64(then.UnixMicro())} {
 		s := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }, ClusterTime: func() uint64 { return clusterTime }}
-		_, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then})
+		_, err := s.Revoke(t.Context(), Revocation{Name: "stolen", Until: then}, time.Now())
 		require.NoError(t, err)
 		require.True(t, s.List.Revoked(token.Claims{Name: "stolen", Issued: then}))
 	}
+}
+
+func TestACutOffEndsNoTokenAndTakesNoNamesPlace(t *testing.T) {
+	now, l := time.Now().Truncate(time.Second), newList(t)
+	for _, name := range []string{"a", "b"} {
+		l.CutOff(name, now)
+		require.NoError(t, l.merge(l.cutOffs.take(), 1, now))
+	}
+	require.False(t, l.Revoked(token.Claims{Name: "a", Issued: now.Add(-time.Hour)}))
+	require.Empty(t, l.Entries().Revocations())
+	want := []once.Revoked{{At: uint64(now.UnixMicro()), Name: "a"}}
+	require.Equal(t, want, l.ByTime())
+	require.NoError(t, l.merge(Entries{"a": now.Unix() - 3600}, 1, now))
+	require.Equal(t, want, open(l.path).ByTime())
+
+	require.NoError(t, l.merge(l.Entries(), 1, now.Add(2*token.MaxLifetime)))
+	require.Empty(t, l.Entries())
 }

@@ -90,6 +90,9 @@ func (s *Spreader) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if news := s.List.cutOffs.take(); news != nil {
+			_, _ = s.spread(ctx, news) // A failure to save shows below.
+		}
 		s.pull(ctx, 1)
 		if s.Owed != nil && len(s.Owed()) > 0 {
 			if owedFor += pullEvery; owedFor == owedAfter {
@@ -110,8 +113,16 @@ func (s *Spreader) pull(ctx context.Context, count int) {
 }
 
 // Revoke adds an entry on every node, and returns those that did not confirm that it is on their disk.
-func (s *Spreader) Revoke(ctx context.Context, r Revocation) (missed []string, err error) {
+// Now is the cluster's time.
+func (s *Spreader) Revoke(ctx context.Context, r Revocation, now time.Time) (missed []string, err error) {
 	news := r.Entries()
+	if !r.CarriedOver && !s.List.Entries().Has(r) && news.madeAt(r.Name).Unix() < now.Unix() {
+		news[r.Name+cutOff] = now.Unix()
+	}
+	return s.spread(ctx, news)
+}
+
+func (s *Spreader) spread(ctx context.Context, news Entries) (missed []string, err error) {
 	if err := s.List.merge(news, MaxNames, s.now()); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,7 @@ type issuer struct {
 }
 
 func (*issuer) Known() bool                 { return true }
+func (*issuer) CutOff(string, time.Time)    {}
 func (i *issuer) Revoked(token.Claims) bool { return i.revoked.Load() }
 
 func guarded(via transport) (transport, *issuer) {

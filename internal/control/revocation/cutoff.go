@@ -1,0 +1,74 @@
+package revocation
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/engine/once"
+)
+
+// Shards keep a roll of a name's ids from around the moment at which it was cut off (once.Roll). A revocation
+// that is dated back does not show that moment, nor does a retired key. So it has an entry of its own, which ends no token.
+
+// cutOffs has such entries until they join the list. A key may cut off a whole fleet at once.
+type cutOffs struct {
+	mu      sync.Mutex
+	entries Entries
+}
+
+// CutOff implements token.Revocations.
+func (l *List) CutOff(name string, at time.Time) {
+	c := &l.cutOffs
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries == nil {
+		c.entries = Entries{}
+	}
+	c.entries[name+cutOff] = at.Unix()
+}
+
+func (c *cutOffs) take() (taken Entries) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	taken, c.entries = c.entries, nil
+	return taken
+}
+
+// takeCutOffs adds those in news from a second on, for up to limit names.
+func (e Entries) takeCutOffs(news Entries, oldest int64, limit int) {
+	for key := range e {
+		if strings.HasSuffix(key, cutOff) {
+			limit--
+		}
+	}
+	for key, at := range news {
+		if strings.HasSuffix(key, cutOff) && at >= oldest && (e[key] != 0 || limit > 0) {
+			if e[key] == 0 {
+				limit--
+			}
+			e[key] = max(e[key], at)
+		}
+	}
+}
+
+// byTime returns each name once, in the order in which they were last cut off.
+func (e Entries) byTime() (all []once.Revoked) {
+	for key := range e {
+		if name, is := strings.CutSuffix(key, cutOff); isName(key) || is && e[name] == 0 {
+			all = append(all, once.Revoked{At: uint64(max(e.madeAt(name).Unix(), e[name+cutOff])) * 1e6, Name: name})
+		}
+	}
+	slices.SortFunc(all, once.Revoked.Compare)
+	return all
+}
+
+// madeAt returns when a name was last revoked, unless that was dated back. One without a date of its own covers tokens from clocks that are ahead.
+func (e Entries) madeAt(name string) time.Time {
+	if e[name+made] == e[name] {
+		return time.Unix(e[name], 0)
+	}
+	return time.Unix(e[name], 0).Add(-token.MaxAhead)
+}
