@@ -54,7 +54,7 @@ func TestHundredsOfTokensKeepNoFollowUpOut(t *testing.T) {
 	for ; size >= 300; names++ {
 		require.Less(t, names, 3000, "the reserve has a bound")
 		name := fmt.Sprint("thief-", names)
-		if !applies(name, size) || !applies(name, size) {
+		if first := applies(name, size); !first || !applies(name, size) {
 			size = size * 4 / 5
 		}
 	}

@@ -92,7 +92,8 @@ func TestNoNumberOfTokensTakesAnotherNamesPlace(t *testing.T) {
 	eachThief(true)
 	for range 2 {
 		eachThief(false)
-		require.True(t, applies("van", 2) && applies("van", 2), "own places take no room from other targets")
+		require.True(t, applies("van", 2))
+		require.True(t, applies("van", 2), "own places take no room from other targets")
 		r.applied.Private, *sent = true, nil
 		r.failOver(0)
 	}
