@@ -21,9 +21,20 @@ whose original claimed and sent the write, and it must not be. The file is the s
 **Tried for younger writes.** While the claims were dead, Go's machine searched the write's own shard. It gave the write an id without a claim if there was no sign of it, and no outcome of its age could be forgotten.
 The random test then found a write that applied twice in 4 of its 11 mixes, as at seed 119 of `copy`. A search shows only the past: it does not stop a copy of the file from giving the write another id. That was not kept.
 
-All this assumes one record for each stream. Two designs do without it, and neither is built:
+**Tried: a record in each write's own shard.** [This patch](../runs/claims-in-each-shard.patch) builds it in Go's machine, for streams whose names have a mark. In the model, such a backlog needs only its own shard.
+The random test played 300 seeds in each of its 11 mixes:
 
-- A record in each shard that the stream writes to. A backlog then needs nearly a claim for each write, kept for ever.
-- Such a record only while the first is dead. Each ordinary claim must then be followed by a read of it, in each of its shards, before a copy leaves. A library of format 5 would not do that, so a copy of the file under one could double a write.
+| Who opens the file and its copies | Flags | Result |
+|---|---|---|
+| Only the new library | | Passes. |
+| Today's at first, and then only the new one | `-older first` | Passes. Older streams wait as before. |
+| The same, with older streams split too | `-older first -split-all` | Writes apply twice. |
+| The two by turns, as when a device goes back a release | `-older odd` | Writes apply twice in 8 mixes. |
+
+So it mends no older file, and is sound only with a new format of the file that older libraries refuse. Nodes must know the mark too, to say whether a recovery may have lost a stream's claims.
+A backlog of 2,000 writes to 1,024 shards, from 150 ms away, then takes 881 claims for 15, nearly each a record that is kept for ever. It takes 18 s for 3.7, and `TestABacklogTakesFewRoundTrips` fails. Claims in batches could mend the time, and not the room.
+It was not kept: each backlog would pay that, to spare a wait after a shard has lost its majority. It has not run on real nodes, or in the other libraries.
+
+One design is not built: such a record only while the first is dead. Each ordinary claim must then be followed by a read of it, in each of its shards, before a copy leaves. It needs a new format too.
 
 **Test.** `outbox-dead-shard` and `outbox-full-queues` in `clients/conformance`. `test/known/many-dead-shards-stop-sqlite-outbox` shows what is left, and is expected to fail.
