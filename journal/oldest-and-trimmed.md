@@ -21,15 +21,17 @@ A start is promised the oldest of any *running* replica, so it excuses a voter a
 
 **Cost.** If logs are cut short, a start waits while a running replica can't speak, as in doubt or after damage. Changes that only a node which is down for over 2 minutes keeps are called trimmed.
 
+A start [passes over a follower whose old log leads nowhere](bugs/oldest-starts-in-a-stranded-log.md).
+
 ## When a start is fixed
 
 A place that meant "the oldest at my first turn" could wait in a cursor for any time. Now the first pass makes places exact, 512 for each node, and the next passes do any more.
 All at once would be up to 16,000 searches on disks, within the 5 s that a client waits. A place that is still open after a minute is `TRIMMED`, unless its log is whole.
 That errs on the safe side: nothing may have gone from a restored log. It also holds for the open places in an older program's cursor.
 
-Exact places alone give a consumer one minute for its first round of all shards, at about a page each. So a run in the first round covers 30 s of the log, and that doubles with each round, up to `keep-log`.
-In `TestASlowConsumerGetsAwayFromTheTrimming`, with only 8 shards, a consumer 4 times as fast as the writers was overtaken without that. With it, twice as fast is enough if the load is even, but [not with a hot shard](bugs/hot-shard-overtakes-a-quick-consumer.md).
+Exact places alone give a consumer one minute for its first round of all shards, at about a page each. So the first round covers 30 s of each log, or a sixteenth of a short `keep-log`, and that doubles with each round, up to `keep-log`.
+In `TestASlowConsumerGetsAwayFromTheTrimming`, with only 8 shards, a consumer 4 times as fast as the writers was overtaken without that. With it, twice as fast is enough, [if a hot shard keeps its turn until it has covered as much](bugs/hot-shard-overtakes-a-quick-consumer.md).
 
 **Not chosen.** A longer head start for more shards leaves out changes that a quick consumer could have had. To list the shard as `lost` unasked moves a consumer that does not look there.
 
-**Cost.** A start in a trimmed log makes up to 13 short rounds. A consumer that is overtaken in its first round now ends, where it used to skip. The cursor has a version 2, for the length of a round.
+**Cost.** A start in a trimmed log makes up to 13 short rounds. A consumer that is overtaken in its first round now ends, where it used to skip. The cursor has a version 2, for the length of a round, and 3 for how far each shard has got in it.

@@ -87,15 +87,15 @@ type cursor struct {
 	span int
 	// began is when the consumer started in this lineage, and no entry before any place has a time after latest.
 	began, latest uint64
-	// stride, unless 0, is how much of a log's time one run may cover. It doubles with each round, so a
-	// consumer that starts just ahead of the trimming takes all shards away from there before it stays long with any.
+	// stride, unless 0, is how much of each log's time this round covers, and goals has one for each place. See rounds.go.
 	stride uint64
+	goals  []uint64
 	// atEnd is set if the last pass found no more.
 	atEnd bool
 }
 
-// Version 1 had no stride.
-const cursorVersion = 2
+// Version 1 had no stride, and version 2 no goals.
+const cursorVersion = 3
 
 var cursorEncoding = base64.RawURLEncoding
 
@@ -109,7 +109,9 @@ func (c *cursor) text() string {
 	for i := range c.places {
 		buf, neighbour = c.places[i].append(buf, neighbour), c.places[i].next
 	}
-	buf = codec.AppendUint(buf, c.stride)
+	if buf = codec.AppendUint(buf, c.stride); c.stride != 0 {
+		buf = codec.AppendUints(buf, c.goals...)
+	}
 	return cursorEncoding.EncodeToString(binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(buf)))
 }
 
@@ -132,6 +134,11 @@ func parseCursor(text string) (c cursor, ok bool) {
 	}
 	if data[0] > 1 {
 		c.stride = r.Uint()
+	}
+	if data[0] > 2 && c.stride != 0 {
+		for range c.places {
+			c.goals = append(c.goals, r.Uint())
+		}
 	}
 	return c, r.Err() == nil && !r.More() && c.first < c.step && c.step <= math.MaxUint32 && c.turn < len(c.places)
 }

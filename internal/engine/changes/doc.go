@@ -18,7 +18,8 @@
 //     voters, and no place is called oldest or gone until each has said what it keeps. A failed query, or "elsewhere", says nothing.
 //     Only the replicas' own heartbeats excuse a voter: from a start as soon as it has stopped, and from a loss after restartTime (oldest.go).
 //   - A consumer's oldest places are fixed when it starts, and not at their turns. Entries that are about to be deleted are left out,
-//     or it would lose its place as soon as it had one.
+//     or it would lose its place as soon as it had one. So are those of a follower that a gap parts from the other replicas'.
+//     Its first rounds then take all shards away from the trimming at the same pace (rounds.go).
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
 //     So each change is in its key's record or follows it, and never both. Shards that nobody serves leave their turns to others (copies.go).

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ const (
 	restartTime = timeout.Outage
 	// A pass finds so many oldest places for each node, as each takes a search on a disk. All must be found within startTime.
 	settledAtOnce, startTime = 512, time.Minute
-	// firstStride is half of the long log's head start, in microseconds.
-	firstStride = 30_000_000
+	// The shared log has long forgotten what a follower lacks, if that has been behind for so long.
+	strandedAfter = time.Minute
 )
 
 // settle makes exact the oldest places that the query has chosen. To ask a log for an entry that never was gives its first.
@@ -40,6 +41,9 @@ func (s *serving) settle() {
 			continue
 		}
 		r.first = min(log.First, r.next)
+		if tip := &s.tips[chosen[n]]; !tip.Owned {
+			r.last, r.lastAt = tip.Index+uint64(tip.Unapplied), max(tip.Time, tip.Through)
+		}
 		if r.next, r.mode = r.first, exact; r.first > firstEntry && !log.Aging {
 			r.keepers = s.tips[chosen[n]].Keepers(0)
 		}
@@ -59,14 +63,27 @@ func (p *pass) chooseStarts() {
 // judgeStarts drops the oldest places that may skip changes: another replica may keep earlier ones, or some may have gone since the consumer began.
 func (p *pass) judgeStarts(now uint64) {
 	for i := range p.searches {
-		switch s := &p.searches[i]; {
+		s := &p.searches[i]
+		switch s.passOverStranded(now); {
 		case !s.settles || s.found == nil || s.found.first == firstEntry:
 		case !s.heardAll():
 			s.found = nil
 		case p.cursor.places[i].next != 0 && now > p.cursor.began+uint64(startTime.Microseconds()):
 			s.first, s.found = s.found.first, nil
 		default:
-			p.cursor.stride = firstStride
+			p.cursor.stride = firstStride(p.layout.KeepLog)
+		}
+	}
+}
+
+// passOverStranded finds the earliest start that leads on to the present. A follower that returns after long has older entries than
+// any other, and then a gap that nobody can fill. The snapshot that it needs will soon replace them.
+func (s *search) passOverStranded(now uint64) {
+	slices.SortStableFunc(s.starts, func(a, b *run) int { return cmp.Compare(b.first, a.first) })
+	for n, r := range s.starts {
+		stranded := !r.owned && r.last+1 < s.found.first && r.lastAt+uint64(strandedAfter.Microseconds()) < now
+		if n == 0 || !stranded && r.beats(s.found) {
+			s.found = r
 		}
 	}
 }

@@ -169,3 +169,26 @@ func TestAStartThatIsFixedLateSkipsNothingWrittenSince(t *testing.T) {
 	}
 	require.Equal(t, slices.Repeat([]int{since}, shards), got)
 }
+
+func TestNoStartIsMadeInALogThatLeadsNowhere(t *testing.T) {
+	node, layout := agingShards(1, 300)
+	layout.Nodes, layout.Placements[0].Nodes = []cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}}, []cluster.NodeID{1, 2, 3}
+	// Each has the entries of these seconds.
+	follower := func(from, to int) replica { return replica{node.expiries[:to], uint64(from + 1), false} }
+	owner := func(from int) replica { return replica{node.expiries, uint64(from + 1), true} }
+	for name, c := range map[string]struct {
+		nodes []Source
+		from  int
+	}{
+		"one has returned":       {[]Source{follower(1, 100), owner(200), follower(190, 300)}, 190},
+		"two have":               {[]Source{follower(5, 100), follower(50, 150), owner(200)}, 200},
+		"another fills the gap":  {[]Source{follower(5, 100), follower(101, 300), owner(200)}, 5},
+		"one is a moment behind": {[]Source{follower(5, 297), owner(300), follower(300, 300)}, 5},
+	} {
+		for n := range c.nodes {
+			page, _ := askInPasses(t, 1, slices.Concat(c.nodes[n:], c.nodes[:n]), layout, 300*second, &api.ChangesRequest{})
+			start, _ := parseCursor(page.Cursor)
+			require.EqualValues(t, c.from+1, start.places[0].next, name)
+		}
+	}
+}

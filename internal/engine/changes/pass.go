@@ -3,7 +3,6 @@ package changes
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -39,6 +38,10 @@ type search struct {
 	ownerLacks bool
 	// copies gives the shard its next piece of records, settles its oldest place, and skipped leaves it out of the pass.
 	copies, settles, skipped bool
+	// rests is set if it had reached its goal when the pass began. It is then asked only for its checksum.
+	rests bool
+	// starts has the run of each replica that has settled it.
+	starts []*run
 	// probed is set if it awaits its copy, and was asked only to see whether anybody serves it.
 	probed bool
 }
@@ -67,7 +70,9 @@ func (r *Reader) Pass(layout *cluster.Map, owners Owners, now uint64, size int, 
 	p.chooseStarts()
 	open := make([]int, 0, len(c.places))
 	for n := range c.places {
-		if i := (c.turn + n) % len(c.places); c.span != 0 && n >= c.span && c.places[i].follows == 0 && !p.searches[i].settles {
+		i := (c.turn + n) % len(c.places)
+		p.searches[i].rests = c.goals[i] == reached
+		if (p.searches[i].rests || c.span != 0 && n >= c.span) && c.places[i].follows == 0 && !p.searches[i].settles {
 			p.searches[i].skipped = true
 		} else if !p.awaitsCopy(i) {
 			open = append(open, i)
@@ -126,7 +131,7 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest, stride: c.stride}}
 			byNode[node], exchanges = e, append(exchanges, e)
 		}
-		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles}), append(e.places, i)
+		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles, c.goals[i]}), append(e.places, i)
 	}
 	for _, e := range exchanges {
 		e.Query.Room = max(room/len(exchanges), 1)
@@ -144,6 +149,9 @@ func (p *pass) hear(i int, e *Exchange, n int) bool {
 		} else {
 			if s.found == nil || r.beats(s.found) {
 				s.found = r
+			}
+			if r.first != 0 {
+				s.starts = append(s.starts, r)
 			}
 			if p.owners.note(shard, r.leader); r.owned && len(r.keepers) == 0 {
 				s.keepers = nil
@@ -182,6 +190,7 @@ func (r *Reader) putBack() *api.Answer {
 		c.places[i], r.lost = startOf(max(r.request.From, api.ChangesRequest_NOW)), append(r.lost, c.shard(i))
 	}
 	c.latest, c.through, c.swept, c.span, c.atEnd = 0, 0, 0, 0, false
+	clear(c.goals)
 	r.runs, r.size, r.count = nil, 0, 0
 	return nil
 }
@@ -190,12 +199,14 @@ func (r *Reader) putBack() *api.Answer {
 func (p *pass) merge(now uint64, size int) *api.Answer {
 	c := &p.cursor
 	c.atEnd, p.stuck, p.advanced = true, nil, false
-	start, inTurn, passed, all := c.turn, true, 0, now
+	start, inTurn, sameRound, passed, all := c.turn, true, true, 0, now
 	for n := range c.places {
 		i := (start + n) % len(c.places)
 		found, through := p.searches[i].found, uint64(0)
 		switch {
-		case p.searches[i].skipped:
+		case p.searches[i].rests && sameRound:
+			c.atEnd, all, through = false, 0, c.swept
+		case p.searches[i].skipped, p.searches[i].rests:
 			c.atEnd, inTurn = false, false
 		case p.awaitsCopy(i) && (found != nil || !p.searches[i].probed):
 			c.atEnd = false
@@ -206,15 +217,14 @@ func (p *pass) merge(now uint64, size int) *api.Answer {
 		case p.size > 0 && len(found.changes) > 0 && p.size+len(found.changes) > size+overshoot:
 			c.atEnd, inTurn = false, false
 		default:
-			through, inTurn = p.take(i, now), inTurn && found.status != crowdedOut
+			through = p.take(i, now)
+			inTurn = p.pace(i, through, sameRound) && inTurn
 		}
 		if all = min(all, through); inTurn {
 			c.swept, c.turn, passed = min(c.swept, through), (i+1)%len(c.places), passed+1
 			if c.turn == 0 {
-				c.through, c.swept = max(c.through, c.swept), math.MaxUint64
-				if c.stride *= 2; c.stride > uint64(p.layout.KeepLog.Microseconds()) {
-					c.stride = 0
-				}
+				c.endRound(p.layout.KeepLog)
+				sameRound = false
 			}
 		}
 	}

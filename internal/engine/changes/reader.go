@@ -47,7 +47,7 @@ func Open(request *api.ChangesRequest, layout *cluster.Map, now uint64) (*Reader
 		c.generation = slices.Max(layout.Generations)
 	}
 	c.places = slices.Repeat([]place{startOf(request.From)}, c.placesAmong(shards))
-	r.moved = make([]bool, len(c.places))
+	r.moved, c.goals = make([]bool, len(c.places)), make([]uint64, len(c.places))
 	if request.Cursor == "" {
 		return r, nil
 	}
@@ -106,6 +106,7 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 	}
 	if len(r.lost) == 0 && c.step == old.step {
 		c.turn, c.span, c.swept, c.atEnd = old.turn, old.span, old.swept, old.atEnd
+		copy(c.goals, old.goals)
 	}
 }
 

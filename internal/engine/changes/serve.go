@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -80,8 +79,12 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	if s.tips, err = source.Tips(shards, starts, q.until); err != nil {
 		return nil, err
 	}
-	if err := s.readLogs(s.judgeTips()); err != nil {
-		return nil, err
+	toCheck, toRead := s.judgeTips()
+	for _, runs := range [...][]int{toCheck, toRead} {
+		s.read = 0 // The checks take no room from those that have more to give.
+		if err := s.readLogs(runs); err != nil {
+			return nil, err
+		}
 	}
 	s.settle()
 	reply := &Reply{runs: s.runs}
@@ -106,11 +109,11 @@ func (s *serving) room() int { return s.Room - max(s.read, len(s.out.buf)) }
 
 func (s *serving) hasRoom() bool { return s.room() > 0 }
 
-// judgeTips starts the runs, and returns those whose logs are to be read.
-func (s *serving) judgeTips() (toRead []int) {
+// judgeTips starts the runs, and returns those whose logs are to be read: only for a checksum if they rest.
+func (s *serving) judgeTips() (toCheck, toRead []int) {
 	for i := range s.runs {
 		r, tip := &s.runs[i], &s.tips[i]
-		*r = run{place: s.asks[i].place, status: crowdedOut, owned: tip.Owned, leader: tip.Leader}
+		*r = run{place: s.asks[i].place, goal: s.asks[i].goal, status: crowdedOut, owned: tip.Owned, leader: tip.Leader}
 		readable := tip.Index != 0 && tip.Generation == s.layout.Generation(s.asks[i].shard)
 		r.unreceived = readable && r.mode == exact && r.next > tip.Index+uint64(tip.Unapplied)
 		switch short := tip.Index+1 < r.next; {
@@ -126,11 +129,13 @@ func (s *serving) judgeTips() (toRead []int) {
 		case r.next == 0:
 			r.next = tip.Index + 1
 		case r.mode == oldest:
+		case r.goal == reached:
+			toCheck = append(toCheck, i)
 		case r.next <= tip.Index || r.follows != 0:
 			toRead = append(toRead, i)
 		}
 	}
-	return toRead
+	return toCheck, toRead
 }
 
 func (s *serving) cursor(i int) longlog.Cursor {
@@ -180,8 +185,7 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		}
 	}
 	var taken *longlog.Entry
-	end := uint64(math.MaxUint64)
-	for n := 0; n < len(log.Entries) && r.next <= last && r.time < end && s.hasRoom(); n++ {
+	for n := 0; n < len(log.Entries) && r.next <= last && r.goal != reached && s.hasRoom(); n++ {
 		if data := log.Entries[n].Writes(); len(data) > 0 {
 			before := len(s.out.buf)
 			count, time, err := s.out.addEntry(s.asks[i].shard, &r.place, data)
@@ -193,9 +197,8 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 				s.out.buf, s.read = s.out.buf[:before], s.Room
 				break
 			}
-			if r.count, r.time = r.count+count, time; s.stride != 0 {
-				end = min(end, time+s.stride)
-			}
+			r.count, r.time = r.count+count, time
+			r.approach(s.stride)
 		}
 		taken = &log.Entries[n]
 		r.next, s.read = r.next+1, s.read+len(taken.Stored)
@@ -205,9 +208,7 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		if len(taken.Writes()) > 0 {
 			r.follows = taken.Checksum()
 		}
-		if s.claim(r, start); s.stride != 0 && start > 0 && !s.hasRoom() {
-			r.status = crowdedOut // What room the others left may be too little to last it a round.
-		}
+		s.claim(r, start)
 	}
 	return nil
 }

@@ -1,0 +1,54 @@
+package changes
+
+import (
+	"math"
+	"time"
+)
+
+// This file paces a consumer that has started just ahead of the trimming. See journal/oldest-and-trimmed.md.
+//
+// In each round it reads the same length of every shard's log, however many bytes that is. A shard keeps the turn until it has
+// reached its goal, which is a stride after its first entry of the round. One that reaches it sooner rests until the round ends.
+
+// reached is the goal of a place that rests. One that has read nothing in this round has 0.
+const reached = 1
+
+// firstStride is half of the long log's head start, in microseconds.
+func firstStride(keepLog time.Duration) uint64 {
+	return uint64(min(30*time.Second, keepLog/16).Microseconds())
+}
+
+// pace notes how far a run has brought a place towards its goal, and reports whether the turn may pass on.
+// A run that was asked for in an earlier round does not count.
+func (p *pass) pace(i int, through uint64, counts bool) bool {
+	c, found := &p.cursor, p.searches[i].found
+	if c.goals[i] = 0; c.stride == 0 || found.mode != exact || found.status == whole {
+		return found.status != crowdedOut
+	}
+	if counts {
+		c.goals[i] = found.goal
+	}
+	if c.goals[i] == reached {
+		c.swept = min(c.swept, through)
+	}
+	return c.goals[i] == reached
+}
+
+func (c *cursor) endRound(keepLog time.Duration) {
+	c.through, c.swept = max(c.through, c.swept), math.MaxUint64
+	if c.stride *= 2; c.stride > uint64(keepLog.Microseconds()) {
+		c.stride = 0
+	}
+	clear(c.goals)
+}
+
+// approach is for each entry with a time that a run takes.
+func (r *run) approach(stride uint64) {
+	switch {
+	case stride == 0:
+	case r.goal == 0:
+		r.goal = r.time + stride
+	case r.time >= r.goal:
+		r.goal = reached
+	}
+}
