@@ -5,6 +5,7 @@
 **Found by** an independent review of [the start from `oldest`](../oldest-and-trimmed.md).
 
 **How it showed.** A follower returned after longer than the log is kept. A new consumer was placed in its old log, from which it could only end as `TRIMMED`.
+On three nodes with 1,024 shards and a `keep-log` of 30 s, that met 4 of the first 12 starts at the returning node, and none of 12 with the fix. With 256 shards it did not show.
 
 **Cause.** A log does not age while its node is stopped, and a start took the earliest entry of any replica that was asked. Nothing checked that the entries from there lead on to the present.
 

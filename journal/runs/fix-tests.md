@@ -34,6 +34,4 @@ All are from reading, unless they say otherwise.
 - Seats take a stray map that is over 64 edits ahead, and `catalog rebuild` would use it. A copy's edits pass for forgotten ones if the original has made none since.
 - A rehearsed disk halts a node for all its shards, though the argument for that covers only the revived ones.
 - A restore takes the revocations of a rehearsal that was backed up to the same place.
-- A destination does not notice that one share's cursor was removed.
-- A start from `oldest` may pick a returning follower's old log, and get `TRIMMED` at once.
 - Replacement can fill an empty node's disk past 85%, as its shared log has yet to grow.
