@@ -124,7 +124,7 @@ func (t *transfer) passBarriers(shards []uint32, limit time.Duration) (map[uint3
 }
 
 func (t *transfer) readCursors() (cursors []feed.Cursor, shards []uint32, err error) {
-	const maxCursorSize = 100
+	const maxCursorSize = 150
 	count := t.node.catalog.Map().Shards
 	if err := json.NewDecoder(io.LimitReader(t, int64(count+1)*maxCursorSize)).Decode(&cursors); err != nil {
 		return nil, nil, err
@@ -186,7 +186,7 @@ func (t *transfer) sendLog() error {
 		case status == longlog.Elsewhere:
 			progress[i].Gone = layout.Generation(at.Shard) > at.Generation
 		default:
-			runs, progress[i] = appendRun(runs, at, found[i], passed[at.Shard])
+			runs, progress[i] = appendRun(runs, at, found[i], passed[at.Shard], len(layout.Nodes))
 		}
 	}
 	if err := errors.Join(out.JSON(feed.LogHead{Format: n.dataFormat(), Progress: progress}), out.Message(runs)); err != nil {
@@ -198,15 +198,16 @@ func (t *transfer) sendLog() error {
 // extractSize bounds the entries in one answer. Each byte is held three times for a moment.
 func extractSize(memory int64) int { return int(min(memory/64, 32<<20)) }
 
-// appendRun encodes what was found from a cursor on. Passed says that its replica has passed a barrier.
-func appendRun(runs []byte, at feed.Cursor, found longlog.Run, passed bool) ([]byte, feed.Progress) {
+// appendRun encodes what was found from a cursor on, in a cluster of so many nodes. Passed says that its replica has passed a barrier.
+func appendRun(runs []byte, at feed.Cursor, found longlog.Run, passed bool, nodes int) ([]byte, feed.Progress) {
 	more := at.Next+uint64(len(found.Entries)) <= found.Last
 	run, progress := feed.Run{Cursor: at}, feed.Progress{More: more, Current: passed && !more}
 	for number, stored := range found.Entries {
 		e := feed.Entry{Data: stored.Writes()}
 		if len(e.Data) > 0 {
-			e.Time = entry.Read(e.Data).Times.Time
-			progress.Count, progress.Time = number+1, e.Time
+			times := entry.Read(e.Data).Times
+			e.Time, progress.Leaps = times.Time, at.Pass(&times, nodes, progress.Leaps)
+			progress.Count, progress.Time, progress.Outran = number+1, e.Time, at.Outran
 		}
 		run.Entries = append(run.Entries, e)
 	}

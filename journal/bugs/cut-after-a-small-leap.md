@@ -20,7 +20,8 @@ Answers over HTTP now give it in `Waybill-Window`, and they hold on for 5 s and 
 
 If they have heard no window, as through a gateway that drops the header, they take the default one.
 
-**What is left.** No library remembers a leap across a restart of its program. After a leap of over 2 s, [an id without a lineage waits too little](cut-after-a-leap-without-a-lineage.md).
+**What is left.** No library remembers a leap across a restart of its program, and an id without a lineage waits for 2 s at most. So [no cut is put inside a leap](cut-after-a-leap-without-a-lineage.md) either.
+But a step of under a second passes for a slow round, so the stopwatch counts it and no log shows it. That leaves a program that restarts within such a step, and steps that add up to over 2 s before another node is heard.
 A write does not wait while its shard is further ahead than a leap can put it, as after a start on slow clocks that missed its log: that could take minutes.
 
 The few can't prevent it themselves, as they see the same after a real pause. If they leave the pause out of their time, a write that follows one on the other side is logged before it.
@@ -31,4 +32,4 @@ A client whose own clock is fast waits for a heartbeat or so at each write, and 
 After a real step back of up to 35 s, by default, the three libraries are such clients until the time has caught up, as Go's is.
 
 **Test.** `TestALeapKeepsAClientsOrderInACut` and `TestAFastClientIsServed` in `internal/verify/sim`, and `owner/early_test.go`. `small-leap-ends`, `large-leap-ends` and `leap-ends-behind-a-gateway` in `clients/conformance`.
-`test/known/cut-after-a-small-leap` shows the restart in Python's library, and is expected to fail.
+`test/known/cut-after-a-small-leap` shows the restart after a step of 0.8 s, and is expected to fail.

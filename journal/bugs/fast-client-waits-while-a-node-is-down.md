@@ -10,6 +10,6 @@
 
 **Fix.** That is undone: it waits for 2 s at most.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug was open again, until backups learnt to see a leap.
 
 **Test.** `TestAFastClientWaitsNoLongerAmongManyNodes` in `internal/verify/sim`.

@@ -119,6 +119,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	t.stamp, t.dropping, t.last, t.next.Log, t.refused = m.Cut, max(t.dropping, m.KeptFrom), last, nil, false
 	stale, _ := slices.BinarySearch(t.stamps, needs)
 	t.stamps, t.latestCut, t.next.LogBytes = append(t.stamps[stale:], m.Cut), m.Cut, 0
+	t.next.Leaps = t.next.Leaps.Beyond(m.Cut)
 	t.recap.Add(&m)
 	t.cuts++
 	t.renewImagesIfDue()
@@ -155,6 +156,9 @@ func (t *taker) draft() (m archive.Manifest, needs uint64, complete bool) {
 		}
 		// Further entries may have the very time that was reached.
 		m.Cut = min(m.Cut, s.reached-1)
+	}
+	if leap, inside := m.Leaps.Around(m.Cut); inside {
+		m.Cut = leap.After
 	}
 	for _, s := range t.shards {
 		image := s.image

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -25,6 +26,8 @@ type pass struct {
 	stamp    uint64
 	// probes is set if it only finds out whether the nodes could go on from its cursors.
 	probes bool
+	// took is how long the asking did.
+	took time.Duration
 
 	mu sync.Mutex
 	// got has, for each shard, the answer that has entries to give or else the owner's.
@@ -57,7 +60,9 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 	}
 	t.mu.Unlock()
 
+	began := time.Now()
 	p.askReplicas(ctx, cursors)
+	p.took = time.Since(began)
 	if p.save(ctx, p.runs); p.failure != nil {
 		return false, destination(p.failure)
 	}
@@ -200,8 +205,11 @@ func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
 			continue
 		}
 		if got.Count > 0 {
-			s.cursor.Next, s.cursor.Follows = c.Next+uint64(got.Count), got.Last
+			s.cursor.Next, s.cursor.Follows, s.cursor.Outran = c.Next+uint64(got.Count), got.Last, got.Outran
 			s.reached = max(s.reached, got.Time)
+		}
+		for _, span := range got.Leaps {
+			t.next.Leaps = t.next.Leaps.With(span)
 		}
 		if got.Current && !s.current {
 			s.current, t.floor = true, max(t.floor, s.reached)
@@ -210,5 +218,22 @@ func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
 			late = append(late, c.Shard)
 		}
 	}
+	if latest, abreast := p.abreast(); abreast {
+		t.next.Leaps = t.next.Leaps.EndedBy(latest)
+	}
 	return more, late
+}
+
+// abreast reports whether the pass shows that no shard is ahead of the others, and returns the latest of their times.
+func (p *pass) abreast() (latest uint64, _ bool) {
+	earliest := uint64(math.MaxUint64)
+	for shard := range uint32(len(p.shards)) {
+		got := p.got[shard]
+		if !got.Current || got.Count == 0 {
+			return 0, false
+		}
+		earliest, latest = min(earliest, got.Time), max(latest, got.Time)
+	}
+	// One that is ahead may have been asked first.
+	return latest, latest-earliest+uint64(p.took.Microseconds()) < uint64(time.Second.Microseconds())
 }

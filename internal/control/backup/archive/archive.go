@@ -69,6 +69,8 @@ type Manifest struct {
 	Ahead uint64 `json:"ahead,omitempty"`
 	// Boot lets the machine that made the cut tell its age, until it is booted again. Backups below format 7 have none.
 	Boot Boot `json:"boot,omitzero"`
+	// Leaps have the times since the parent's cut that don't restore, and any that are known after this one. Backups below format 8 have none.
+	Leaps feed.Leaps `json:"leaps,omitempty"`
 	// Lag is only in backups of format 4.
 	Lag struct {
 		Skip cluster.Skip `json:"skip"`

@@ -210,8 +210,10 @@ func Choose(ctx context.Context, all []Series, time uint64) (*Plan, error) {
 		if len(cuts[i]) > 0 && cuts[i][len(cuts[i])-1].Time >= time {
 			if p, err := s.Plan(ctx, cuts[i], time); errors.Is(err, ErrBroken) {
 				damage = err // Another series may hold the time too.
+			} else if err == nil {
+				return p, p.checkOrder()
 			} else if !errors.Is(err, errNotHeld) {
-				return p, err
+				return nil, err
 			}
 		}
 	}
@@ -222,6 +224,15 @@ func Choose(ctx context.Context, all []Series, time uint64) (*Plan, error) {
 		return nil, fmt.Errorf("no backup holds %s. The earliest cut is %s", Describe(time), Describe(earliest))
 	}
 	return nil, fmt.Errorf("no backup holds %s. The last cut before it is %s: give that as --at, unless it is older than --keep", Describe(time), Describe(latestBefore))
+}
+
+// checkOrder fails if the plan may have a write without one that was acknowledged before it.
+func (p *Plan) checkOrder() error {
+	if leap, inside := p.Manifest.Leaps.Around(p.Time); inside {
+		return fmt.Errorf("the order of writes is in doubt at %s, as a clock leapt or nodes were away. The nearest times that restore are %s and %s: give one as --at",
+			Describe(p.Time), Describe(leap.After), Describe(leap.Before))
+	}
+	return nil
 }
 
 // hint names the last cut before a time, if there is one.

@@ -74,6 +74,8 @@ type Cursor struct {
 	// Follows is the checksum of the entry before, or 0. If all of a cluster's disks
 	// are put back to an earlier day, its logs go on from there with other entries.
 	Follows uint32 `json:"follows,omitempty"`
+	// Outran is 1 more than the ms by which the shard's time had outrun the stopwatch by then. It is 0 after an image, which may have been taken in a leap.
+	Outran uint64 `json:"outran,omitempty"`
 }
 
 // LogHead has a Progress for each Cursor. No entry in the answer has a later format than Format.
@@ -91,6 +93,9 @@ type Progress struct {
 	Time  uint64 `json:"time,omitempty"`
 	// Last is the last one's checksum.
 	Last uint32 `json:"last,omitempty"`
+	// Outran is for the cursor after them, and Leaps are those that they show.
+	Outran uint64 `json:"outran,omitempty"`
+	Leaps  Leaps  `json:"leaps,omitempty"`
 	// More means that they are not all that the replica could give now.
 	More bool `json:"more,omitempty"`
 	// Current means that they include every write that was acknowledged before the request was sent.
