@@ -3,12 +3,18 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"filippo.io/age"
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
@@ -73,4 +79,45 @@ func TestAnEncryptedBackupNeedsItsKeyBeforeAnythingIsChanged(t *testing.T) {
 	begin(t, nil, "restore", "--from", dir, "--key-file", both, fresh.addr()).succeeds()
 	require.Equal(t, old.export(), fresh.export())
 	require.Equal(t, old.export(), exportCut(t, "--from", dir, "--key-file", both).records)
+}
+
+func TestAForgottenKeyIsNoticedThoughNoEarlierBackupCanBeRead(t *testing.T) {
+	c, key := start(t, devcluster.Config{Nodes: 1, Shards: 1}), filepath.Join(t.TempDir(), "key")
+	begin(t, nil, "backup", "key", key).succeeds()
+
+	var refuses atomic.Pointer[string]
+	objects := s3mem.New()
+	require.NoError(t, objects.CreateBucket("backups"))
+	s3 := gofakes3.New(objects).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if with := refuses.Load(); with != nil && r.Method == "GET" && strings.Contains(r.URL.Path, "/job-first/") {
+			http.Error(w, "<Error><Code>"+*with+"</Code></Error>", http.StatusForbidden)
+		} else {
+			s3.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	env := []string{"AWS_ENDPOINT_URL=" + server.URL, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_REGION=us-east-1"}
+	backUp := func(to string, flags ...string) *verb {
+		return begin(t, env, append([]string{"backup", "--to", to, c.addr()}, flags...)...)
+	}
+
+	for _, with := range []string{"AccessDenied", "InvalidObjectState"} {
+		to := "s3://backups/" + with
+		backUp(to, "--job=first", "--key-file", key).succeeds()
+		backUp(to, "--unencrypted").fails("give its key")
+		refuses.Store(&with)
+		backUp(to).fails("they may be encrypted")
+		backUp(to, "--unencrypted").succeeds()
+		refuses.Store(nil)
+	}
+
+	dir := t.TempDir()
+	backUp(dir, "--job=first", "--key-file", key).succeeds()
+	series := filepath.Join(dir, c.whereabouts().Cluster, "job-first")
+	require.NoError(t, os.RemoveAll(filepath.Join(series, "cuts")))
+	backUp(dir).fails("give its key")
+	require.NoError(t, os.RemoveAll(series))
+	require.NoError(t, os.Symlink("a volume that is away", series))
+	backUp(dir).fails("leads to no folder")
 }

@@ -38,6 +38,9 @@ func newBackupCommand() *cobra.Command {
 	// This keeps the data from whoever can read the destination. It is off because a lost key is
 	// a lost backup, so only the operator can choose where to keep one: journal/backup-workers.md.
 	keyFlag(cmd, &config.Key)
+	// This lets a plain backup go beside earlier ones that it can't read. It is off because a forgotten key would then
+	// go unnoticed. Give it if they are archived or the worker may only write: journal/bugs/plain-backup-passes-the-key-check.md.
+	flags.BoolVar(&config.Unencrypted, "unencrypted", false, "go on without --key-file although no earlier backup can be read")
 	// A limit keeps a copy out of the clients' way: p99 was 27 to 35 ms with one, and 98 to 167 ms without. A
 	// single backup has none, so that it ends soon. Set it if clients are busy meanwhile: journal/backup.md.
 	nodeRate := flags.String("node-rate", "", "the most `bytes` a second that a full copy takes from each node, or 0 for no limit (default 20MB with --follow, else 0)")

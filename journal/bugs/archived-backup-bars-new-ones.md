@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [outage-skips-the-check-of-the-key](outage-skips-the-check-of-the-key.md) made each failure to read a manifest fatal, but for a lack of rights.
 
-**Fix.** The check passes over an archived series too, and so does not compare its key.
+**Fix.** The check passes over an archived series too, and so does not compare its key. A plain backup [needs a flag](plain-backup-passes-the-key-check.md) if all are archived.
 
 **Test.** `TestNoFaultLetsABackupPastTheCheckOfItsKey` in `internal/control/backup`.

@@ -25,7 +25,7 @@ func checkKey(ctx context.Context, in bucket.Bucket, key *archive.Key, cluster s
 	if err == nil {
 		return nil
 	}
-	if !errors.Is(err, archive.ErrKey) {
+	if !errors.Is(err, archive.ErrKey) && !errors.Is(err, archive.ErrWithheld) {
 		err = destination(fmt.Errorf("looking for earlier backups, whose key must fit: %w", err))
 	}
 	return fmt.Errorf("%w\nNothing was written", err)

@@ -34,7 +34,8 @@ func TestNoFaultLetsABackupPastTheCheckOfItsKey(t *testing.T) {
 
 	require.ErrorIs(t, checkKey(t.Context(), unlistable{to}, nil, "c"), syscall.ETIMEDOUT)
 	require.ErrorIs(t, checkKey(t.Context(), &unreadable{to, "", syscall.ETIMEDOUT}, nil, "c"), syscall.ETIMEDOUT)
-	require.NoError(t, checkKey(t.Context(), &unreadable{to, "", syscall.EACCES}, nil, "c"), "a worker needs no right to read")
+	require.NoError(t, checkKey(t.Context(), &unreadable{to, "", syscall.EACCES}, key, "c"), "a worker with a key needs no right to read")
+	require.ErrorIs(t, checkKey(t.Context(), &unreadable{to, "", syscall.EACCES}, nil, "c"), archive.ErrWithheld)
 	archived := minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
 	require.NoError(t, checkKey(t.Context(), &unreadable{to, "", archived}, key, "c"), "an archived backup bars no new one")
 

@@ -29,6 +29,8 @@ type Config struct {
 	To     bucket.Bucket
 	// Key, unless it is nil, encrypts all that is stored.
 	Key *archive.Key
+	// Unencrypted is the operator's word that earlier backups which can't be read have no key either.
+	Unencrypted bool
 	// Job, if set, names the backup. Workers with the same one share it.
 	Job string
 	// NodeRate bounds the images' bytes a second from each node, unless it is 0. The nodes' own budget knows of processors, and not of links or disks.
@@ -147,7 +149,8 @@ func Take(ctx context.Context, config Config) error {
 		return err
 	}
 	defer cluster.close()
-	if err := checkKey(ctx, config.To, config.Key, cluster.view().Cluster); err != nil {
+	err = checkKey(ctx, config.To, config.Key, cluster.view().Cluster)
+	if vouched := config.Unencrypted && errors.Is(err, archive.ErrWithheld); err != nil && !vouched {
 		return err
 	}
 	for first := true; ; first = false {
