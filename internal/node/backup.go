@@ -16,10 +16,12 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/desk"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/store"
 )
 
 // source picks a replica that may be copied out.
@@ -79,7 +81,7 @@ func (t *transfer) sendImage() error {
 		if err != nil {
 			return err
 		}
-		if _, err := snapshot.WriteTo(out); err != nil {
+		if _, err := store.Censored(snapshot, once.NewCensor(&summary.Times)).WriteTo(out); err != nil {
 			return err
 		}
 		return out.End()

@@ -1,16 +1,28 @@
 # erased-text-stays-in-new-images
 
-**State.** Open.
+**State.** Fixed, for what is written and erased under format 8.
 
 **Found by** an independent test of the operator's tools.
 
-**How it showed.** A state was set and its record erased. Images that `backup --follow` took long after still had the text, so it stays for `keep-outcomes` longer than the manual's bound: about 22 days by default, not 15.
+**How it showed.** A state was set and its record erased. Images that `backup --follow` took long after still had the text, so it stayed for `keep-outcomes` longer than the manual's bound: about 22 days by default, not 15.
 
-**Cause.** The results of `set` and `move` are in their completion records, and each image has all that are still kept.
+**Cause.** Completion records have the results of `set` and `move`, and the state that failed a condition. Each image had all that are still kept.
 
-**Nothing is built yet.** A cut within `keep-outcomes` of the write must give that write's result, and stays restorable for `--keep`. So the text can't go before the sum of those two, unless results lose it. That is 14 days by default, which is within the bound. To reach it, an image's outcomes must be stored in parts of their own by age, and dropped before the image.
+**Fix.** An image has an erased record's outcomes without that text (`once/erased.go`).
 
-That design meets the manual's formula only while `keep-outcomes` is no longer than `--images-every`, which it is not in the script: there the latest cut must both answer with the text and lack it.
-And a part may go only once every kept cut's log has dropped its outcomes, which the backup can't see today. By the clock alone, a restored shard would lack outcomes that it counts as kept, and call an applied write not applied.
+- An outcome that has text ends with a digest of its key, as all did already under tokens.
+- Each erasure leaves a note with that digest, above the seqs of the record's writes. So a later record under the same key is told from it.
+- A node that sends an image reads those notes first. It spares an outcome while that is in its window, but for half an hour at most. Old objects are now dropped every 40 minutes and not every hour, so both fit in the manual's two hours.
 
-**Test.** `test/known/erased-text-stays-in-new-images` is expected to fail.
+No outcome is dropped, so a restored shard judges every id as before. A retry carries its states, and gets its results whole. Snapshots between nodes are not revised.
+
+We had planned to store outcomes in parts by age, and drop those before their image. That keeps the bound only while `keep-outcomes` is no longer than `--images-every`, and a part that went too soon would have an applied write called not applied.
+To take the states out of all old outcomes needs no digest, but costs the look-ups of records that live.
+
+**Cost.** Without tokens, a write that sets a state or fails a condition takes 9 more bytes and a SHA-256 of its key. An erasure logs about 40 more bytes.
+While it sends an image, a node holds up to 40 bytes for each key that the shard has erased within `keep-outcomes`.
+
+After a restore, a look-up or a cancel of such a write gets `APPLIED` without results, and a failed condition no longer names the state. That also befalls a write that was first sent before an erasure of its key, and applied after it.
+Numbers stay in the outcomes. Erasures from before the upgrade left no note, and writes without a token no digest, so their text goes as late as before.
+
+**Test.** `TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes` in `test`, and `TestARetryGetsTheResultsThatAnImageLacks` in `once`.

@@ -3,31 +3,60 @@ package once
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // Ids belong to a name, and any key of their shard finds them. But a token may cover only some keys, and an answer shows its
 // record. So under a token, a recorded answer ends with a digest of its write's key, and shows the record only to a request that names that.
 // The digest is a field that the schema must never have, and never leaves the owner.
+//
+// Without a token, an answer that has text ends with the digest too, in a field that hides nothing: see erased.go.
 
-const digestField, digestSize = 15, 8
+const guardField, labelField, digestSize = 15, 14, 8
 
-// AppendKey appends the digest to an encoded answer.
-func AppendKey(answer, key []byte) []byte {
+func digestOf(key []byte) uint64 {
 	sum := sha256.Sum256(key)
-	return append(protowire.AppendTag(answer, digestField, protowire.Fixed64Type), sum[:digestSize]...)
+	return binary.LittleEndian.Uint64(sum[:])
 }
 
-// EncodedFor is ShowFor for an answer as it is recorded.
-func EncodedFor(recorded, key []byte) []byte {
-	if at := len(recorded) - 1 - digestSize; at < 0 || uint64(recorded[at]) != protowire.EncodeTag(digestField, protowire.Fixed64Type) {
+func appendDigest(answer []byte, field protowire.Number, key []byte) []byte {
+	return protowire.AppendFixed64(append(answer, tagOf(field)), digestOf(key))
+}
+
+func tagOf(field protowire.Number) byte {
+	return byte(protowire.EncodeTag(field, protowire.Fixed64Type))
+}
+
+// AppendKey appends the digest to an encoded answer.
+func AppendKey(answer, key []byte) []byte { return appendDigest(answer, guardField, key) }
+
+// Label is AppendKey for a write without a token.
+func Label(answer, key []byte) []byte {
+	if !record.HasText(answer) {
+		return answer
+	}
+	return appendDigest(answer, labelField, key)
+}
+
+func mayEndInDigest(recorded []byte) bool {
+	at := len(recorded) - 1 - digestSize
+	return at >= 0 && (recorded[at] == tagOf(guardField) || recorded[at] == tagOf(labelField))
+}
+
+// EncodedFor is Refill and ShowFor for an answer as it is recorded.
+func EncodedFor(recorded, key, ops []byte) []byte {
+	if !mayEndInDigest(recorded) {
 		return recorded
 	}
 	answer := call.DecodeAnswer(recorded)
+	Refill(answer, ops)
 	ShowFor(answer, key)
 	return api.AppendMessage(nil, answer)
 }
@@ -37,7 +66,7 @@ func ShowFor(answer *api.Answer, key []byte) {
 	for ; answer != nil; answer = answer.Original {
 		if digest := answer.ProtoReflect().GetUnknown(); len(digest) > 0 {
 			answer.ProtoReflect().SetUnknown(nil)
-			if !bytes.Equal(digest, AppendKey(nil, key)) {
+			if digest[0] == tagOf(guardField) && !bytes.Equal(digest, AppendKey(nil, key)) || slices.ContainsFunc(answer.Results, isCensored) {
 				call.LeaveOnlyFate(answer)
 			}
 		}

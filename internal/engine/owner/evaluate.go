@@ -40,6 +40,8 @@ func (o *Owner) evaluate(t *task) {
 	o.answerOnCommit(t, decided.Answer)
 	if written != nil && underToken {
 		decided.Answer = once.AppendKey(decided.Answer, brief.Key())
+	} else if written != nil {
+		decided.Answer = once.Label(decided.Answer, brief.Key())
 	}
 	var number uint64
 	if then == nil && emptied == nil || !applies {

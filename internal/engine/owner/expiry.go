@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -40,6 +41,7 @@ func (o *Owner) eraseIfExpired(h *head) {
 func (o *Owner) erase(h *head, effect *record.Effect, change []byte) {
 	var w entry.Write
 	o.change(h, effect, &w)
+	o.noteWith(once.Erasures, 0, once.ErasureOf(h.key))
 	o.add(&entry.Write{Key: h.key, Change: change})
 }
 

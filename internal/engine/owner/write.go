@@ -45,6 +45,7 @@ func (o *Owner) judge(t *task) {
 	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
 	case once.Expired:
 		answer := once.ExpiredWith(found.Record, brief.Fingerprint)
+		once.Refill(answer.Original, opsOf(brief))
 		if once.ShowFor(answer, brief.Key()); attempt.Seq < o.applied.Times.Horizon {
 			o.answer(t, answer)
 		} else {
@@ -54,7 +55,7 @@ func (o *Owner) judge(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		if once.IsRetry(found.Record, brief.Fingerprint) {
-			o.respondEncoded(o.tasks.finish(t), once.EncodedFor(found.Record.Answer, brief.Key()))
+			o.respondEncoded(o.tasks.finish(t), once.EncodedFor(found.Record.Answer, brief.Key(), opsOf(brief)))
 		} else {
 			o.answer(t, once.Reused())
 		}
@@ -78,4 +79,11 @@ func (o *Owner) judge(t *task) {
 			o.awaitRoom(t)
 		}
 	}
+}
+
+func opsOf(brief *call.Brief) []byte {
+	if brief.Kind == call.Cancel {
+		return nil
+	}
+	return brief.Ops()
 }

@@ -55,6 +55,19 @@ func (a *answer) addState(state []byte) {
 	*a = protowire.AppendBytes(append(buf, tag(resultState, protowire.BytesType)), state)
 }
 
+// HasText reports whether the answer to a write that was evaluated may repeat any of its record's: a state, or why a condition failed.
+func HasText(encoded []byte) bool {
+	if encoded[outcomeSize-1] != byte(api.Outcome_APPLIED) {
+		return true
+	}
+	for r := codec.NewReader(encoded[outcomeSize:]); r.More(); {
+		if r.Uint(); r.Bytes()[0] == tag(resultState, protowire.BytesType) {
+			return true
+		}
+	}
+	return false
+}
+
 // AppendMessage appends the api.Record that head describes, in a shard that has skipped so much time.
 func AppendMessage(buf, head []byte, skipped uint64) []byte {
 	for r := codec.NewReader(fieldsOf(head)); r.More(); {

@@ -18,6 +18,8 @@ type snapshot struct {
 	// where they are would hold all other shards' too.
 	buffered []byte
 	err      error
+	// censor may be nil.
+	censor Censor
 }
 
 // Export implements state.Store.
@@ -55,9 +57,17 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 }
 
 func (s *snapshot) writeRecords(out *frameWriter) error {
+	if s.censor != nil {
+		if err := s.informCensor(); err != nil {
+			return err
+		}
+	}
 	var last record
 	return s.store.eachRecord(s.records(), s.slot, s.slot, func(r *record) error {
 		if r.seq >= s.keptFrom {
+			if s.censor != nil && !entry.IsPrivate(r.client) {
+				r.Answer = s.censor.Revise(r.seq, r.Answer)
+			}
 			first := out.begin(partRecords)
 			out.frame = r.appendAfter(out.frame, &last, !first && bytes.Equal(r.client, last.client))
 		}

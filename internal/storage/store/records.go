@@ -131,12 +131,16 @@ func (c *recordCursor) next() bool {
 func (c *recordCursor) rank(r *rank) { r.set(c.slot, len(c.client), c.client, c.seq) }
 
 // eachRecord visits the completion records of some segments in order, in the slots from first to last.
-func (s *Store) eachRecord(segments []*segment, first, last slot, visit func(*record) error) (err error) {
+func (s *Store) eachRecord(segments []*segment, first, last slot, visit func(*record) error) error {
+	return s.eachRecordFrom(segments, &record{slot: first}, last, visit)
+}
+
+func (s *Store) eachRecordFrom(segments []*segment, from *record, last slot, visit func(*record) error) (err error) {
 	var cursors []*recordCursor
 	for _, segment := range segments {
 		c := &recordCursor{}
 		defer c.close()
-		if c.start(s, segment, &record{slot: first}, slotKey(nil, last+1)) {
+		if c.start(s, segment, from, slotKey(nil, last+1)) {
 			cursors = append(cursors, c)
 		} else if err := c.err(); err != nil {
 			return err

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// latestImages returns all their bytes.
+func latestImages(t *testing.T, dir string) (all []byte) {
+	from, err := bucket.Open(dir)
+	require.NoError(t, err)
+	series, err := archive.AllSeries(t.Context(), from, func(string) {})
+	require.NoError(t, err)
+	plan, err := archive.Choose(t.Context(), series, 0)
+	require.NoError(t, err)
+	for _, name := range plan.Parts() {
+		part, err := plan.Series.Get(t.Context(), name)
+		require.NoError(t, err)
+		all = append(all, part...)
+	}
+	return all
+}
+
+func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
+	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second})
+	dial := func(c cluster) *client.Client {
+		hub, err := client.Dial(t.Context(), client.Config{Name: "hub", Addrs: c.Addresses()})
+		require.NoError(t, err)
+		t.Cleanup(func() { hub.Close() })
+		return hub
+	}
+	hub := dial(old)
+	apply := func(key string, ops ...client.Op) client.Receipt {
+		receipt, err := hub.Write(t.Context(), key, ops...)
+		require.NoError(t, err)
+		return receipt
+	}
+	texts := []string{rand.Text(), rand.Text(), rand.Text()}
+	erased := []client.Receipt{
+		apply("deleted", client.Set("note", texts[0])),
+		apply("written again", client.Set("note", texts[1])),
+		apply("expired", client.Set("note", texts[2]), client.ExpireAfter(time.Second)),
+	}
+	refused, err := hub.Write(t.Context(), "deleted", client.Move("note", "a", "b"))
+	require.ErrorContains(t, err, texts[0])
+	apply("written again", client.Delete("note"))
+	whole := []client.Receipt{apply("deleted", client.Delete("note")), apply("lives", client.Set("note", "first")), apply("lives", client.Set("note", "second"))}
+	apply("written again", client.Set("note", "anew"))
+
+	var dir string
+	for began := time.Now(); ; time.Sleep(2 * time.Second) {
+		dir = t.TempDir()
+		begin(t, nil, "backup", "--to", dir, old.addr()).succeeds()
+		images := latestImages(t, dir)
+		if !slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(images, []byte(text)) }) {
+			break
+		}
+		require.Less(t, time.Since(began), patience, "each new image has the text")
+	}
+
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 2})
+	begin(t, nil, "restore", "--from", dir, fresh.addr()).succeeds()
+	require.Equal(t, old.export(), fresh.export())
+	hub = dial(fresh)
+	for i, original := range slices.Concat(erased, whole) {
+		found, err := hub.Outcome(t.Context(), original.ID)
+		require.NoError(t, err)
+		if i < len(erased) {
+			original.Results = nil
+		}
+		require.True(t, slices.EqualFunc(original.Results, found.Results, (*api.Result).EqualVT), "%v: %v", original, found)
+	}
+	_, err = hub.Outcome(t.Context(), refused.ID)
+	require.ErrorIs(t, err, client.ErrNotApplied)
+	require.ErrorContains(t, err, "since been erased")
+}
