@@ -23,7 +23,7 @@ Outside scripts that could no longer set themselves up [are ported](findings-por
 - With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 - The simulator excuses any `TRIMMED` on small logs, and has no revocations. The newest rules on which disks to trust have no planted bugs.
-- A burst on a full disk, a bad sector in a folder and the check of a backup's key were shown on real processes, and now have only simulated or unit tests.
+- A burst on a full disk and a bad sector in a folder were shown on real processes, and now have only simulated or unit tests.
 
 ## Leads
 
@@ -33,5 +33,4 @@ All are from reading, unless they say otherwise.
 - `do-without` takes a wrong name's refused dial to mean that the node is gone (`catalog.CheckGone`).
 - Seats take a stray map that is over 64 edits ahead, and `catalog rebuild` would use it. A copy's edits pass for forgotten ones if the original has made none since.
 - A rehearsed disk halts a node for all its shards, though the argument for that covers only the revived ones.
-- A restore takes the revocations of a rehearsal that was backed up to the same place.
 - Replacement can fill an empty node's disk past 85%, as its shared log has yet to grow.
