@@ -20,6 +20,7 @@ const (
 
 	// A sync costs more when the file has gained blocks. So a small write that needs
 	// new ones is filled up with zeros to growthStep, for the next few to overwrite.
+	// A file at most doubles by that, as a renewal or a restart may leave it after one batch.
 	growthStep = 256 << 10
 	smallWrite = growthStep / 4
 )
@@ -88,7 +89,7 @@ func (w *writer) extend(batch []byte, position uint64) error {
 	length := w.fileSizeFor(end) - offset
 	if s.unwritten > 0 && offset+length > s.unwritten {
 		if length <= smallWrite && onDisk(w.file) {
-			length = max(length, min(growthStep, s.size-offset)&^(blockSize-1))
+			length = max(length, min(growthStep, offset, s.size-offset)&^(blockSize-1))
 		}
 		s.unwritten = offset + length
 	}
