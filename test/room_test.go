@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/storage/directory"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -46,7 +47,8 @@ func TestRefillEndsOnADiskThatIsTooFullToStartOn(t *testing.T) {
 	w, original := c.collect(n1, parcel)
 	c.spoilIdentity(small)
 	require.NoError(t, os.WriteFile(filepath.Join(small.Dir, "data", "bulk"), make([]byte, 64<<20), 0o600))
-	c.fillDisk(small, 100<<10)
+	require.NoError(t, os.RemoveAll(directory.Ballast(small.Dir)))
+	c.fillDisk(small, 28<<10)
 	c.restart(small)
 	c.awaitLogged(small, "no space left on device")
 	c.requireOriginal(small, w, original)
@@ -67,6 +69,7 @@ func TestLongLogGivesWayOnADiskThatIsTooFullToStartOn(t *testing.T) {
 	for _, volume := range volumes {
 		require.NoError(t, os.WriteFile(volume, make([]byte, 48<<20/len(volumes)), 0o600))
 	}
+	require.NoError(t, os.RemoveAll(directory.Ballast(small.Dir)))
 	require.ErrorIs(t, os.WriteFile(filepath.Join(small.Dir, "filler"), make([]byte, 128<<20), 0o600), syscall.ENOSPC)
 	c.restart(small)
 	c.requireOriginal(small, w, original)
@@ -157,23 +160,13 @@ func overfill(t *testing.T, paused bool) {
 	n1, small := c.Node("n1"), c.Node("n3")
 	c.onSmallDisk(small)
 	c.fillDisk(small, 8<<20)
-	starts := func() int {
-		log, err := os.ReadFile(small.Log)
-		require.NoError(t, err)
-		return bytes.Count(log, []byte("msg=starting"))
-	}
-	before, photo := starts(), make([]byte, 45_000)
+	before := c.starts(small)
 	require.Positive(t, before)
 	if paused {
 		c.freeze(small)
 	}
 	for i := range 60 {
-		w := write{Client: fmt.Sprint("camera-", i), Seq: c.now(n1), Key: fmt.Sprint("photos/", i)}
-		for range 3 {
-			rand.Read(photo)
-			w.Ops = append(w.Ops, event(base64.StdEncoding.EncodeToString(photo)))
-		}
-		require.Equal(t, "APPLIED", c.write(n1, w).Outcome)
+		require.Equal(t, "APPLIED", c.write(n1, c.photos(n1, i)).Outcome)
 	}
 	require.NoError(t, small.Resume())
 	c.awaitStatus("its disk was full")
@@ -187,5 +180,16 @@ func overfill(t *testing.T, paused bool) {
 	require.NoError(t, os.Remove(filepath.Join(small.Dir, "filler")))
 	c.awaitStatus("healthy")
 	c.requireOriginal(small, w, original)
-	require.Equal(t, before, starts())
+	require.Equal(t, before, c.starts(small))
+}
+
+// photos returns a write of 180 kB.
+func (c cluster) photos(node *devcluster.Node, i int) write {
+	photo := make([]byte, 45_000)
+	w := write{Client: fmt.Sprint("camera-", i), Seq: c.now(node), Key: fmt.Sprint("photos/", i)}
+	for range 3 {
+		rand.Read(photo)
+		w.Ops = append(w.Ops, event(base64.StdEncoding.EncodeToString(photo)))
+	}
+	return w
 }

@@ -147,7 +147,7 @@ func (s *serveCommand) parse() (err error) {
 	return nil
 }
 
-// restarted is set in the environment of a process that has replaced a failed one.
+// restarted is set in the environment of a process that has replaced a failed one. It is "true" if that was starved of room.
 const restarted = "WAYBILL_RESTARTED"
 
 // runOrRestart replaces the process when the node fails. After a disk error
@@ -160,6 +160,7 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 		// The failed process's catalog member has ended by now, and is this one's to reap.
 		_, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
 	}
+	s.node.AwaitRoom = os.Getenv(restarted) == "true"
 	err := s.run(ctx)
 	switch {
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
@@ -175,7 +176,8 @@ func (s *serveCommand) runOrRestart(ctx context.Context) error {
 	// A profiler's signal would outlive the exec, and kill the program before it had set its handlers.
 	profiler.StopCPUProfile()
 	s.log.out.Flush()
-	return errors.Join(err, os.Setenv(restarted, "1"), syscall.Exec(binary, os.Args, os.Environ()))
+	starved := fmt.Sprint(errors.Is(err, node.ErrStarved))
+	return errors.Join(err, os.Setenv(restarted, starved), syscall.Exec(binary, os.Args, os.Environ()))
 }
 
 func (s *serveCommand) run(ctx context.Context) error {

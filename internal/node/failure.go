@@ -13,6 +13,9 @@ type Failure struct{ error }
 
 func (f Failure) Unwrap() error { return f.error }
 
+// ErrStarved is in a Failure after which the next start should set Config.AwaitRoom.
+var ErrStarved = errors.New("the disk is too full to start on")
+
 // judge turns an error of the store, the log or the core into a Failure. If the
 // disk can no longer be trusted, it disowns the data, so that the restart sets it aside.
 func (n *Node) judge(err error) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// A disk is filling once only this share of it is free.
 	reserveShare = 5
 	surveyPeriod = time.Second
+	// A run that fails sooner than this counts as a start that failed.
+	shortRun = time.Minute
 )
 
 // dropSetAside deletes the data that was set aside, once the cluster is seen to do without it.
@@ -45,12 +48,18 @@ func (n *Node) dropSetAside(ctx context.Context) {
 }
 
 // makeRoom is for a node that has failed. One that is too short of room to run would never get to dropSetAside.
-func (n *Node) makeRoom(ctx context.Context, failure error) {
-	if isFull(failure) {
-		ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
-		defer cancel()
-		n.dropSetAside(ctx)
+// It returns the failure, with ErrStarved if another start would free nothing that this one has not.
+func (n *Node) makeRoom(ctx context.Context, failure error) error {
+	if !isFull(failure) {
+		return failure
 	}
+	if paths, _ := n.directory.Droppable(); len(paths) == 0 && (!n.running.Load() || n.mono() < shortRun) {
+		return fmt.Errorf("%w: %w", ErrStarved, failure)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
+	defer cancel()
+	n.dropSetAside(ctx)
+	return failure
 }
 
 // mayDrop waits until every shard is settled again. On a disk that can't hold its data twice that

@@ -61,19 +61,22 @@ const roomInterval = 100 * time.Millisecond
 
 func (n *Node) followRoom() {
 	for {
-		n.room.Store(measureRoom(vfs.Default, n.config.Dir))
+		if n.running.Load() { // Any sooner, the directory might still be refused untouched.
+			_ = n.ballast.fill() // The core counts what it lacks.
+		}
+		n.room.Store(measureRoom(vfs.Default, n.config.Dir, n.ballast.held()))
 		if sleep.For(n.failed, roomInterval) != nil {
 			return
 		}
 	}
 }
 
-func measureRoom(disk vfs.FS, dir string) *core.DiskSpace {
+func measureRoom(disk vfs.FS, dir string, ballast uint64) *core.DiskSpace {
 	usage, err := disk.GetDiskUsage(dir)
 	if err != nil || usage.TotalBytes == 0 {
 		return nil
 	}
 	// Root too goes by what any user may have, as the rest includes blocks that the file system keeps for itself.
 	// Some network file systems call themselves endless.
-	return &core.DiskSpace{Size: usage.TotalBytes, Free: min(usage.AvailBytes, math.MaxInt64)}
+	return &core.DiskSpace{Size: usage.TotalBytes, Free: min(usage.AvailBytes, math.MaxInt64/2) + ballast, Ballast: ballastFor(usage.TotalBytes)}
 }

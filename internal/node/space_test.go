@@ -15,5 +15,5 @@ func (fullExt4) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestTheFileSystemsOwnReserveIsNoRoom(t *testing.T) {
-	require.Zero(t, measureRoom(fullExt4{}, "").Free)
+	require.Zero(t, measureRoom(fullExt4{}, "", 0).Free)
 }

@@ -19,7 +19,7 @@ import (
 // A node that can't open its directory can't tell a dead disk from storage that is away for a
 // time, so it must keep its data and go on trying. Meanwhile it tells whoever asks why it is down.
 
-var errUnusable = errors.New("can't use its directory, and waits for its disk to be mended or replaced")
+var errUnusable = errors.New("can't use its directory")
 
 // Listen opens a node's client port and its peer port.
 type Listen func() (clients, peers net.Listener, err error)

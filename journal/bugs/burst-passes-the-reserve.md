@@ -12,10 +12,10 @@
 A call that is refused as its owner's disk is full is now told so.
 
 With such bursts on real nodes, one run of 4 met the last byte before the fix, and none of 14 after it. But four of those still ended inside the reserve, one with 104 kB free.
-That was not traced. A likely cause is that a follower takes one whole message while it has any room. It counts with [the last byte](move-waits-for-a-full-disk.md).
+That was not traced. A likely cause is that a follower takes one whole message while it has any room. A merge may also take three quarters of what is free. [The ballast](../ballast.md) now lies behind the reserve for both.
 
 **Not built.** To bound admission's bytes by that room. Those count reads' answers too, so reads would slow down long before the disk is full.
 
 **Cost.** With under 2 GiB of room, each write changes a counter that all lanes share.
 
-**Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator.
+**Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator. `TestNodeRunsOnWhenABurstFillsItsDisk` in `test` has real nodes.

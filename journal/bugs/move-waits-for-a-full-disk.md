@@ -1,6 +1,6 @@
 # move-waits-for-a-full-disk
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed.
 
 **Found by** a test of [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md). 1.0.0 has it too.
 
@@ -29,8 +29,7 @@ A goroutine measures the disk ten times a second, and the core subtracts what it
   Now an unapplied entry counts twice, for the log and for the store, and a full node hurries no checkpoint until most is applied.
 - The node does not report `DiskStuck`, which would [have it emptied](one-full-node-fills-the-others.md).
 
-**What is left.** A node still fails at the last byte. Another program can take the reserve, and so can the node's own notes: about 400 bytes a second with one of three nodes full, and about 20 kB with two, at 64 shards. With 2,000 shards and all three full it is 55 kB a second, so the largest reserve lasts 20 minutes.
-With so many shards, a write to the store has also met the last byte of the smallest reserve within seconds. That was not traced.
+**The last byte** still made a node start again each second. Another program could take the reserve, and so could the node's own notes: 55 kB a second with 2,000 shards and all three nodes full.
+A merge could too, as it looked at the disk only after each stint, and never stopped on one that had no free byte at all. [A ballast](../ballast.md) and four smaller rules mend that.
 
-**Test.** `room_test.go` in `store`, `node` and `placement`, in the simulator, and in `test`, which needs root.
-`test/known/move-waits-for-a-full-disk` shows what is left, and is expected to fail.
+**Test.** `room_test.go` in `store`, `node` and `placement`, and in the simulator. In `test`, `room_test.go` and `ballast_test.go`, which need root.

@@ -50,6 +50,9 @@ func (c *Core) startStoreJob() {
 func (c *Core) checkpointDue() bool {
 	jobs, size := &c.storeJobs, c.config.CheckpointSize
 	buffered, logged := c.config.Store.Buffered(), int64(c.log.End()-jobs.restatedAt-jobs.restatedSize)
+	if !c.standing.room.holdsCheckpoint(buffered) {
+		return false
+	}
 	if max(buffered, logged) >= size || c.standing.room.wantsCheckpoint(buffered, logged) {
 		return true
 	}

@@ -19,8 +19,9 @@ type aging struct {
 	// stopwatch is the node's, as of the last beat.
 	stopwatch uint64
 	trimmedAt time.Duration
-	// renewedAt is the long log's clock when the latest renewal began.
-	renewedAt time.Duration
+	// renewedAt is the long log's clock when the latest renewal began, and renewedEnd was the shared log's end.
+	renewedAt  time.Duration
+	renewedEnd uint64
 }
 
 // LongLog returns the long log, which any goroutine may read.
@@ -59,8 +60,9 @@ func (c *Core) age() {
 	passed := time.Duration(c.now.Stopwatch-c.aging.stopwatch) * time.Microsecond
 	c.aging.stopwatch = c.now.Stopwatch
 	now, period := c.long.Advance(passed, c.layout.KeepLog), max(c.layout.KeepLog/2, shortestRenewal)
-	if last := max(c.aging.renewedAt, c.long.Renewed()); now/period > last/period {
-		c.aging.renewedAt = now
+	forRoom := c.standing.room.wantsRenewal(c.log.End()-c.aging.renewedEnd) && !c.log.Renewing()
+	if last := max(c.aging.renewedAt, c.long.Renewed()); now/period > last/period || forRoom {
+		c.aging.renewedAt, c.aging.renewedEnd = now, c.log.End()
 		c.log.Renew()
 	} else if !c.log.Renewing() {
 		c.long.NoteRenewed(last)

@@ -23,8 +23,12 @@ const (
 	roundShare, ampleRoom = 8, 2 << 30
 )
 
-// DiskSpace is a measurement of the node's disk, in bytes.
-type DiskSpace struct{ Size, Free uint64 }
+// DiskSpace is a measurement of the node's disk, in bytes. Ballast is kept beyond the reserve, and Free includes what is left of it.
+type DiskSpace struct{ Size, Free, Ballast uint64 }
+
+func (d *DiskSpace) reserve() int64 {
+	return int64(min(max(d.Size/reserveShare, minReserve), maxReserve) + d.Ballast)
+}
 
 type room struct {
 	// measured is nil if the disk can't tell, and synced is how far the log was on the disk then.
@@ -55,8 +59,8 @@ func (c *Core) updateRoom(buffered int64) {
 	if r.full, r.intake, r.own = false, nil, nil; measured == nil {
 		return
 	}
-	reserve, end := min(max(measured.Size/reserveShare, minReserve), maxReserve), c.log.End()
-	r.spare = int64(measured.Free) - int64(reserve+end-r.synced) - r.flushed
+	end := c.log.End()
+	r.spare = int64(measured.Free) - measured.reserve() - int64(end-r.synced) - r.flushed
 	left := r.left(buffered, end)
 	if left < ampleRoom && c.round.beat || left < roundShare && !wasFull {
 		r.unapplied, r.countedAt = c.unapplied(), end
@@ -94,6 +98,17 @@ func (r *room) wantsCheckpoint(buffered, logged int64) bool {
 		return buffered > max(share, checkpointShare*r.unapplied)
 	}
 	return r.measured != nil && max(buffered, logged) > share
+}
+
+// holdsCheckpoint is false if one would meet the last byte, as when another program has taken its room. The log keeps its entries meanwhile.
+func (r *room) holdsCheckpoint(buffered int64) bool {
+	return !r.full || buffered+r.unapplied < r.spare+r.measured.reserve()
+}
+
+// wantsRenewal is given what has been logged since the last one began. A full node's votes and notes
+// would in time take any reserve, as the log frees only whole files. So it starts new ones.
+func (r *room) wantsRenewal(logged uint64) bool {
+	return r.full && r.spare < -minCheckpoint && int64(logged) > minCheckpoint+checkpointShare*r.unapplied
 }
 
 // checkpointEnded goes on counting its size, until the disk is measured again.

@@ -128,6 +128,9 @@ func (r *rewrite) glance() error {
 		return r.store.runBeside(r.ctx)
 	}
 	if !r.pace.due() {
+		if r.freeAtFirst < tightRoom {
+			return r.checkRoom()
+		}
 		return nil
 	}
 	err := cmp.Or(r.ctx.Err(), r.store.failure.check(), r.checkRoom())

@@ -21,6 +21,8 @@ const (
 	residentReserve = 2 << 20
 	// A rewrite leaves this share of the reserve, or of what was free if that is less.
 	rewriteShare = 4
+	// With less room than this, a rewrite might take it all within one stint.
+	tightRoom = 64 << 20
 	// One that was broken off waits so many times as long as it ran, and at least minPutOff.
 	putOffFactor, minPutOff = 4, 10 * time.Second
 )
@@ -56,7 +58,7 @@ func (s *staged) fits(size int) bool {
 // checkRoom returns ErrNoRoom if the rewrite must be broken off.
 func (r *rewrite) checkRoom() error {
 	free, reserve := r.store.space()
-	if free < min(r.freeAtFirst, reserve)/rewriteShare {
+	if free <= min(r.freeAtFirst, reserve)/rewriteShare {
 		return ErrNoRoom
 	}
 	return nil

@@ -90,3 +90,13 @@ func TestAMergeThatWouldFillTheDiskIsPutOff(t *testing.T) {
 	require.Less(t, len(s.current().all()), before)
 	require.NoError(t, compare())
 }
+
+func TestAMergeWritesNothingToADiskWithoutAFreeByte(t *testing.T) {
+	s, compare := onSmallDisk(t, 100<<20, func() uint64 { return 0 })
+	sizes := *s.sizes
+	sizes.glance, s.sizes = 1, &sizes
+	oldest := s.current().levels[topLevel][0].segments[0]
+	tidyFully(t, s)
+	require.Contains(t, s.current().all(), oldest)
+	require.NoError(t, compare())
+}

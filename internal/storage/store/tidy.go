@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cores"
@@ -129,7 +130,7 @@ func (s *Store) do(ctx context.Context, c *chore) error {
 		switch {
 		case err == nil:
 			return s.swap(c, output)
-		case errors.Is(err, ErrNoRoom):
+		case errors.Is(err, ErrNoRoom), errors.Is(err, syscall.ENOSPC):
 			s.putOff(c.inputs[0], time.Since(began))
 		case !errors.Is(err, context.Canceled):
 			return err

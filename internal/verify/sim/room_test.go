@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -107,5 +108,40 @@ func TestRefusalNamesTheDiskWhenAllAreFull(t *testing.T) {
 		for _, m := range s.machines {
 			m.space = nil
 		}
+	})
+}
+
+func TestCheckpointWaitsForRoomThatAnotherProgramHasTaken(t *testing.T) {
+	tellOn(t, forLargeWrites(), func(s script) {
+		owner, full, _ := s.cast()
+		s.apply(owner)
+		s.runFor(time.Second)
+		for range 20 {
+			s.submitLarge(owner, s.keys[0])
+		}
+		s.until("the follower has applied them", func() bool { return full.disk.store.Buffered() > 20*largeWrite })
+		full.space = &core.DiskSpace{Size: 1 << 30, Free: 10 * largeWrite}
+		s.runFor(time.Minute)
+		s.Greater(full.disk.store.Buffered(), int64(20*largeWrite))
+		full.space = &core.DiskSpace{Size: 1 << 30, Free: 8 << 20}
+		s.until("it has stored them", func() bool { return full.disk.store.Buffered() < largeWrite })
+	})
+}
+
+func TestNodeWhoseReserveIsRunningOutFreesItsLog(t *testing.T) {
+	tellOn(t, forLargeWrites(), func(s script) {
+		owner, full, _ := s.cast()
+		for range 8 {
+			s.submitLarge(owner, s.keys[0])
+		}
+		s.runFor(time.Minute)
+		files := slices.DeleteFunc(full.disk.pathsUnder("/"), func(path string) bool { return !strings.HasSuffix(path, ".log") })
+		s.NotEmpty(files)
+		full.space = &core.DiskSpace{Size: 1 << 30, Free: 1 << 20}
+		s.runFor(time.Minute)
+		for _, file := range files {
+			s.NotContains(full.disk.pathsUnder("/"), file)
+		}
+		full.space = nil
 	})
 }
