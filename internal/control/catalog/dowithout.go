@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"syscall"
 
@@ -15,7 +16,18 @@ import (
 
 // CheckGone returns nil if something at a silent node's address shows that the node is not there, and otherwise what was found.
 // To get no connection shows nothing: a process that has been paused for long takes none, as its queue of them is full.
+// Nor does anything that is found by a name, which may be wrong or out of date.
 func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node) error {
+	if err := c.checkNobodyAt(ctx, node); err != nil {
+		return err
+	}
+	if _, err := netip.ParseAddrPort(node.PeerAddr); err != nil {
+		return fmt.Errorf("it is not at %s, but that name may lead to another machine", node.PeerAddr)
+	}
+	return nil
+}
+
+func (c *Catalog) checkNobodyAt(ctx context.Context, node cluster.Node) error {
 	conn, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, "tcp", node.PeerAddr)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return nil

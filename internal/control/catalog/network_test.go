@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,11 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	mistaken.state.Store(s)
 	require.Error(t, mistaken.Suspend(t.Context(), time.Hour))
 	require.False(t, stranger.seat.suspended())
+}
+
+func TestRefusalWhereANameLeadsShowsNothing(t *testing.T) {
+	t.Parallel()
+	c, node := recoveredAlone(t), cluster.Node{ClientAddr: strings.Replace(freeAddr(t), "127.0.0.1", "localhost", 1)}
+	node.PeerAddr = withPort(node.ClientAddr, peerPort)
+	require.ErrorContains(t, c.CheckGone(t.Context(), node), "may lead to another machine")
 }
