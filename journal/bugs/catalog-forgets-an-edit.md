@@ -34,9 +34,8 @@ At the catalog's next outage the seats took it, so "most seats" counted one witn
 Each state now has the digests of the 64 before it (`catalog/trail.go`), which costs up to 1.4 kB. The catalog is rebuilt unasked only from a map whose trail has the state in etcd. The given-up catalog keeps that state's digest, so an heir that restarts checks again.
 And a node takes no map whose trail shows that it lacks the node's own. It asks the catalog, so a node on a given-up map follows again only while that works.
 
-**Left.** A map that is over 64 edits ahead proves nothing. Seats take it during an outage, as they always did. The catalog is then down until an operator acts, and `catalog rebuild` would go by that map.
-A copy's edits pass for forgotten ones, if the original has made none since the copy.
+That left [a map that is over 64 edits ahead](stray-map-far-ahead.md), and [a copy's edits if the original has made none](copys-edits-pass-for-forgotten.md).
 
-The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
+**Left.** The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
 
 **Test.** `TestMembersThatAreBehindDoNotElectEachOther`, `TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart` and those of `forgotten_test.go` and `trail_test.go` in `internal/control/catalog`.

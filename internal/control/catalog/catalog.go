@@ -68,6 +68,7 @@ type Catalog struct {
 	// vacated is true once a displaced node has found nobody at its old address.
 	vacated atomic.Bool
 	movers  movers
+	author  author
 	// grown is the id of a charter whose votes this node does not wait for.
 	grown atomic.Pointer[string]
 	// started is true once the node has its place in the map.

@@ -51,7 +51,7 @@ func (c *Catalog) Check(ctx context.Context) error {
 func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, change func(*State) error) (*State, error) {
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
-	e := editor{change: change, fence: fence}
+	e := editor{author: &c.author, change: change, fence: fence}
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		conn, err := c.connect(ctx, known, 0)
 		if err == nil {
@@ -85,6 +85,7 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 // editor makes one edit at most once. A transaction that got no answer may have committed, or may yet. So
 // the same draft is sent until the state that it was made from is replaced, and etcd's history says by what.
 type editor struct {
+	author *author
 	change func(*State) error
 	fence  []clientv3.Cmp
 	// sent is the draft whose fate is open, if any, and over the version that it would replace.
@@ -111,7 +112,7 @@ func (e *editor) try(ctx context.Context, conn *conn) error {
 	if err := e.change(draft); err != nil {
 		return changeError{err}
 	}
-	draft.succeed(conn.state)
+	e.author.succeed(draft, conn.state)
 	err := conn.put(ctx, draft.seal(), e.fence)
 	if !errors.Is(err, errConflict) {
 		e.sent, e.over = draft, conn.version
@@ -214,7 +215,7 @@ func (c *conn) read(ctx context.Context, known *State) error {
 		return fmt.Errorf("%w: revision %d of %s, after %d of %s", errBadValue, s.Revision, s.Charter.ID, known.Revision, known.Charter.ID)
 	}
 	if s.Revision < known.Revision {
-		return fmt.Errorf("%w: %w", errBadValue, behindError{s.stamp(), known.Revision, resp.Kvs[0].ModRevision})
+		return fmt.Errorf("%w: %w", errBadValue, behindError{s, known.Revision, resp.Kvs[0].ModRevision})
 	}
 	c.state, c.version = s, resp.Kvs[0].ModRevision
 	return nil

@@ -6,6 +6,8 @@ package catalog
 // if that was made from the catalog's own state. Any other would undo edits that were confirmed.
 //
 // The old one still puts writes in order. Its last names the one node that rebuilds it, in place of the state, so no edit can follow.
+//
+// If no member can have forgotten anything, the later map is a copy's, which nodes took while the catalog was down. The catalog then overtakes it.
 
 import (
 	"bytes"
@@ -20,36 +22,36 @@ const heirFormat = "given up for %q at revision %d, digest %d"
 
 // behindError is a read that gave an earlier state of the same catalog.
 type behindError struct {
-	stamp
+	has     *State
 	known   uint64
 	version int64
 }
 
 func (e behindError) Error() string {
-	return fmt.Sprintf("revision %d, after %d", e.revision, e.known)
+	return fmt.Sprintf("revision %d, after %d", e.has.Revision, e.known)
 }
 
 // heirError is a read of a catalog that was given up, and has the name of the node that rebuilds it, and its last state.
 type heirError struct {
 	name string
-	last stamp
+	last Stamp
 }
 
 func (e heirError) Error() string { return "it forgot an edit, and " + e.name + " rebuilds it" }
 
 func (e heirError) encode() []byte {
-	return fmt.Appendf(nil, heirFormat, e.name, e.last.revision, e.last.digest)
+	return fmt.Appendf(nil, heirFormat, e.name, e.last.Revision, e.last.Series)
 }
 
 func readHeir(value []byte) (e heirError, is bool) {
-	_, err := fmt.Fscanf(bytes.NewReader(value), heirFormat, &e.name, &e.last.revision, &e.last.digest)
+	_, err := fmt.Fscanf(bytes.NewReader(value), heirFormat, &e.name, &e.last.Revision, &e.last.Series)
 	return e, err == nil
 }
 
-// mendForgotten rebuilds the catalog here, if a failed read through this node's member shows that it falls to this node.
+// mendForgotten rebuilds the catalog here, or has it overtake the node's map, if a failed read through this node's member shows that it falls to this node.
 func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, failure error) error {
 	if heir, is := errors.AsType[heirError](failure); is && heir.name == c.cfg.Name {
-		if continues, _ := known.traces(heir.last); !continues {
+		if !known.continues(heir.last) {
 			return errors.New("this node's map may lack some of its edits, so it takes `waybill catalog rebuild`")
 		}
 		c.chartering.Lock()
@@ -60,20 +62,56 @@ func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, fa
 		return c.recharter(known, nil)
 	}
 	behind, is := errors.AsType[behindError](failure)
-	continues, _ := known.traces(behind.stamp)
-	if !is || !continues || c.Disputed() != nil || !c.mostSeatsArePast(ctx, known, behind.revision) || c.Check(ctx) == nil {
+	if !is || c.Disputed() != nil {
 		return nil
 	}
-	c.log.Warn("the catalog has forgotten an edit that most of its nodes have, and is given up", "has", behind.revision, "had", known.Revision)
+	var next *State
+	switch has, others := behind.has, c.greetSeats(ctx, known); {
+	case has.isKinOf(known) && c.noneForgot(has, others):
+		c.log.Warn("this node's map has edits that the catalog never made, and they are undone", "has", has.Revision, "had", known.Revision)
+		next = c.overtaking(has, known)
+	case known.continues(has.stamp()) && c.mostSeatsArePast(known, others, has.Revision) && c.Check(ctx) != nil:
+		c.log.Warn("the catalog has forgotten an edit that most of its nodes have, and is given up", "has", has.Revision, "had", known.Revision)
+		next = &State{encoded: heirError{c.cfg.Name, has.stamp()}.encode()}
+	default:
+		return nil
+	}
 	last := conn{Client: own.Client, version: behind.version}
-	if err := last.put(ctx, &State{encoded: heirError{c.cfg.Name, behind.stamp}.encode()}, nil); !errors.Is(err, errConflict) {
+	if err := last.put(ctx, next, nil); !errors.Is(err, errConflict) {
 		return err
 	}
 	return nil
 }
 
+// noneForgot reports whether most members of a state remember nothing later, and none that answers may have had more.
+func (c *Catalog) noneForgot(has *State, others []hello) bool {
+	sure := 0
+	for _, h := range append(slices.Clip(others), c.hello()) {
+		switch n, _ := has.NodeNamed(h.Name); {
+		case h.MemberHas == 0 || !has.Seated(n.ID):
+		case h.MemberHas > has.Revision || !h.MemberRemembers:
+			return false
+		default:
+			sure++
+		}
+	}
+	return 2*sure > len(has.Seats)
+}
+
+// overtaking returns the catalog's own state, under numbers that are past those of a stray map. Nodes may have written in that one's formats.
+func (c *Catalog) overtaking(has, stray *State) *State {
+	s := has.draft()
+	s.Revision, s.LastNode = stray.Revision, max(has.LastNode, stray.LastNode)
+	if stray.Formats.Required > s.Formats.Required {
+		s.Formats = stray.Formats
+	}
+	s.leap()
+	c.author.succeed(s, has)
+	return s.seal()
+}
+
 // mostSeatsArePast keeps one node from ending a catalog that works for the others. Its disk may be from a copy of the cluster.
-func (c *Catalog) mostSeatsArePast(ctx context.Context, known *State, revision uint64) bool {
-	past := slices.DeleteFunc(c.greetSeats(ctx, known), func(h hello) bool { return h.Revision <= revision })
+func (c *Catalog) mostSeatsArePast(known *State, others []hello, revision uint64) bool {
+	past := slices.DeleteFunc(others, func(h hello) bool { return h.Revision <= revision })
 	return c.seated(known) && 2*(len(past)+1) > len(known.Seats)
 }

@@ -63,7 +63,7 @@ func TestOneLaterMapEndsNoCatalog(t *testing.T) {
 	n.voterID()
 	awaitRevision(n.touch(), nodes...)
 	later := n.State().draft()
-	later.succeed(n.State())
+	new(author).succeed(later, n.State())
 	client, err := n.net.dialEtcd(n.cfg.Listen)
 	require.NoError(t, err)
 	defer client.Close()
@@ -73,7 +73,7 @@ func TestOneLaterMapEndsNoCatalog(t *testing.T) {
 		require.ErrorAs(c, err, new(behindError))
 	})
 	// It passes its map to nobody, so only its own word is weighed.
-	stray := &Catalog{cfg: n.Catalog.cfg, log: n.log, net: n.net}
+	stray := &Catalog{cfg: n.Catalog.cfg, log: n.log, net: n.net, seat: n.seat}
 	stray.state.Store(later)
 	stray.dispute.Store(new(dispute))
 	require.NoError(t, stray.mendForgotten(t.Context(), own, later, err))
@@ -110,5 +110,38 @@ func TestMalformedRequestForTheMapIsRefused(t *testing.T) {
 	for _, query := range []string{"after=x", "wait=x"} {
 		_, err := n.call(t.Context(), http.MethodGet, n.cfg.Listen, "/catalog/state?"+query)
 		require.ErrorContains(t, err, "400 Bad Request")
+	}
+}
+
+func TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem(t *testing.T) {
+	t.Parallel()
+	nodes := newFounders(t, 3)
+	acquaint(nodes...)
+	for _, n := range nodes {
+		n.launch()
+	}
+	n := nodes[0]
+	n.found()
+	awaitStarted(nodes...)
+	for _, n := range nodes {
+		n.voterID()
+	}
+	awaitRevision(n.touch(), nodes...)
+	nodes[1].stop()
+	nodes[2].stop()
+	stray := editedElsewhere(n.State(), 3)
+	require.NoError(t, n.consider(t.Context(), stray))
+
+	trusted := make(chan struct{})
+	nodes[1].cfg.Trusted = trusted
+	start(nodes[1])
+	awaitRevision(stray.Revision, nodes[1])
+	close(trusted)
+	awaitRevision(n.touch(), nodes[1])
+	start(nodes[2])
+	awaitRevision(stray.Revision+1, nodes...)
+	for _, n := range nodes {
+		require.Zero(t, n.State().LastCut)
+		require.Equal(t, stray.Charter.ID, n.State().Charter.ID)
 	}
 }

@@ -48,10 +48,11 @@ type hello struct {
 	Founders string
 	// Used is true if the node has, or shows signs of having had, a map.
 	Used bool
-	// Cluster, Charter and Revision are those of its map, if it has one.
+	// Cluster, Charter, Revision and Series are those of its map, if it has one.
 	Cluster  string
 	Charter  string
 	Revision uint64
+	Series   uint64
 	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
 	Displaced, Vacated bool
 	// Stranded is as in stranded.go.
@@ -59,6 +60,8 @@ type hello struct {
 	// MemberHas is the revision that its member's files should have, or 0 if it has no sound ones.
 	MemberHas  uint64
 	MemberRuns bool
+	// MemberRemembers is true if those files can't have gone back, or have been part of a catalog that worked since they may have.
+	MemberRemembers bool
 }
 
 // serveHello answers a question (GET) or a roll call (POST). To say "no map" at
@@ -86,10 +89,11 @@ func (c *Catalog) hello() hello {
 		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(),
 	}
 	if s := c.State(); s != nil {
-		h.Cluster, h.Charter, h.Revision = s.ID, s.Charter.ID, s.Revision
+		h.Cluster, h.Charter, h.Revision, h.Series = s.ID, s.Charter.ID, s.Revision, s.Series
 		h.Stranded = c.isStranded(s)
 		if !c.seat.empty.Load() {
 			h.MemberHas, h.MemberRuns = c.seat.has.Load(), c.seat.runs.Load()
+			h.MemberRemembers = c.cfg.Disks != nil && (!c.startedUnproven() || c.seat.readAt.Load() != nil)
 		}
 	}
 	return h

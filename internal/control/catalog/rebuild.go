@@ -24,6 +24,14 @@ const (
 	nodeLeap     = 100
 )
 
+func (s *State) leap() {
+	s.Revision += revisionLeap
+	s.LastNode = max(s.LastNode, s.LastNode+nodeLeap)
+	for i := range s.Placements {
+		s.Placements[i].Revision += revisionLeap
+	}
+}
+
 // ErrNewAddress is wrapped by a refusal to rebuild that holds only for the node that was asked.
 var ErrNewAddress = errors.New("this node has a new address")
 
@@ -50,6 +58,9 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 	basis := c.basisAmong(ctx, offers)
 	offers, givenUp := c.setAsideStranded(ctx, basis, offers)
 	if err := checkBasis(basis, offers); err != nil {
+		return err
+	}
+	if err := c.checkEarlierMaps(ctx, basis); err != nil {
 		return err
 	}
 	if c.Displaced() {
@@ -119,11 +130,7 @@ func (c *Catalog) recharter(basis *State, moved []Founder, givenUp ...*State) er
 			s.Nodes[i].ClientAddr, s.Nodes[i].PeerAddr = moved[at].Addr, withPort(moved[at].Addr, peerPort)
 		}
 	}
-	s.Revision += revisionLeap
-	s.LastNode = max(s.LastNode, s.LastNode+nodeLeap)
-	for i := range s.Placements {
-		s.Placements[i].Revision += revisionLeap
-	}
+	s.leap()
 	s.Seats = []cluster.NodeID{me.ID}
 	s.Charter = Charter{ID: rand.Text(), Revision: s.Revision, Peers: me.Name + "=" + c.seat.peerURL(), Earlier: earlier}
 	c.seat.rebuilding.Store(&s.Charter.ID)

@@ -28,8 +28,8 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 	if (c.seated(ours) || !c.keepsPlace(ours, s) || s.retires(ours)) && c.Check(ctx) == nil && c.State().Revision < s.Revision {
 		return errors.New("the catalog has not made it")
 	}
-	if _, forks := s.traces(c.State().stamp()); forks {
-		// Each has edits that the other lacks. If the catalog has come as far as theirs, this takes its state.
+	if ours = c.State(); s.Revision > ours.Revision && s.mayLack(ours.stamp()) {
+		// Each may have edits that the other lacks. If the catalog has come as far as theirs, this takes its state.
 		conn, err := c.connect(ctx, s, 0)
 		if err != nil {
 			return fmt.Errorf("it lacks an edit of ours, and %w", err)
@@ -118,8 +118,12 @@ type offer struct {
 func checkBasis(s *State, offers []offer) error {
 	for _, o := range offers {
 		if !s.includes(o.State) {
-			return fmt.Errorf("the node at %s has a map with edits that this one lacks. If that map is the right one, ask that node. If not, stop it first", o.addr)
+			return errLacksEditsOf(o.addr)
 		}
 	}
 	return nil
+}
+
+func errLacksEditsOf(addr string) error {
+	return fmt.Errorf("the node at %s has a map with edits that this one lacks. If that map is the right one, ask that node. If not, stop it first", addr)
 }

@@ -28,8 +28,9 @@ type State struct {
 	Charter Charter           `json:"charter"`
 	// LastCut is the cluster time of the latest backup that has said so.
 	LastCut uint64 `json:"last_cut,omitempty"`
-	// Trail has the digests of the last states before this one, oldest first.
-	Trail []uint64 `json:"trail,omitempty"`
+	// Series is that of the edit which made it, if any. Trail has the last earlier state of each series, oldest first: see trail.go.
+	Series uint64  `json:"series,omitempty"`
+	Trail  []Stamp `json:"stamps,omitempty"`
 
 	encoded []byte
 }
@@ -79,8 +80,13 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	stored := struct {
 		*fields
 		Issuers json.RawMessage `json:"issuers"`
+		// Before format 8 each state was a series of its own.
+		Digests []uint64 `json:"trail"`
 	}{fields: (*fields)(s)}
 	err := json.Unmarshal(data, &stored)
+	for i, digest := range stored.Digests {
+		s.Trail = append(s.Trail, Stamp{s.Revision - uint64(len(stored.Digests)-i), digest})
+	}
 	for shard := range uint32(len(s.Generations)) {
 		if len(s.Recoveries) == 0 && s.IsRecovered(shard) {
 			sum := xxhash.Sum64String(fmt.Sprint(s.Generations, string(stored.Issuers)))
@@ -102,7 +108,7 @@ func (s *State) draft() *State {
 	d.Seats = slices.Clone(s.Seats)
 	d.Pins = map[uint32]uint64{}
 	maps.Copy(d.Pins, s.Pins)
-	d.Trail, d.encoded = nil, nil
+	d.Series, d.Trail, d.encoded = 0, nil, nil
 	return &d
 }
 

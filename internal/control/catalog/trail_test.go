@@ -1,18 +1,23 @@
 package catalog
 
 import (
+	"encoding/json"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
 
 // editedElsewhere returns what some edits that the catalog never saw make of a state.
 func editedElsewhere(s *State, edits int) *State {
+	var elsewhere author
 	for range edits {
 		next := s.draft()
 		next.LastCut += 1000
-		next.succeed(s)
+		elsewhere.succeed(next, s)
 		s = next.seal()
 	}
 	return s
@@ -56,7 +61,57 @@ func TestCatalogIsNotRebuiltFromAMapThatMayLackAnEdit(t *testing.T) {
 		keepsItsState := func(c *assert.CollectT) { require.ErrorAs(c, own.read(t.Context(), stray), &behind) }
 		eventually(t, keepsItsState)
 		require.NoError(t, n.mendForgotten(t.Context(), own, stray, behind))
-		require.Error(t, n.mendForgotten(t.Context(), own, stray, heirError{n.cfg.Name, behind.stamp}))
+		require.Error(t, n.mendForgotten(t.Context(), own, stray, heirError{n.cfg.Name, behind.has.stamp()}))
 		eventually(t, keepsItsState)
 	}
+}
+
+func TestMapFarAheadThatLacksAnEditIsNeitherTakenNorRebuiltFrom(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	n, other := nodes[0], nodes[1]
+	stray := editedElsewhere(n.State(), 100)
+	n.touch()
+	other.stop()
+	nodes[2].stop()
+	require.NoError(t, sealed.Write(other.statePath(), stray.encoded))
+	other.cfg.Trusted = make(chan struct{}) // Its member stays down, and so does the catalog.
+	start(other)
+
+	assert.ErrorContains(t, n.consider(t.Context(), stray), "lacks an edit")
+	assert.ErrorContains(t, n.Rebuild(t.Context()), other.cfg.Listen+" has a map with edits that this one lacks")
+	assert.ErrorContains(t, other.Rebuild(t.Context()), n.cfg.Listen+" has a map with edits that this one lacks")
+	other.stop()
+	require.NoError(t, n.Rebuild(t.Context()))
+	require.Zero(t, n.State().LastCut)
+}
+
+func TestTrailTellsDescentExactly(t *testing.T) {
+	t.Parallel()
+	var authors [3]author
+	random := rand.New(rand.NewPCG(1, 1))
+	states, parent := []*State{new(State).seal()}, map[*State]*State{}
+	for range 2 * trailLength {
+		// One draft in ten is made from an earlier state, as after a conflict or a forgotten edit.
+		from := states[max(0, len(states)-1-random.IntN(10)/9*(1+random.IntN(3)))]
+		next := from.draft()
+		authors[random.IntN(len(authors))].succeed(next, from)
+		states, parent[next] = append(states, next), from
+	}
+	for _, s := range states {
+		descends := map[*State]bool{}
+		for from := s; from != nil; from = parent[from] {
+			descends[from] = true
+		}
+		for _, other := range states {
+			require.Equal(t, descends[other], s.continues(other.stamp()))
+		}
+	}
+}
+
+func TestTrailOfDigestsIsStillRead(t *testing.T) {
+	t.Parallel()
+	var s State
+	require.NoError(t, json.Unmarshal([]byte(`{"revision": 9, "trail": [70, 80]}`), &s))
+	require.Equal(t, []Stamp{{7, 70}, {8, 80}}, s.Trail)
 }
