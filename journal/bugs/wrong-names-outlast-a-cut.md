@@ -1,6 +1,6 @@
 # wrong-names-outlast-a-cut
 
-**State.** Fixed for the links, and so for reads and writes. `status` and the catalog still go by names alone.
+**State.** Fixed, for running nodes that have a link. A node that starts needs right names.
 
 **Found by** [an independent test of regions and names](../runs/regions.md).
 
@@ -14,7 +14,12 @@ The name goes first, so a stranger on a reused address can't win against a dista
 **Cost.** If a peer has moved and its old address is silent, a failed dial ends 0.1 s and two round trips later. That stops once either node has reached the other at the new address.
 Where a wrong name leads to silence, each dial first waits 2 s for it.
 
-**What is left.** While names are wrong, `status` calls the nodes down, and after a cut the catalog is down. Neither its calls nor etcd can say which node answered at an address.
-A node that has never dialed a peer has no address for it: it uses the link that the peer dials, and can send it no copy. Nothing is remembered across a restart.
+**Second fix.** `status` still called the nodes down, and after a cut the catalog stopped. Neither its calls nor etcd can say which node answered at an address. But a link can.
+While one is open, both its ends are *held* in the process's book of names, and every dial of such a name tries the held address first (`byname/hold.go`). The node passes those on to its member's process each second.
+An end counts only if the name has once led there, as it may be a proxy's. To keep the address after the link has ended was rejected: a stranger may get it, and would then win against a mended name for good.
 
-**Test.** `TestANodeWhoseNameIsWrongIsFoundWhereItWas` in `peer`. Two beside it guard the news of a crash.
+Its cost: if a node has moved and its old link has yet to fail, a dial reaches the new address 0.25 s later, and etcd only once that link has ended or a newer one is open.
+
+**What is left.** Nothing is remembered across a restart. And in a cluster of over nine, two nodes may have no link, so `status` on one still calls the other down while its name is wrong.
+
+**Test.** `TestANodeWhoseNameIsWrongIsFoundWhereItWas` in `peer`. Two beside it guard the news of a crash. `TestStatusAndTheCatalogOutlastWrongNamesAndABlip` in `test/names`.

@@ -164,3 +164,18 @@ func TestANameThatBrieflyLedToAnotherNodeIsLeft(t *testing.T) {
 	server.edit(func() { server.names[host(2)] = ip(3) })
 	awaitReady(t, through)
 }
+
+func TestStatusAndTheCatalogOutlastWrongNamesAndABlip(t *testing.T) {
+	cluster, server, firewall := start(t, 3)
+	through := operator(t, cluster, cluster.Node("n1"))
+	// The operator's own machine still finds n1.
+	through.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLS(), DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, cluster.Node("n1").Listen)
+	}}}
+	awaitReady(t, through)
+	server.edit(func() { server.names[host(0)], server.names[host(1)], server.names[host(2)] = ip(9), ip(9), ip(2) })
+	require.NoError(t, firewall.Drop(rig.Flow{ToPort: 7401}, rig.Flow{ToPort: 7402}, rig.Flow{ToPort: 7403}))
+	time.Sleep(6 * time.Second) // etcd gives its streams up after 5 s.
+	require.NoError(t, firewall.Heal())
+	awaitReady(t, through)
+}

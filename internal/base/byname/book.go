@@ -4,6 +4,7 @@
 //   - Slow: a look-up outlives the dial that began it, so the next dial has its answer.
 //   - Missing: only an answer replaces an answer. Until then, dials go where the name last led.
 //   - Wrong: every dial asks again, and a pooled connection is given up once its name leads elsewhere (http.go).
+//     But an address at which the right party is answering now comes first (hold.go).
 //
 // So whoever dials must still check who answers. Nothing is stored: a process that starts while a name is missing waits for it.
 package byname
@@ -32,6 +33,7 @@ type Book struct {
 
 	mu      sync.Mutex
 	entries map[string]*entry
+	holds   map[string][]netip.Addr
 }
 
 // System is the process's book. It keeps the resolver that the process started with, whatever replaces that later.
@@ -44,7 +46,7 @@ var System = func() *Book {
 
 // New returns an empty book.
 func New(resolve func(ctx context.Context, host string) ([]netip.Addr, error)) *Book {
-	return &Book{resolve: resolve, entries: make(map[string]*entry)}
+	return &Book{resolve: resolve, entries: make(map[string]*entry), holds: make(map[string][]netip.Addr)}
 }
 
 // entry is guarded by Book.mu.
@@ -52,6 +54,9 @@ type entry struct {
 	// addrs is the latest answer. failure is set if a look-up has ended without one since.
 	addrs   []netip.Addr
 	failure error
+	// former has the addresses of the last answers, and held is the one of them that was held when the entry was last asked for.
+	former []netip.Addr
+	held   netip.Addr
 	// askedAt is when the latest look-up began, and done is closed when it ends.
 	askedAt time.Time
 	done    chan struct{}
@@ -71,7 +76,7 @@ func (b *Book) ask(host string, fresh time.Duration) entry {
 		}
 		e = new(entry)
 		b.entries[host] = e
-	} else if !e.ended() || time.Since(e.askedAt) < fresh {
+	} else if e.held = b.heldLocked(host); !e.ended() || time.Since(e.askedAt) < fresh {
 		return *e
 	}
 	e.askedAt, e.done = time.Now(), make(chan struct{})
@@ -99,6 +104,7 @@ func (b *Book) lookUp(host string, e *entry) {
 		for i, addr := range found {
 			e.addrs[i] = addr.Unmap()
 		}
+		e.remember()
 	}
 	close(e.done)
 }

@@ -124,7 +124,7 @@ func TestAPoolLeavesWhatAWrongNameLedTo(t *testing.T) {
 func TestALibraryThatTakesNoDialerOutlastsAnOutage(t *testing.T) {
 	s := newService()
 	lookUp := func() []string {
-		found, _ := s.book.Resolver().LookupHost(t.Context(), name)
+		found, _ := s.book.Resolver(s.book.Held).LookupHost(t.Context(), name)
 		return found
 	}
 	s.lead(nil)

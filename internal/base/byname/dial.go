@@ -64,8 +64,9 @@ func (d *Dialer) race(ctx context.Context, network, host, port string, known ent
 	var tried []netip.Addr
 	for running, news := 0, known.done; ; {
 		var next <-chan time.Time
-		if i := slices.IndexFunc(known.addrs, func(a netip.Addr) bool { return d.suits(a) && !slices.Contains(tried, a) }); i >= 0 {
-			addr := known.addrs[i]
+		addrs := known.toTry()
+		if i := slices.IndexFunc(addrs, func(a netip.Addr) bool { return d.suits(a) && !slices.Contains(tried, a) }); i >= 0 {
+			addr := addrs[i]
 			tried, running, next = append(tried, addr), running+1, time.After(stagger)
 			go func() {
 				conn, err := d.Dialer.DialContext(ctx, network, net.JoinHostPort(addr.String(), port))

@@ -21,7 +21,11 @@ type pooled struct {
 
 // strayed reports whether the name leads elsewhere now.
 func (c *pooled) strayed() bool {
-	return c.book.Strayed(c.host, c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+	at := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	if known := c.book.ask(c.host, recheck); known.misleads() {
+		return at != known.held
+	}
+	return c.book.Strayed(c.host, at)
 }
 
 // DialPooled is the DialContext of an http.Transport that is used through Follow.

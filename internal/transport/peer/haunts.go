@@ -57,3 +57,12 @@ func (h *haunts) missed(node cluster.NodeID, address string, names *byname.Book)
 	host, _, _ := net.SplitHostPort(address)
 	return last, last.address == address && names.Strayed(host, last.at.Addr()) && names.Strayed(host, last.calledFrom)
 }
+
+// holdEnds lets all of the process's dials find both nodes of a link while it lasts, wherever their names lead.
+func (l *Links) holdEnds(k *link) {
+	for node, end := range map[cluster.NodeID]net.Addr{k.node: k.conn.RemoteAddr(), l.config.Self: k.conn.LocalAddr()} {
+		if address, known := l.config.Address(node); known {
+			l.names.Hold(k.ctx, address, end)
+		}
+	}
+}

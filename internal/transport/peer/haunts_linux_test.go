@@ -33,7 +33,7 @@ func misled(t *testing.T) (a, b *node, address string) {
 		if err == nil {
 			abort(conn)
 		}
-		return refused(err)
+		return a.names.Strayed("b.wb.test", netip.MustParseAddr("127.0.0.1"))
 	})
 	return a, b, address
 }

@@ -41,6 +41,7 @@ func (l *Links) newLink(trust context.Context, name linkName, conn *idleConn, di
 	k := &link{linkName: name, conn: conn, girth: linkGirth, dialed: dialed, ticket: l.tickets.Add(1)}
 	k.ctx, k.end = context.WithCancelCause(trust)
 	k.weave = sync.OnceValue(func() *weave { return newWeave(k.ctx, k.girth) })
+	l.holdEnds(k)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.mu.open[name] = k

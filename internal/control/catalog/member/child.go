@@ -4,12 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,16 +41,21 @@ func runChild() error {
 	// need its member while it stops.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM)
 	var spec Spec
-	if err := json.NewDecoder(os.Stdin).Decode(&spec); err != nil {
+	node := json.NewDecoder(os.Stdin)
+	if err := node.Decode(&spec); err != nil {
 		return err
 	}
+	var held atomic.Value
+	held.Store(map[string]netip.Addr{})
 	go func() {
+		for next := map[string]netip.Addr(nil); node.Decode(&next) == nil; next = nil {
+			held.Store(next)
+		}
 		// There is no orderly stop: every end is the crash that etcd must survive anyway.
-		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
 
-	net.DefaultResolver = byname.System.Resolver()
+	net.DefaultResolver = byname.System.Resolver(func() map[string]netip.Addr { return held.Load().(map[string]netip.Addr) })
 	wal.SegmentSizeBytes = 4 << 20 // etcd would set aside two files of 64 MB
 	cfg, err := etcdConfig(spec)
 	if err != nil {

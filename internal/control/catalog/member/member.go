@@ -12,12 +12,16 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"net/netip"
 	"os"
 	"os/exec"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/byname"
 )
 
-// Spec is all that the child is told.
+// Spec is what the child is started with.
 type Spec struct {
 	Name string
 	// Dir is etcd's data directory. MarkFile lies outside it, and records how
@@ -49,6 +53,7 @@ const (
 	childEnv    = "WAYBILL_CATALOG_MEMBER"
 	exitDamaged = 65
 	stopGrace   = time.Second
+	tellEvery   = time.Second
 )
 
 // Process is a running member.
@@ -76,10 +81,9 @@ func Start(spec Spec, log *slog.Logger) (*Process, error) {
 		return nil, fmt.Errorf("start the catalog member: %w", err)
 	}
 	p := &Process{cmd: cmd, lifeline: stdin, done: make(chan struct{})}
+	go p.tell(json.NewEncoder(stdin), spec)
 	go func() {
 		defer close(p.done)
-		// If this write fails the child has ended, and Wait says why.
-		_ = json.NewEncoder(stdin).Encode(spec)
 		lastWords := relayLog(stderr, log)
 		_ = cmd.Wait()
 		p.err = fmt.Errorf("the catalog member ended (%v): %s", cmd.ProcessState, lastWords)
@@ -88,6 +92,22 @@ func Start(spec Spec, log *slog.Logger) (*Process, error) {
 		}
 	}()
 	return p, nil
+}
+
+// tell gives the child its spec, and then the addresses that the node holds, whenever they change. etcd can't tell by itself that a name is wrong.
+// If a write fails the child has ended, and Wait says why.
+func (p *Process) tell(child *json.Encoder, spec Spec) {
+	var told map[string]netip.Addr
+	for err := child.Encode(spec); err == nil; {
+		if held := byname.System.Held(); !maps.Equal(held, told) {
+			told, err = held, child.Encode(held)
+		}
+		select {
+		case <-p.done:
+			return
+		case <-time.After(tellEvery):
+		}
+	}
 }
 
 // executable names this binary, even if an upgrade has replaced its file.
