@@ -1,6 +1,6 @@
 # dead-joiner-stops-a-lone-node
 
-**State.** Fixed for a joiner that dies before any shard is placed on it.
+**State.** Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -11,6 +11,7 @@
 **Fix.** One node of two tells the time if a shard is placed on it alone (`clock/table.go`). A dead node with no shard can always be drained (`admin/change.go`).
 
 **Cost.** That node then goes by its own clock, as it did before the other joined.
-Once all shards are placed on both, neither serves alone, even while the joiner is still being copied to. The map does not tell that from two voters, and one of those must not trust its own clock.
+
+**Second fix.** Once all shards were placed on both, neither served alone, even while the joiner was still being copied to. The map did not tell that from two voters. [Now it does](two-dead-joiners-stop-a-lone-node.md).
 
 **Test.** `TestOneOfTwoTellsTheTimeIfItHoldsAShardAlone` in `clock`, and `TestALoneNodeOutlivesAJoinerThatDies` in `admin`.

@@ -21,6 +21,8 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 	// Gone nodes hold nothing, and have been silent for so long that nobody waits for them. The balancer says so, and takes it back.
 	Gone bool `json:"gone,omitempty"`
+	// Joining nodes have yet to vote in a shard, so all the others together can do without them. The balancer ends that.
+	Joining bool `json:"joining,omitempty"`
 	// FoundingDisk is the disk that the node founded the cluster with, or zero
 	// if it joined later. Only that disk may create replicas out of nothing.
 	FoundingDisk DiskID `json:"founding_disk,omitempty"`

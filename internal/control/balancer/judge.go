@@ -47,6 +47,8 @@ type decision struct {
 	overtake map[uint32]uint64
 	// gone has the nodes that have gone, or come back.
 	gone map[cluster.NodeID]bool
+	// joined has those that are joining no more.
+	joined []cluster.NodeID
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
 	// unfinished is true if something is under way that should soon end.
@@ -54,7 +56,7 @@ type decision struct {
 }
 
 func (d decision) empty() bool {
-	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone) == 0 && d.seats == nil
+	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone)+len(d.joined) == 0 && d.seats == nil
 }
 
 func (d decision) apply(s *catalog.State) {
@@ -71,6 +73,7 @@ func (d decision) apply(s *catalog.State) {
 		if gone, changed := d.gone[n.ID]; changed {
 			s.Nodes[i].Gone = gone
 		}
+		s.Nodes[i].Joining = n.Joining && !slices.Contains(d.joined, n.ID)
 	}
 	if d.seats != nil {
 		s.Seats = d.seats
@@ -114,6 +117,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	d.changes = placement.Next(view)
 	d.unpin = j.expiredPins(now, state)
 	d.gone = j.goneOrBack(now, seen)
+	d.joined = joined(seen, !d.unfinished && len(d.changes) == 0)
 	d.seats = nextSeats(state, nodes, seen, voters)
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
 	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)

@@ -236,7 +236,7 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 		default:
 			s.LastNode++
 			i = len(s.Nodes)
-			s.Nodes = append(s.Nodes, cluster.Node{ID: s.LastNode, Name: c.cfg.Name})
+			s.Nodes = append(s.Nodes, cluster.Node{ID: s.LastNode, Name: c.cfg.Name, Joining: true})
 		}
 		me := &s.Nodes[i]
 		me.Zone, me.ClientAddr, me.PeerAddr = c.cfg.Zone, c.cfg.Advertise, withPort(c.cfg.Advertise, peerPort)

@@ -150,7 +150,7 @@ func (c *Clock) vote() {
 	lag, enough := c.count()
 	c.weighFew(enough)
 	// After a start, a pause or a cut, the first rows may be old ones, or of a few wrong nodes. At a start, one slow clock may set the time back by the outage.
-	doubtful := lag > c.patience || 2*len(c.counted) == c.voters
+	doubtful := lag > c.patience || 2*len(c.counted) == c.voters || c.voters < len(c.rows)
 	if !enough || own.mono < c.waryUntil && (doubtful && !c.doubtful || now.Cluster == 0 && !c.othersTell && c.split()) {
 		if now.Sure() {
 			now.Stale, c.lostAt = true, now.Mono

@@ -216,3 +216,11 @@ func TestALostPacketShowsAtBothEnds(t *testing.T) {
 		p.False(p.a.LostSince(2, sent) || p.b.LostSince(1, sent), "a loss counts once")
 	}
 }
+
+func TestSilentJoinersLeaveNobodyAlone(t *testing.T) {
+	p := livePair(t)
+	p.a.Watch([]cluster.NodeID{2, 3}, 2, 3)
+	p.a.Silent(2, p.now)
+	p.wait(0)
+	p.False(p.a.Alone() || p.a.Isolated())
+}

@@ -1,0 +1,48 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// withDeadJoiners returns a fleet in which all but the first nodes have joined, and then died.
+func withDeadJoiners(t *testing.T, established, joiners int) *fleet {
+	f := newFleet(t, established+joiners)
+	for i := range joiners {
+		f.layout.Nodes[established+i].Joining = true
+	}
+	f.each(func(_ int, m *machine) { m.TakeMap(f.layout) })
+	f.run(5*time.Second, nil)
+	for i := range joiners {
+		f.stop(established + i)
+	}
+	return f
+}
+
+func TestDeadJoinersCostNoTime(t *testing.T) {
+	for _, size := range [][2]int{{1, 1}, {1, 2}, {3, 4}, {3, 20}} {
+		f := withDeadJoiners(t, size[0], size[1])
+		f.run(time.Minute, nil)
+		require.InDelta(t, 10*time.Second, f.counted(func() { f.run(10*time.Second, f.tells(0, round)) }), float64(2*round))
+	}
+}
+
+func TestJoinersAreDoneWithoutOnlyByAllTheOthers(t *testing.T) {
+	f := withDeadJoiners(t, 3, 4)
+	f.stop(2)
+	f.start(3, 0)
+	f.run(5*time.Second, nil)
+	f.run(10*time.Second, func(m *machine) { require.False(t, m.Now().Sure()) })
+}
+
+func TestLiveJoinersOutvoteAFoundersClock(t *testing.T) {
+	f := withDeadJoiners(t, 1, 2)
+	f.start(0, time.Hour)
+	f.run(time.Second, nil)
+	f.start(1, 0)
+	f.start(2, 0)
+	f.run(5*time.Second, nil)
+	f.run(time.Second, f.tells(0, round))
+}
