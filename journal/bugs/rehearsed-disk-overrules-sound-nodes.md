@@ -24,5 +24,16 @@ If n1 and n2 serve on in the first, they do in the second, and lose each write t
 | the other lineage has taken no write | its lone disk can't know that. The two machines that it left are a majority, and may take one at any time. |
 | the recovery was flagged as a rehearsal | it helps only an operator who did not forget the flag, and loses writes if a copy with the flag is later made the real cluster. |
 
+**Tried.** Three more rules [were built](../runs/serve-beside-a-rival.patch), and run on real processes. Each has a mirror script, in which the recovery is the real one and acknowledges a write.
+Today's program passes all three mirrors. With its rule, each got a strong read without that write, 20 s after the old machines had met the survivor.
+
+| Rule | Gains | Its mirror |
+|---|---|---|
+| After an unproven start, a disk shows its map to no other lineage until a node of its own answers | This bug's script passes. | The real survivor is moved to where the old machines run. |
+| A caller from an unknown address is ignored while all our own nodes run on our map | [The running copy's](running-copy-stops-real-nodes.md) passes. | The real recovery began from a copy, at other addresses, and all the old machines return. |
+| Only the shards that the rival has revived are closed | The others serve on. | The real recovery began from snapshots of three nodes of five. A shard on those needed no revival, and two of its old machines still run. |
+
+So the argument covers all shards. One that was not revived has a majority here only if the rival runs it on copies, or has lost it. Either way `decide real` sets aside whatever it acknowledges here.
+
 **Test.** `TestRehearsedDiskOverrulesNobody` in `test`. `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` and its story in `internal/control/catalog`.
 `test/known/rehearsed-disk-overrules-sound-nodes` shows that the sound nodes stop, and is expected to fail.

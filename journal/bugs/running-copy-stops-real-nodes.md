@@ -12,6 +12,7 @@ No data is lost, and `waybill catalog decide rehearsal` ends it.
 **Fix.** None. To the nodes that it calls, such a copy looks just like the survivor of a real recovery that has moved since. They used to ignore both, and lost the writes that they then acknowledged.
 Nor does it help that the original of the survivor's disk runs too: [a real recovery may start from a copy](old-machines-refute-restored-survivor.md), and all three old machines return.
 To have the copy stop in their place would let old machines stop a real recovery. [The other ways](rehearsed-disk-overrules-sound-nodes.md) fail as for a single disk.
+To ignore a caller while all the originals run [was built](../runs/serve-beside-a-rival.patch). This bug's script then passes, and after a real recovery from a copy the old machines give reads that lack an acknowledged write.
 Keep a copy on a network that can't reach the cluster.
 
 **Test.** `test/known/running-copy-stops-real-nodes` is expected to fail.
