@@ -30,7 +30,4 @@ Outside scripts that could no longer set themselves up [are ported](findings-por
 All are from reading, unless they say otherwise.
 
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
-- `do-without` takes a wrong name's refused dial to mean that the node is gone (`catalog.CheckGone`).
-- Seats take a stray map that is over 64 edits ahead, and `catalog rebuild` would use it. A copy's edits pass for forgotten ones if the original has made none since.
-- A rehearsed disk halts a node for all its shards, though the argument for that covers only the revived ones.
 - Replacement can fill an empty node's disk past 85%, as its shared log has yet to grow.
