@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"os"
 	"sync"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 )
 
-// spaceGauge measures the store's files and the free disk, in the background: a report must not wait for a disk that has stalled.
+// spaceGauge measures the store, the shared log and the free disk, in the background: a report must not wait for a disk that has stalled.
 type spaceGauge struct {
 	mu        sync.Mutex
 	space     cluster.Space
@@ -23,13 +22,13 @@ type spaceGauge struct {
 }
 
 // read returns the last measurement, or zeros, and begins another if that is old.
-func (g *spaceGauge) read(dir string) cluster.Space {
+func (g *spaceGauge) read(store, log string) cluster.Space {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.measuring && time.Since(g.at) > timeout.Longest {
 		g.measuring = true
 		go func() {
-			space := measureSpace(dir)
+			space := measureSpace(store, log)
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.space, g.at, g.measuring = space, time.Now(), false
@@ -38,22 +37,13 @@ func (g *spaceGauge) read(dir string) cluster.Space {
 	return g.space
 }
 
-func measureSpace(dir string) (space cluster.Space) {
-	usage, err := vfs.Default.GetDiskUsage(dir)
+func measureSpace(store, log string) cluster.Space {
+	usage, err := vfs.Default.GetDiskUsage(store)
 	if err != nil {
-		return space
+		return cluster.Space{}
 	}
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return space
-	}
-	for _, file := range files {
-		if info, err := file.Info(); err == nil { // Otherwise it has just been deleted.
-			space.Stored += uint64(info.Size())
-		}
-	}
-	space.Free = usage.AvailBytes
-	return space
+	// With a slash at its end, a folder may be a link.
+	return cluster.Space{Stored: sizeOf([]string{store + "/"}), Log: sizeOf([]string{log + "/"}), Free: usage.AvailBytes}
 }
 
 // roomInterval is how often the core is told what is free. In between, it counts what it logs.

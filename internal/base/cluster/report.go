@@ -59,6 +59,8 @@ type Report struct {
 type Space struct {
 	Stored uint64 `json:"stored"`
 	Free   uint64 `json:"free"`
+	// Log is the size of the shared log.
+	Log uint64 `json:"log,omitempty"`
 }
 
 // LongLog is the size of a node's long log, and how many seconds it reaches back.
