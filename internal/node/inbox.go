@@ -9,13 +9,12 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-// maxPacketBytes is where peers' connections stop being read.
-const maxPacketBytes = 64 << 20
-
 // inbox gathers the next round's input from all goroutines.
 type inbox struct {
 	// wake holds a token while there may be input.
 	wake chan struct{}
+	// maxPacketBytes is where peers' connections stop being read.
+	maxPacketBytes int
 
 	mu struct {
 		sync.Mutex
@@ -26,8 +25,8 @@ type inbox struct {
 	roomForPackets sync.Cond
 }
 
-func (b *inbox) init() {
-	b.wake = make(chan struct{}, 1)
+func (b *inbox) init(maxPacketBytes int) {
+	b.wake, b.maxPacketBytes = make(chan struct{}, 1), maxPacketBytes
 	b.roomForPackets.L = &b.mu
 }
 
@@ -58,7 +57,7 @@ func (b *inbox) addCalls(calls []*call.Call) {
 // addPacket waits for room.
 func (b *inbox) addPacket(from cluster.NodeID, data []byte) {
 	b.add(func(in *core.Input) {
-		for b.mu.packetBytes > maxPacketBytes && !b.mu.closed {
+		for b.mu.packetBytes > b.maxPacketBytes && !b.mu.closed {
 			b.roomForPackets.Wait()
 		}
 		b.mu.packetBytes += len(data)

@@ -28,6 +28,8 @@ type budget struct {
 	records int64
 	// unsynced is for entries that wait for the disk. The heap has each up to three times.
 	unsynced int64
+	// packets is for what peers have sent for the next round. The present one has as much.
+	packets int64
 	// staging is for snapshots on their way to the disk.
 	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
@@ -43,6 +45,7 @@ func splitMemory(total int64) budget {
 		checkpoint: min(total/32, 256<<20),
 		records:    min(total/128, 32<<20),
 		unsynced:   min(total/16, int64(new(limit.Table).Of(limit.UnsyncedBytes))),
+		packets:    min(total/32, 64<<20),
 		staging:    total / 16,
 		usualHeap:  total * 2 / 5,
 	}

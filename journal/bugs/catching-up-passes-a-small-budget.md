@@ -1,6 +1,6 @@
 # catching-up-passes-a-small-budget
 
-**State.** Open. Nothing is lost.
+**State.** Fixed.
 
 **Found by** [an independent test](../runs/large-events.md).
 
@@ -13,6 +13,18 @@ In one profile the store's buffers had 75 MB and the long log's 80, where a chec
 
 **Tried.** With 8 MiB of packets in a round the peak was 344 MiB, so that is not the whole fix.
 
-**Way out.** Give nodes that take many large events the default budget, or leave their machines room beyond it.
+**Fix.** Both bounds follow from the budget. A 32nd of it may wait as packets (`node/inbox.go`), which at the default is 64 MiB, as before.
+A large round takes entries only until two checkpoints are buffered or not yet applied, but always an eighth of one (`core/intake.go`). Owners send the rest again, as they do to a congested node.
 
-**Test.** `test/known/catching-up-passes-a-small-budget`, which is expected to fail. It shows the buffers, in the simulator.
+`bench --event-size 60000 --rate 700` ran for 17 s on three nodes, which shared three cores. One was down for 6 s:
+
+| | Its peak, of 256 MiB | Healthy after |
+|---|--:|--:|
+| Before | 420 MiB | 136 s |
+| After | 250 MiB | 71 s |
+
+The two nodes that sent to it had 285 to 301 MiB either way, as [under other heavy loads](../aged-tail.md#what-changed). All figures are the main process's, with the program's own pages.
+
+**Cost.** A round that receives over an eighth of a checkpoint visits every replica.
+
+**Test.** `TestNodeThatCatchesUpKeepsWithinItsBuffers` in the simulator.

@@ -49,6 +49,7 @@ func (c *Core) admit(in *Input) {
 	for _, packet := range in.Packets {
 		round.Received += len(packet.Data)
 	}
+	c.limitIntake(int64(round.Received))
 	for _, l := range c.lanes {
 		round.Parked += l.routes.Parked
 	}
