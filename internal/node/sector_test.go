@@ -169,12 +169,13 @@ func TestAnUnreadableFolderWithTheMapStaysInPlace(t *testing.T) {
 		const folder = "root/data/catalog"
 		sound := failingDisk(t, func(string) bool { return false }).FS
 		require.NoError(t, sound.MkdirAll(folder, 0o755))
-		openDirectory(t, newDisk(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		files := newDisk(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Path == folder && op.Kind == errorfs.OpList {
 				return syscall.EIO
 			}
 			return nil
-		})), "root"))
+		})), "root")
+		require.ErrorIs(t, mendCatalog(Config{}, files, openDirectory(t, files)), errUnusable)
 		_, err := sound.List(folder)
 		require.NoError(t, err)
 	})

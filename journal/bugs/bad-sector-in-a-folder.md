@@ -1,6 +1,6 @@
 # bad-sector-in-a-folder
 
-**State.** Fixed in part. The listing of `data/catalog` still keeps a node down, as [its fix could cost the only map](passing-error-discards-the-map.md). `WHERE=catalog test/known/unreadable-data-folder` shows that.
+**State.** Fixed.
 
 **Found by** an independent test that made 280 single sectors unreadable, one at a time.
 
@@ -13,7 +13,10 @@ A volume of the long log whose inode is on a bad sector could not be deleted eit
 **Fix.** One rule: what a bad sector keeps from being deleted is moved out of the way, or left behind, and costs only what was in it.
 A start lists these folders (`directory/unreadable.go`), and renames one that has failed for 10 s while the disk returned others. If it can't be renamed, all the data is set aside. [`data` itself](unreadable-data-folder.md) follows the same rule.
 
+For `data/catalog` that [could cost the only map](passing-error-discards-the-map.md). So that folder gives way only once another node has shown the cluster's map (`node/unreadable.go`).
+Until then the node says why it waits, and tries the folder again. It asks only the nodes that its flags name.
+
 **Cost.** A start lists the long log's folder. What is left behind keeps its room and its bytes, also erased ones, until the disk is mended or replaced.
 
 **Tests.** `TestFolderOnABadSectorCostsOnlyWhatWasInIt` in `node`, and `TestAnUnreadableInodeKeepsNoOtherVolume` in `storage/longlog`.
-All four folders were also tried on ext4, as by `WHERE=catalog/etcd test/known/unreadable-data-folder`.
+CI also tries all four folders with real nodes on ext4, as by `WHERE=catalog test/known/unreadable-data-folder`.

@@ -8,8 +8,8 @@
 
 **Cause.** The fix of [bad-sector-in-a-folder](bad-sector-in-a-folder.md) moved that folder away, with the cluster's only map.
 
-**Fix.** That folder stays in place.
+**Fix.** That folder stays in place, unless another node has the map.
 
-**Cost.** A lasting bad sector in its listing keeps the node down, until it gets a new disk.
+**Cost.** A lasting bad sector in its listing keeps a lone node down, until it gets a new disk.
 
 **Test.** `TestAnUnreadableFolderWithTheMapStaysInPlace` in `internal/node`.

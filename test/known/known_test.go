@@ -92,6 +92,9 @@ func TestExpectedFailures(t *testing.T) {
 					})
 				}
 			}
+			if kind == "answer" {
+				requireMendedFolders(t, programs)
+			}
 		})
 	}
 }
@@ -103,7 +106,27 @@ func build(t *testing.T, folder string, verb ...string) (program string) {
 	return program
 }
 
+// requireMendedFolders has the cases of an open bug's script that are fixed, and must pass.
+func requireMendedFolders(t *testing.T, programs []string) {
+	for _, folder := range []string{"long-log", "long-log/copies", "catalog", "catalog/etcd"} {
+		t.Run("bad-sector-in-"+filepath.Base(folder), func(t *testing.T) {
+			t.Parallel()
+			status, verdict := runScript(t, "unreadable-data-folder", append([]string{"WHERE=" + folder}, programs...))
+			require.Equal(t, passed, status, verdict)
+		})
+	}
+}
+
 func expectFailure(t *testing.T, name string, programs []string) {
+	if status, verdict := runScript(t, name, programs); status == showed {
+		t.Logf("failed, as expected. %s", verdict)
+	} else {
+		t.Logf("NOTE: %s did not show its bug. If that is fixed, give it an ordinary test. %s", name, verdict)
+	}
+}
+
+// runScript returns only if the script has passed, or shown its bug.
+func runScript(t *testing.T, name string, programs []string) (status int, verdict string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	script := exec.CommandContext(ctx, "test/known/"+name)
@@ -117,15 +140,13 @@ func expectFailure(t *testing.T, name string, programs []string) {
 		t.Fatal(err)
 	}
 	text := strings.TrimSpace(string(output))
-	verdict := text[strings.LastIndex(text, "\n")+1:]
-	switch status := script.ProcessState.ExitCode(); {
-	case status == showed:
-		t.Logf("failed, as expected. %s", verdict)
-	case status == passed:
-		t.Logf("NOTE: %s did not show its bug. If that is fixed, give it an ordinary test. %s", name, verdict)
+	status, verdict = script.ProcessState.ExitCode(), text[strings.LastIndex(text, "\n")+1:]
+	switch {
+	case status == showed, status == passed:
 	case lacksMeans.MatchString(verdict) && os.Getenv("CI") == "":
 		t.Skip(verdict)
 	default:
-		t.Errorf("test/known/%s exited %d:\n%s", name, status, text)
+		t.Fatalf("test/known/%s exited %d:\n%s", name, status, text)
 	}
+	return status, verdict
 }

@@ -35,7 +35,14 @@ const givenUpName = "given-up"
 
 // GiveUp sets the data aside now, before anything uses it. It may have writes that no other disk ever had, so only an operator deletes it.
 func (d *Directory) GiveUp() error {
-	if err := errors.Join(d.write(d.path(dataName, givenUpName), nil), d.Disown()); err != nil {
+	if err := d.write(d.path(dataName, givenUpName), nil); err != nil {
+		return err
+	}
+	return d.startAnew()
+}
+
+func (d *Directory) startAnew() error {
+	if err := d.Disown(); err != nil {
 		return err
 	}
 	d.Cluster, d.node, d.Reopened, d.NotMissed = "", "", false, false

@@ -5,16 +5,14 @@ import (
 	"syscall"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
-	"github.com/parcelwise/waybill/internal/storage/longlog"
 )
 
 // A folder whose listing is on a bad sector is moved out of the way, and costs only what was in it.
 // If it can't even be moved, as when that sector has its inode, all the data is set aside.
 
 // discardUnreadable is for the folders that a node can lose, and still keep its replicas. It reports whether one is left in the way.
-// The catalog's is not among them: it may have the only map, and the error may pass.
-func (d *Directory) discardUnreadable() (stuck bool, err error) {
-	for _, folder := range longlog.Folders(d.fs, d.LongLog()) {
+func (d *Directory) discardUnreadable(folders ...string) (stuck bool, err error) {
+	for _, folder := range folders {
 		// Any other error is left for the folder's user to meet.
 		if _, err := d.fs.List(folder); !durable.BadSector(err) {
 			continue
@@ -27,4 +25,12 @@ func (d *Directory) discardUnreadable() (stuck bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// DiscardCatalog is for a caller who knows that the map is elsewhere too, as Open does not. It comes before anything uses the data.
+func (d *Directory) DiscardCatalog() error {
+	if stuck, err := d.discardUnreadable(d.Catalog()); !stuck {
+		return err
+	}
+	return d.startAnew()
 }
