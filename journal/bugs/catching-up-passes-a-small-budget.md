@@ -20,10 +20,10 @@ A large round takes entries only until two checkpoints are buffered or not yet a
 
 | | Its peak, of 256 MiB | Healthy after |
 |---|--:|--:|
-| Before | 420 MiB | 136 s |
-| After | 250 MiB | 71 s |
+| Before | 420 and 311 MiB | 136 and 93 s |
+| After | 250 and 288 MiB | 71 and 102 s |
 
-The two nodes that sent to it had 285 to 301 MiB either way, as [under other heavy loads](../aged-tail.md#what-changed). All figures are the main process's, with the program's own pages.
+So it can still pass that budget, but now only as much as the two nodes that sent to it. Those had 267 to 301 MiB either way, as [under other heavy loads](../aged-tail.md#what-changed). All figures are the main process's, with the program's own pages.
 
 **Cost.** A round that receives over an eighth of a checkpoint visits every replica.
 
