@@ -23,11 +23,9 @@ Outside scripts that could no longer set themselves up [are ported](findings-por
 - With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 - The simulator excuses any `TRIMMED` on small logs, and has no revocations. The newest rules on which disks to trust have no planted bugs.
-- A burst on a full disk and a bad sector in a folder were shown on real processes, and now have only simulated or unit tests.
 
 ## Leads
 
 All are from reading, unless they say otherwise.
 
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
-- Replacement can fill an empty node's disk past 85%, as its shared log has yet to grow.
