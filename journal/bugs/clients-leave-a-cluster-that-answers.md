@@ -16,7 +16,7 @@ Python, Java and TypeScript ended the round only at the address that began it, a
 
 **Cost.** After a restore that leaves some addresses dead, a client follows one round of its addresses later: a dial's time-out for each that is silent. It does not follow while an old node answers at one of them, unless that is retired.
 
-**Left.** The first answer still tells a new client which cluster is its own, and a stranger on most addresses while the rest are down is just what a restore looks like. Clusters with keys of their own are told apart by TLS.
+**Left.** [A new client may still take a stranger for its own](new-client-meets-a-stranger.md), and a stranger on most addresses while the rest are down is just what a restore looks like. Clusters with keys of their own are told apart by TLS.
 A client of plain HTTP is safe only if it sends `Waybill-Cluster`.
 
 **Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` and `TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile` in `client`, and the cases `another-cluster` and `restored-cluster-loses-an-address` of `clients/conformance`.
