@@ -26,6 +26,8 @@ func misled(t *testing.T) (a, b *node, address string) {
 	address = strings.Replace(b.server.Listener.Addr().String(), "127.0.0.1", "b.wb.test", 1)
 	w.addresses.Store(b.config.Self, address)
 	connect(t, a, b)
+	// Otherwise the second could mend a broken link before the first has dialed.
+	w.addresses.Store(a.config.Self, strings.Replace(a.server.Listener.Addr().String(), "127.0.0.1", "127.0.0.9", 1))
 
 	leadsTo.Store("127.0.0.9")
 	eventually(t, func() bool {
