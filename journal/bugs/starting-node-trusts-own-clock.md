@@ -17,10 +17,14 @@ It adds what its own monotonic clock has run since, and the time that it was sto
 
 **Tried.** A rebooted node took no token while its wall clock was earlier than at its last note of the time. But a fast clock that has been mended looks the same, and [its node could not rebuild the catalog](mended-clock-refuses-all-tokens.md). We undid it.
 
-**What can't be fixed.** A token that ended while the machine was off, or any on a node that has not opened a log yet, is still judged by its own clock for `init`, `catalog rebuild` and reports. Those must work where no majority is.
-Two histories look the same to a node that is alone: it boots a minute after the token's end on a clock that is two minutes slow, or a minute before its end on a right one. To refuse all tokens would leave no way to rebuild the catalog.
+**A token that ended while the machine was off** was still judged by the node's own clock for `init` and `catalog rebuild`, which must work where no majority is.
+Now a rebooted node without the time allows for a clock that is 48 hours slow: it takes a change only from a token that has so long left, by its clock and by its log. So does a member that has run no round yet.
+That locks nobody out, on a mended clock either, as a token may be issued for longer.
+
+**What is left.** A clock that is over 48 hours slow, after an outage of over 48 hours. To a node that is alone, that is a right clock after a short outage. Reports still go by its own clock, so that monitoring works in an outage, and so does a node on an empty disk.
 
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them. A lone node whose boot clock has leapt needs a token that lasts so much longer.
+An operator whose token has under 48 hours left needs a new one to change anything through a rebooted node, while over half of the nodes are away. The refusal says so.
 
 **Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` and `TestANodeWithoutTheTimeGoesByItsMonotonicClockToo` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
-`test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.
+`TestARebootedNodeLetsNoTokenNearItsEndChangeTheCluster` is in `test` and in `internal/auth/token`. `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

@@ -10,6 +10,7 @@ type Saved struct {
 	Ahead uint64
 	// Mark is Mark.At.
 	Mark uint64
+	Gaps Gaps
 	Legacy
 	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
 	Age uint64
@@ -29,24 +30,30 @@ func (c *Clock) Inherit(logged uint64) { c.legacy.Reached = max(c.legacy.Reached
 
 // Save returns what to keep.
 func (c *Clock) Save() Saved {
-	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy}
+	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Gaps: c.mark.Gaps, Legacy: c.legacy}
 }
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	return codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed)
+	return s.Gaps.append(codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed))
 }
 
 // Replay takes in a later note.
 func (s *Saved) Replay(data []byte) error {
-	var n [18]uint64 // Format 4 left out the zeros at the end.
 	r := codec.NewReader(data)
-	for i := 0; i < len(n) && r.More(); i++ {
-		n[i] = r.Uint()
+	next := func() uint64 { // Format 4 left out the zeros at the end, and those below 8 have no gaps.
+		if !r.More() {
+			return 0
+		}
+		return r.Uint()
 	}
+	n := [18]uint64{next(), next()}
 	if n[0] == 0 && n[1] == 1 {
-		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}}
+		*s = Saved{Floor: next(), Ahead: next(), Mark: next(), Legacy: Legacy{Reached: next(), Owed: next()}, Gaps: readGaps(next)}
 		return r.Err()
+	}
+	for i := 2; i < len(n); i++ {
+		n[i] = next()
 	}
 	// Of format 4's numbers, these still matter. The last two are the lengths of the jumps that deadlines were put off by.
 	reached, unwitnessed, ahead, believed, skip, earlier := n[0], n[1], n[2], n[3], n[5], n[14]

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
@@ -16,7 +17,12 @@ func (s *Server) forRole(role token.Role, next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusal := passOf(r).grant.NeedsWhole(role); refusal != nil {
+		grant := passOf(r).grant
+		refusal := grant.NeedsWhole(role)
+		if refusal == nil && role == token.Admin && r.Method != http.MethodGet {
+			refusal = s.tokens.ForbidsChange(grant, time.Now())
+		}
+		if refusal != nil {
 			s.turnAway(w, refusal)
 		} else {
 			next.ServeHTTP(w, r)
