@@ -48,3 +48,4 @@ A key that is retired under a whole fleet costs as much as revoking each of its 
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 
 **Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.
+`test/known/revoked-token-expires-queued-write` retires a key while the node is stopped, and is expected to fail.
