@@ -26,7 +26,7 @@ func checkNames(writes []machine.Write, config client.Config) error {
 		other = cmp.Or(other, name)
 	}
 	if other != "" {
-		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with a token that was issued with --formerly %s", other, other)
+		return fmt.Errorf("outbox: it has writes that were queued under the name %q: open it with a token that was issued with that name after --formerly", other)
 	}
 	return nil
 }

@@ -158,12 +158,28 @@ func failureOf(cmd *cobra.Command, id client.ID, answer *api.Answer) error {
 		if verb == "outcome" {
 			return fail(5, "The write may have applied. Only the record itself can tell now.")
 		}
-		return fail(5, fmt.Sprintf("The write may have applied. Ask with: waybill outcome %q %s", id.Key, idFlags(id)))
+		return fail(5, "The write may have applied. Ask with: "+lookUpCommand(cmd, id))
 	}
 	return fmt.Errorf("%v: %s", answer.Outcome, answer.Reason)
 }
 
-func idFlags(id client.ID) string { return fmt.Sprintf("--client %s --seq %d", id.Client, id.Seq) }
+// lookUpCommand must name the same key in the same cluster. Any other has never heard of the id, and would say NOT_APPLIED.
+func lookUpCommand(cmd *cobra.Command, id client.ID) string {
+	flags := idFlags(id)
+	for _, name := range []string{"addr", "ca", "token-file"} {
+		if flag := cmd.Flag(name); flag.Changed || flag.Value.String() != flag.DefValue {
+			flags += fmt.Sprintf(" --%s %s", name, escape.Shell(flag.Value.String()))
+		}
+	}
+	if strings.HasPrefix(id.Key, "-") {
+		return fmt.Sprintf("waybill outcome %s -- %s", flags, escape.Shell(id.Key))
+	}
+	return fmt.Sprintf("waybill outcome %s %s", escape.Shell(id.Key), flags)
+}
+
+func idFlags(id client.ID) string {
+	return fmt.Sprintf("--client %s --seq %d", escape.Shell(id.Client), id.Seq)
+}
 
 func describeResults(results []*api.Result) string {
 	var parts []string
