@@ -37,11 +37,7 @@ func (*writeStopper) Response(client.Link, *api.Response) bool { return true }
 
 func TestAQueuedWriteOutlastsARevocationAndItsOutcome(t *testing.T) {
 	queuedWriteOutlasts(t, func(c secured, _ string) string {
-		revoked, err := c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: "scanner-17", AnyDate: true})
-		require.NoError(t, err)
-		next := issued("scanner-17", token.Write, 0)
-		next.Issued, next.Follows = revoked.Until.Add(time.Second), revoked.Until.Add(time.Second)
-		return c.sign(c.KeysDir(), next)
+		return c.sign(c.KeysDir(), c.replacementFor(t, "scanner-17"))
 	})
 }
 
@@ -65,12 +61,34 @@ func TestAQueuedWriteOutlastsARetiredKey(t *testing.T) {
 	})
 }
 
+func TestAQueuedWriteOutlastsARevocationOfItsDevicesNewName(t *testing.T) {
+	sign := func(c secured, claims token.Claims) string {
+		claims.Formerly = []string{"scanner-17"}
+		return c.sign(c.KeysDir(), claims)
+	}
+	first := func(c secured) string { return sign(c, issued("scanner-18", token.Write, 0)) }
+	queuedWriteUnderOutlasts(t, first, func(c secured, _ string) string { return sign(c, c.replacementFor(t, "scanner-18")) })
+}
+
+// replacementFor revokes all of a name's tokens, and returns the claims of its next.
+func (c secured) replacementFor(t *testing.T, name string) token.Claims {
+	revoked, err := c.operator(c.Node("n1")).Revoke(t.Context(), admin.RevokeRequest{Name: name, AnyDate: true})
+	require.NoError(t, err)
+	next := issued(name, token.Write, 0)
+	next.Issued, next.Follows = revoked.Until.Add(time.Second), revoked.Until.Add(time.Second)
+	return next
+}
+
 // queuedWriteOutlasts has end shut out a token whose write has an id and never arrived. That returns the next, which is used once the id is forgotten.
 func queuedWriteOutlasts(t *testing.T, end func(c secured, old string) (next string)) {
+	queuedWriteUnderOutlasts(t, func(c secured) string { return c.issue("scanner-17", token.Write) }, end)
+}
+
+func queuedWriteUnderOutlasts(t *testing.T, first func(secured) string, end func(c secured, old string) (next string)) {
 	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second})
 	stopper := new(writeStopper)
 	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
-		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: c.issue("scanner-17", token.Write), Tap: stopper,
+		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: first(c), Tap: stopper,
 	}}
 	box, err := outbox.Open(config)
 	require.NoError(t, err)

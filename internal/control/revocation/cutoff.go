@@ -20,14 +20,20 @@ type cutOffs struct {
 }
 
 // CutOff implements token.Revocations.
-func (l *List) CutOff(name string, at time.Time) {
-	c := &l.cutOffs
+func (l *List) CutOff(name string, at time.Time) { l.cutOffs.add(name+cutOff, at) }
+
+// isForRolls reports whether an entry is of the kinds that end no token.
+func isForRolls(key string) bool {
+	return strings.HasSuffix(key, cutOff) || strings.HasSuffix(key, was)
+}
+
+func (c *cutOffs) add(key string, at time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.entries == nil {
 		c.entries = Entries{}
 	}
-	c.entries[name+cutOff] = at.Unix()
+	c.entries[key] = at.Unix()
 }
 
 func (c *cutOffs) take() (taken Entries) {
@@ -40,12 +46,12 @@ func (c *cutOffs) take() (taken Entries) {
 // takeCutOffs adds those in news from a second on, for up to limit names.
 func (e Entries) takeCutOffs(news Entries, oldest int64, limit int) {
 	for key := range e {
-		if strings.HasSuffix(key, cutOff) {
+		if isForRolls(key) {
 			limit--
 		}
 	}
 	for key, at := range news {
-		if strings.HasSuffix(key, cutOff) && at >= oldest && (e[key] != 0 || limit > 0) {
+		if isForRolls(key) && at >= oldest && (e[key] != 0 || limit > 0) {
 			if e[key] == 0 {
 				limit--
 			}
@@ -56,10 +62,21 @@ func (e Entries) takeCutOffs(news Entries, oldest int64, limit int) {
 
 // byTime returns each name once, in the order in which they were last cut off.
 func (e Entries) byTime() (all []once.Revoked) {
-	for key := range e {
-		if name, is := strings.CutSuffix(key, cutOff); isName(key) || is && e[name] == 0 {
-			all = append(all, once.Revoked{At: uint64(max(e.madeAt(name).Unix(), e[name+cutOff])) * 1e6, Name: name})
+	last := map[string]int64{}
+	cutWith := func(name, holder string) {
+		if at := max(e.madeAt(holder).Unix(), e[holder+cutOff]); at > last[name] {
+			last[name] = at
 		}
+	}
+	for key := range e {
+		if name, is := strings.CutSuffix(key, cutOff); is || isName(key) {
+			cutWith(name, name)
+		} else if name, former, is := parseFormer(key); is {
+			cutWith(former, name)
+		}
+	}
+	for name, at := range last {
+		all = append(all, once.Revoked{At: uint64(at) * 1e6, Name: name})
 	}
 	slices.SortFunc(all, once.Revoked.Compare)
 	return all

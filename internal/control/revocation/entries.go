@@ -13,7 +13,7 @@ import (
 //
 // A token's time of issue is only its issuer's word. So a name may have a second entry, under the name and
 // anyDate, which ends each token that does not follow that second. A third, under the name and made, ends those that were
-// made up to that second and dated ahead on purpose. For a fourth, see cutoff.go.
+// made up to that second and dated ahead on purpose. For two more, see cutoff.go and former.go.
 type Entries map[string]int64
 
 // These are in no token's name.
@@ -21,6 +21,7 @@ const (
 	anyDate = "/"
 	made    = "/made"
 	cutOff  = "/cut"
+	was     = "/was"
 )
 
 // Revocation is what Entries say of one name.
@@ -55,7 +56,7 @@ func (r Revocation) Entries() Entries {
 // Revocations returns the fewest that make up the list, by name.
 func (e Entries) Revocations() (all []Revocation) {
 	for _, key := range slices.Sorted(maps.Keys(e)) {
-		if strings.HasSuffix(key, cutOff) {
+		if isForRolls(key) {
 			continue
 		}
 		until := time.Unix(e[key], 0)

@@ -76,8 +76,14 @@ func newVersion(entries Entries) *version {
 // Known reports whether the node has asked others for what it missed while it was away.
 func (l *List) Known() bool { return l.known.Load() }
 
-// Revoked reports whether a token is revoked.
-func (l *List) Revoked(c token.Claims) bool { return l.Entries().Ends(c) }
+// Revoked reports whether a token with a good signature is revoked. If not, its former names are noted.
+func (l *List) Revoked(c token.Claims) bool {
+	if l.Entries().Ends(c) {
+		return true
+	}
+	l.noteFormerNames(c)
+	return false
+}
 
 // Entries returns the list, which the caller must not change.
 func (l *List) Entries() Entries { return l.current.Load().entries }
