@@ -1,16 +1,20 @@
 package test
 
 import (
+	"os"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/parcelwise/waybill/internal/control/sink"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 func TestATopicThatHasLostItsCursorIsRefused(t *testing.T) {
@@ -71,4 +75,58 @@ func TestAnOpenTransactionHidesNoChangesThatHaveLostTheirCursor(t *testing.T) {
 	_, err = d.open(t, "", 1, 1)
 	require.ErrorContains(t, err, "could come twice")
 	require.NoError(t, <-ended)
+}
+
+func startKafkaWith(t *testing.T, options ...kfake.Opt) (*kfake.Cluster, destination, *kgo.Client) {
+	brokers, err := kfake.NewCluster(options...)
+	require.NoError(t, err)
+	t.Cleanup(brokers.Close)
+	other, err := kgo.NewClient(kgo.SeedBrokers(brokers.ListenAddrs()...))
+	require.NoError(t, err)
+	t.Cleanup(other.Close)
+	return brokers, destination{url: "kafka://" + brokers.ListenAddrs()[0] + "/parcels"}, other
+}
+
+// holdCommit keeps the next from the brokers, and ends its connection.
+func holdCommit(brokers *kfake.Cluster) <-chan kmsg.EndTxnRequest {
+	held := make(chan kmsg.EndTxnRequest, 1)
+	brokers.ControlKey(int16(kmsg.EndTxn), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		held <- *request.(*kmsg.EndTxnRequest)
+		return nil, os.ErrClosed, true
+	})
+	return held
+}
+
+func TestALateCommitCannotEndALaterPage(t *testing.T) {
+	t.Parallel()
+	brokers, d, network := startKafkaWith(t, kfake.MaxVersions(kversion.V3_9_0()))
+	out := d.mustOpen(t, "", 1, 1)
+	held := holdCommit(brokers)
+	if out.Put(t.Context(), pageOf("k", "first")) != nil {
+		require.NoError(t, d.mustOpen(t, "", 1, 1).Put(t.Context(), pageOf("k", "first")))
+	}
+	late := <-held
+	answer, err := late.RequestWith(t.Context(), network)
+	require.NoError(t, err)
+	require.Contains(t, []int16{kerr.ProducerFenced.Code, kerr.InvalidProducerEpoch.Code}, answer.ErrorCode)
+}
+
+func TestAConsumerOutlastsALostCommitAtItsStart(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	brokers, d, _ := startKafkaWith(t)
+	held := holdCommit(brokers)
+	begin(t, nil, "changes", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
+	require.Len(t, held, 1)
+}
+
+func TestATopicOfChangesIsNeverCompacted(t *testing.T) {
+	t.Parallel()
+	_, d, other := startKafkaWith(t, kfake.BrokerConfigs(map[string]string{"log.cleanup.policy": "compact"}))
+	d.mustOpen(t, "", 1, 1)
+	d.mustOpen(t, "", 1, 1)
+	_, err := kadm.NewClient(other).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}}, "parcels")
+	require.NoError(t, err)
+	_, err = d.open(t, "", 1, 1)
+	require.ErrorIs(t, err, sink.ErrUnfit)
+	require.ErrorContains(t, err, "compaction")
 }

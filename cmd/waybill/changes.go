@@ -147,7 +147,11 @@ func (e sinkError) Unwrap() error { return e.error }
 
 // copy opens the destination, and goes on from its cursor until anything fails.
 func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error {
+	began := time.Now()
 	out, err := c.open(ctx)
+	if errors.Is(err, sink.ErrUnfinished) && (c.pace.Extend(time.Since(began)) || c.lastPut.IsZero()) {
+		c.lastPut = time.Now()
+	}
 	if err != nil {
 		return sinkError{err}
 	}

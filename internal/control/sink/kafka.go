@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
@@ -56,7 +57,17 @@ func (k *kafka) note(of cursorKey, value []byte) *kgo.Record {
 // producer returns a client whose first transaction fences off the share's consumer.
 func (k *kafka) producer(share Share) (*kgo.Client, error) {
 	id := fmt.Sprintf("waybill/%s/%d/%d/%s", k.topic, share.Part, share.Parts, share.Prefix)
-	return kgo.NewClient(append(k.options, kgo.TransactionalID(id), kgo.TransactionTimeout(k.pageTime), kgo.ProducerBatchMaxBytes(maxMessageSize))...)
+	return kgo.NewClient(append(k.options, kgo.TransactionalID(id), kgo.TransactionTimeout(k.pageTime), kgo.ProducerBatchMaxBytes(maxMessageSize),
+		kgo.RetryTimeoutFn(k.retryTime))...)
+}
+
+// retryTime lets no commit be sent twice. Before Kafka 4.0 a commit names only its producer's epoch, so a late copy would end the next transaction halfway.
+// After a failure the sink is opened again, under a new epoch.
+func (k *kafka) retryTime(request int16) time.Duration {
+	if kmsg.Key(request) == kmsg.EndTxn {
+		return time.Nanosecond // 0 is for ever.
+	}
+	return k.pageTime / 2
 }
 
 func openKafka(ctx context.Context, address string, share Share, pageTime time.Duration) (_ Sink, err error) {
@@ -69,13 +80,21 @@ func openKafka(ctx context.Context, address string, share Share, pageTime time.D
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
 	if err = errors.Join(k.prepareTopic(ctx, k.topic), k.prepareTopic(ctx, k.cursors)); err == nil {
-		err = k.findCursor(ctx)
+		err = markUnfinished(k.findCursor(ctx))
 	}
 	if err != nil {
 		k.Close()
 		return nil, err
 	}
 	return k, nil
+}
+
+// markUnfinished is for an error that came after the brokers had answered. It leaves their refusals as they are.
+func markUnfinished(err error) error {
+	if refusal, is := errors.AsType[*kerr.Error](err); err == nil || errors.Is(err, ErrUnfit) || is && !refusal.Retriable {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnfinished, err)
 }
 
 // Package url takes no list of hosts.
@@ -130,6 +149,8 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 		if topic == k.cursors {
 			// Each start reads all that is not compacted yet, which a segment is only once it is full.
 			partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(32<<20))
+		} else {
+			settings["cleanup.policy"] = new("delete")
 		}
 		if _, err := admin.CreateTopic(ctx, partitions, brokersChoice, settings, topic); !errors.Is(err, kerr.TopicAlreadyExists) {
 			k.isNew = k.isNew || topic == k.topic
@@ -150,6 +171,9 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 	}
 	if size, _ := strconv.Atoi(settings["max.message.bytes"]); size < maxMessageSize {
 		return fmt.Errorf("%w: set max.message.bytes of %s to %d or more, as one change can be that large", ErrUnfit, topic, maxMessageSize)
+	}
+	if topic == k.topic && strings.Contains(settings["cleanup.policy"], "compact") {
+		return fmt.Errorf("%w: set cleanup.policy of %s to delete, as compaction drops all but the last change of each key", ErrUnfit, topic)
 	}
 	if topic == k.cursors && (settings["cleanup.policy"] != "compact" || len(topics[topic].Partitions) > 1) {
 		return fmt.Errorf("%w: %s must have one partition, and the cleanup.policy compact", ErrUnfit, topic)

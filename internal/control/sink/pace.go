@@ -37,15 +37,21 @@ func (p *Pace) Size() int {
 // Time returns how long each step with the destination may take.
 func (p *Pace) Time() time.Duration { return max(p.time, leastTime) }
 
+// Extend is for a step that has failed. It reports whether that ran out of time, and will now get more.
+func (p *Pace) Extend(took time.Duration) (moreTime bool) {
+	if moreTime = took >= p.Time() && p.Time() < mostTime; moreTime {
+		p.time = min(2*p.Time(), mostTime)
+	}
+	return moreTime
+}
+
 // Note takes how a page has fared. It reports whether that ran out of time, and will now get more.
 func (p *Pace) Note(page *api.ChangePage, took time.Duration, err error) (moreTime bool) {
 	size := p.Size()
 	switch {
 	case err != nil:
 		size, p.measured = max(min(size/4, firstSize), leastSize), false
-		if moreTime = took >= p.Time() && p.Time() < mostTime; moreTime {
-			p.time = min(2*p.Time(), mostTime)
-		}
+		moreTime = p.Extend(took)
 	case page.More:
 		if !p.measured {
 			// What a small page takes may be the cost of any page, as with a trigger for each statement. It must leave room to grow.

@@ -29,6 +29,9 @@ var ErrUnfit = errors.New("the destination can't be used")
 // ErrOvertaken is wrapped by the errors that show a second consumer of the same share.
 var ErrOvertaken = errors.New("another consumer has taken over")
 
+// ErrUnfinished is wrapped by the errors of an opening that has reached its destination, and is worth another try.
+var ErrUnfinished = errors.New("the cursor could not be read")
+
 // Open connects to the destination at a URL, and makes the tables or topics that it lacks. The destination gives up a page that takes longer than pageTime.
 // Each step of opening has as long, but for the search that a share without a cursor makes for changes of its own.
 //
