@@ -142,6 +142,9 @@ func (n *Node) fill(ctx context.Context, request *api.ChangesRequest, reader *ch
 		if refusal := n.pass(ctx, reader, size); refusal != nil {
 			return refusal
 		}
+		if n.sendsAway(reader.Stuck()) {
+			return api.Refusal(api.Cause_NOT_SERVING, "this node can't connect to those that have some shards' changes: ask another")
+		}
 		took := time.Since(began)
 		filled := reader.AtEnd() || reader.Size() >= size/2 || took >= changesFill
 		switch {

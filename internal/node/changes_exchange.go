@@ -17,7 +17,7 @@ import (
 )
 
 // This file gets queries for changes to their nodes. If only the link to one is cut, they go through a third.
-// The consumer would not leave by itself, as it still gets pages of the other shards.
+// The consumer would not leave by itself, as it still gets pages of the other shards. So if there is no way at all, it is sent away.
 
 // relayParameter names the node that a query is to be passed on to.
 const relayParameter = "for"
@@ -28,6 +28,8 @@ type silence struct {
 	since time.Duration
 	// via, unless 0, is a node that it does answer.
 	via cluster.NodeID
+	// shutOut says that the last try found no way, though its heartbeats came throughout.
+	shutOut bool
 }
 
 // exchange sends queries side by side.
@@ -64,7 +66,7 @@ func (n *Node) wayTo(to cluster.Node, query *changes.Query) (via cluster.NodeID,
 		return to.ID, true
 	}
 	s := known.(silence)
-	if n.mono()-s.since > timeout.MaxRedial && n.consumers.silent.CompareAndSwap(to.ID, s, silence{n.mono() + 2*queryTime, s.via}) {
+	if n.mono()-s.since > timeout.MaxRedial && n.consumers.silent.CompareAndSwap(to.ID, s, silence{n.mono() + 2*queryTime, s.via, s.shutOut}) {
 		go n.seekWay(to, s.via, query.Empty())
 	}
 	return s.via, s.via != 0
@@ -72,7 +74,7 @@ func (n *Node) wayTo(to cluster.Node, query *changes.Query) (via cluster.NodeID,
 
 // seekWay tries a silent node itself, and then through the last third that worked, or any other.
 func (n *Node) seekWay(to cluster.Node, via cluster.NodeID, probe *changes.Query) {
-	silent := &n.consumers.silent
+	silent, wasLive := &n.consumers.silent, n.findsLive(to.ID)
 	if _, err := n.sendQuery(n.failed, to, to.ID, probe); err == nil {
 		silent.Delete(to.ID)
 		return
@@ -87,7 +89,29 @@ func (n *Node) seekWay(to cluster.Node, via cluster.NodeID, probe *changes.Query
 	if _, err := n.sendQuery(n.failed, to, via, probe); err != nil {
 		via = 0
 	}
-	silent.Store(to.ID, silence{n.mono(), via})
+	silent.Store(to.ID, silence{n.mono(), via, via == 0 && wasLive && n.findsLive(to.ID)})
+}
+
+func (n *Node) findsLive(node cluster.NodeID) bool {
+	live, _ := ask(n.failed, n, func(c *core.Core) bool { return c.Live(node) }) // It fails only if this node does.
+	return live
+}
+
+// sendsAway reports whether a consumer had better ask elsewhere for its stuck shards, as this node can't query a live replica of one.
+// It says so for one second in four: other nodes may be no better off, and consumers must still get what each of them has.
+func (n *Node) sendsAway(stuck []uint32) bool {
+	if n.mono()/time.Second%4 != 0 {
+		return false
+	}
+	layout := n.catalog.Map()
+	for _, shard := range stuck {
+		for _, node := range layout.Placements[shard].Nodes {
+			if known, isSilent := n.consumers.silent.Load(node); isSilent && known.(silence).shutOut {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 var errUnlisted = errors.New("the cluster has no such node")

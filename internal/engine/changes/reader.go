@@ -120,6 +120,9 @@ func (r *Reader) AtEnd() bool { return r.cursor.atEnd }
 // Advanced reports whether the last pass got any further.
 func (r *Reader) Advanced() bool { return r.advanced }
 
+// Stuck returns the shards that a page would list as such.
+func (r *Reader) Stuck() []uint32 { return r.stuck }
+
 // HasNews reports whether the page is worth sending before the request's wait is over.
 // A new consumer gets its cursor at once, so that a broken connection can't move its start.
 func (r *Reader) HasNews() bool {

@@ -12,6 +12,9 @@ import (
 // OutOfContact reports whether a node is known to be silent.
 func (c *Core) OutOfContact(node cluster.NodeID) bool { return c.peers.OutOfContact(node) }
 
+// Live reports whether a node is known to be in contact, and fit to own shards.
+func (c *Core) Live(node cluster.NodeID) bool { return c.peers.Live(node) }
+
 // Tips is changes.Source.Tips, between two rounds. Proving is for the shards at which a consumer starts.
 func (c *Core) Tips(shards []uint32, until uint64, proving *Proving) []changes.Tip {
 	tips, others := make([]changes.Tip, len(shards)), c.sightings()
