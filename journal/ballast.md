@@ -13,6 +13,9 @@ Four rules keep it from being wasted:
 - A merge on a tight disk looks at it every 32 KiB of work, and one that meets the last byte is put off (`store/room.go`).
 - After a start that failed for lack of room, the next waits until it has its whole ballast. Meanwhile both ports say why.
 
+Three nodes with 2,000 shards then stayed full for 100 s, on ext4 disks of 200 MB. One also lost its last byte, and was killed. None failed, and that one drew 320 kB of its 2.7 MB.
+A first version went by the file's length, and so took a sparse copy of it for room.
+
 **Not built.**
 
 | Option | Why not |

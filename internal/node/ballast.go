@@ -25,21 +25,19 @@ const (
 type ballast struct {
 	root string
 	mu   sync.Mutex
-	// solid is set once the file is known to have its blocks, which a copy of it may not.
-	solid bool
 }
 
 func ballastFor(disk uint64) uint64 {
 	return min(disk/ballastShare, maxBallast) / ballastStep * ballastStep
 }
 
-// held returns the room that the ballast could give up.
+// held returns the room that the ballast could give up. A copy of the file may have no blocks.
 func (b *ballast) held() uint64 {
 	info, err := os.Stat(directory.Ballast(b.root))
 	if err != nil {
 		return 0
 	}
-	return uint64(info.Size())
+	return uint64(min(info.Size(), 512*info.Sys().(*syscall.Stat_t).Blocks))
 }
 
 // fill takes what it can of the room that the ballast lacks. It fails unless that is all.
@@ -52,15 +50,14 @@ func (b *ballast) fill() error {
 	}
 	held, whole := b.held(), ballastFor(disk.TotalBytes)
 	size := min(whole, held+min(whole, max(disk.AvailBytes, besideBallast)-besideBallast)/ballastStep*ballastStep)
-	if size > held || !b.solid {
+	if size != held {
 		file, err := os.OpenFile(directory.Ballast(b.root), os.O_WRONLY|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(fileutil.Preallocate(file, int64(size), true), file.Close()); err != nil {
+		if err := errors.Join(file.Truncate(int64(min(size, held))), fileutil.Preallocate(file, int64(size), true), file.Close()); err != nil {
 			return err
 		}
-		b.solid = true
 	}
 	if size < whole {
 		return syscall.ENOSPC

@@ -18,4 +18,4 @@ That was not traced. A likely cause is that a follower takes one whole message w
 
 **Cost.** With under 2 GiB of room, each write changes a counter that all lanes share.
 
-**Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator. `TestNodeRunsOnWhenABurstFillsItsDisk` in `test` has real nodes.
+**Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator. `TestNodeRunsOnWhenABurstFillsItsDisk` in `test` has real nodes, but a burst there seldom overruns the disk even without the fix.
