@@ -88,3 +88,5 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 2d900a7e | `TestDisksThatARecoveryGaveUpDoNotServeAgain` | [A recovery did not wait for nodes that were starting](bugs/recovery-gives-up-on-starting-nodes.md) |
 | | `TestOperatorsPage` | [`init` returned too early](bugs/init-returns-before-health.md) |
 | | `TestALossyLinkTakesTheConnectionsThatItNeeds` | [One silent strand ended its link](bugs/one-strand-ends-a-link.md) |
+| 2d900a7e | the stage `race-nodes` | Its log is lost, so the test is not known. |
+| 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |

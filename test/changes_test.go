@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -246,14 +248,21 @@ func TestConsumersThatNeverReadKeepNoWriteOut(t *testing.T) {
 	}
 	_, cursor := drain(t, library, client.ChangeOptions{})
 	var conns []net.Conn
+	var refused atomic.Int64 // A full node also turns away consumers that wait, which makes room again.
 	for try(node, api.ChangesPath, map[string]string{"cursor": cursor}).Cause != "OVERLOADED" {
-		require.Less(t, len(conns), 2000, "the node takes any number of consumers")
+		require.Less(t, len(conns)-int(refused.Load()), 2000, "the node takes any number of consumers")
 		for _, body := range append(slices.Repeat([]string{`{"waitMillis":30000,"cursor":"` + cursor + `"}`}, 100), `{"maxBytes":3000000}`) {
 			conn, err := net.Dial("tcp", node.Address())
 			require.NoError(t, err)
 			defer conn.Close()
 			fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", api.ChangesPath, len(body), body)
 			conns = append(conns, conn)
+			go func() {
+				const refusal = "HTTP/1.1 503"
+				if status, _ := io.ReadAll(io.LimitReader(conn, int64(len(refusal)))); string(status) == refusal {
+					refused.Add(1)
+				}
+			}()
 		}
 	}
 	large := write{Client: "hub", Seq: c.now(node), Key: parcel, Ops: []op{event(strings.Repeat("x", api.MaxEventSize))}}
