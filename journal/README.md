@@ -28,6 +28,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Towards half a million writes a second](write-cost.md) | Shards that take turns, a profile for the compiler, and compression that did harm |
 | [What replicating one write costs](replication-cost.md) | Lines, copies and visits counted, and three ways in which Go waits for memory unasked |
 | [Committing ahead of the owner's disk](own-disk.md) | Two followers are a majority too |
+| [A ballast](ballast.md) | How a node runs on a disk without a free byte |
 | [What an owner touches for one write](owners-data.md) | Flat calls, one visit to the head, and new keys without a read |
 | [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
 | [What a small machine pays for](small-machines.md) | Wake-ups and packets: the runtime's monitor, one link for two nodes, and fewer rounds |

@@ -6,12 +6,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
-- [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
-- [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
-- [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
-- [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
@@ -29,19 +25,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
-- [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
 
 ## Fixed in part
 
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
-- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
+- [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
+- [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
-- [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
+- [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
@@ -49,16 +45,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
-- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
+- [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md)
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md)
 - [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
-- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
-- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
@@ -79,6 +73,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
 - [admin-token-expires-queued-write](admin-token-expires-queued-write.md)
 - [adopted-image-skips-the-log](adopted-image-skips-the-log.md)
+- [advice-names-another-key](advice-names-another-key.md)
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
 - [all-suspended-then-restarted](all-suspended-then-restarted.md)
@@ -88,6 +83,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
+- [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [batch-reads-stop-writes](batch-reads-stop-writes.md)
 - [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
@@ -101,6 +97,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
+- [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [changes-print-terminal-controls](changes-print-terminal-controls.md)
 - [chart-refuses-its-services-name](chart-refuses-its-services-name.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
@@ -113,6 +110,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-copies-crawl](cold-copies-crawl.md)
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
+- [compacted-topic-drops-changes](compacted-topic-drops-changes.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
 - [consumer-drags-client-to-silent-nodes](consumer-drags-client-to-silent-nodes.md)
@@ -121,6 +119,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-outlives-its-token](consumer-outlives-its-token.md)
 - [consumer-slow-link](consumer-slow-link.md)
 - [consumer-stays-behind-a-cut-link](consumer-stays-behind-a-cut-link.md)
+- [consumer-stays-on-a-node-that-cannot-dial](consumer-stays-on-a-node-that-cannot-dial.md)
 - [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
@@ -140,6 +139,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
+- [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
@@ -151,6 +151,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
+- [do-without-trusts-a-wrong-name](do-without-trusts-a-wrong-name.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
@@ -159,6 +160,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drill-misses-a-leap-of-the-clock](drill-misses-a-leap-of-the-clock.md)
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
+- [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [election-says-trimmed](election-says-trimmed.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
@@ -240,6 +242,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
+- [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
 - [init-waits-for-ever](init-waits-for-ever.md)
@@ -260,6 +263,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
+- [killed-export-leaves-plain-text](killed-export-leaves-plain-text.md)
 - [killed-restore-keeps-its-token](killed-restore-keeps-its-token.md)
 - [kinds-of-write-pass-each-other](kinds-of-write-pass-each-other.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
@@ -275,6 +279,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [late-commit-doubles-kafka-page](late-commit-doubles-kafka-page.md)
 - [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
 - [late-node](late-node.md)
@@ -320,6 +325,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
+- [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
@@ -363,6 +369,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [older-owner-drops-a-field](older-owner-drops-a-field.md)
 - [oldest-races-the-trimming](oldest-races-the-trimming.md)
 - [oldest-starts-at-a-short-log](oldest-starts-at-a-short-log.md)
+- [oldest-starts-in-a-stranded-log](oldest-starts-in-a-stranded-log.md)
 - [one-clock-leaps](one-clock-leaps.md)
 - [one-context-reorders](one-context-reorders.md)
 - [one-cut-link-empties-two-nodes](one-cut-link-empties-two-nodes.md)
@@ -377,6 +384,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-changes](one-token-stops-changes.md)
+- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -414,6 +422,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
+- [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [plain-write-passes-a-reissued-one](plain-write-passes-a-reissued-one.md)
 - [planted-bugs-caught-by-their-mask](planted-bugs-caught-by-their-mask.md)
 - [polled-feeds-starve-writes](polled-feeds-starve-writes.md)
@@ -463,6 +472,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
 - [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
+- [refused-consumers-count-as-taken](refused-consumers-count-as-taken.md)
 - [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)
@@ -484,6 +494,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
+- [renamed-outbox-loses-revoked-write](renamed-outbox-loses-revoked-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
@@ -493,10 +504,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replaced-token-outlasts-its-time](replaced-token-outlasts-its-time.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
+- [replacement-leaves-out-the-log](replacement-leaves-out-the-log.md)
 - [reprinted-records-hide-a-delete](reprinted-records-hide-a-delete.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
+- [restarts-eat-the-reserve](restarts-eat-the-reserve.md)
 - [restarts-hide-a-full-disk](restarts-hide-a-full-disk.md)
 - [restarts-keep-erased-text](restarts-keep-erased-text.md)
 - [restore-across-an-upgrade-forgets-the-skip](restore-across-an-upgrade-forgets-the-skip.md)
@@ -511,6 +524,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
+- [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
@@ -557,6 +571,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [settled-with-a-lost-disk](settled-with-a-lost-disk.md)
 - [settled-with-a-seat-too-few](settled-with-a-seat-too-few.md)
 - [settled-with-an-empty-seat-after-a-long-wait](settled-with-an-empty-seat-after-a-long-wait.md)
+- [share-without-a-cursor-repeats](share-without-a-cursor-repeats.md)
 - [short-window-cannot-upgrade](short-window-cannot-upgrade.md)
 - [shorter-keep-outcomes-waits-for-an-old-outage](shorter-keep-outcomes-waits-for-an-old-outage.md)
 - [sidelining-splits-the-map](sidelining-splits-the-map.md)
@@ -609,6 +624,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stranger-404-ends-backup](stranger-404-ends-backup.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
+- [stray-map-far-ahead](stray-map-far-ahead.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
 - [stuck-write-drags-client-to-silent-nodes](stuck-write-drags-client-to-silent-nodes.md)
@@ -630,6 +646,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
+- [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
 - [two-recoveries-both-serve](two-recoveries-both-serve.md)
