@@ -90,6 +90,10 @@ func (r *Replica) hearReferee(from cluster.NodeID, w *Word) {
 	if moved && r.isHeir(w) {
 		r.strangers.movedOn, r.doubt.vouched = true, true
 	}
+	// A replica that nobody has vouched for is silent, so it is sent no snapshot that would show this.
+	if moved && w.Owns && !r.doubt.isVouched() && !w.Past.reaches(r.doubt.past()) {
+		r.strangers.untraced = true
+	}
 }
 
 // isHeir reports whether a word is of an owner whose log continues this replica's, and that has a majority without it. No referee that runs may object.

@@ -175,6 +175,32 @@ func TestReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
 	}
 }
 
+// Old peers that are down vouch for nothing, unlike those that run on new disks.
+func TestRestartedReplicaThatNoTermLooksBackOnNamesItsDeadPeers(t *testing.T) {
+	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 6, func(s script) {
+				s.place(0, 1, 2, 3)
+				s.rest()
+				n1, n2, n3 := s.cast()
+				n3.stop(killed)
+				s.serve()
+				s.place(0, to...)
+				s.until("both have left", func() bool { return n1.process.core.Replica(0) == nil && n2.process.core.Replica(0) == nil })
+				s.outrun()
+				n1.stop(killed)
+				n2.stop(killed)
+				n3.start()
+				s.runFor(4 * timeout.Longest)
+				s.True(s.doWithout(func(m *machine) bool { return m == n1 || m == n2 }))
+				s.until("it is ready", func() bool { return n3.process.core.Ready() == nil })
+				n1.start()
+				n2.start()
+			})
+		})
+	}
+}
+
 // missTerms has n3 away while its shard leaves n1 and n2, those lose their disks, and the shard outruns it.
 func (s script) missTerms(leave func(script, *machine, time.Duration), meanwhile func()) {
 	const absence = 80 * timeout.Longest
