@@ -12,6 +12,7 @@
 //   - Time for which this node did not run counts against no other.
 //   - A node that is much slower than its peers says so, and they take its shards
 //     by transfer, which loses nothing (outlier.go). So does one with bad links (remote.go).
+//     One whose links are very late only for some shards gives those away (reach.go).
 //   - A packet counts as lost only on evidence, which is a gap in the numbers.
 //   - A link is given no more than it carries, so that heartbeats are not late (window.go).
 //

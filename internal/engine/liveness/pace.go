@@ -86,6 +86,7 @@ func (t *Table) measure(round Pace) {
 		span := min(elapsed, timeout.Contact/timeout.Multiple)
 		t.outlier.judge(t.now, span, own, t.self.condition, t.others)
 		t.remote.judge(t.now, span, own, t.others)
+		t.reviewReach(span)
 		m.since, m.Pace = t.now, Pace{}
 	}
 	// Disks that stop together must learn of each other before any gives up.

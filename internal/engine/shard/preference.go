@@ -56,7 +56,23 @@ func (r roster) preference(node cluster.NodeID, target []cluster.NodeID) int {
 	return i
 }
 
-func (r roster) isSlow(node cluster.NodeID) bool { return r.env.Peers.Condition(node).Slow }
+func (r roster) isSlow(node cluster.NodeID) bool {
+	return r.env.Peers.Condition(node).Slow || r.isStranded(node)
+}
+
+// isStranded reports whether a node has a majority of the shard only by clogged links, while another has one by sound links.
+func (r roster) isStranded(node cluster.NodeID) bool {
+	clogged := r.env.Peers.Reach(node).Clogged
+	inReach := func(m membership.Member) bool { return r.isLive(m) && !slices.Contains(clogged, m.ID.Node()) }
+	return len(clogged) > 0 && !r.state.Group.HasMajority(inReach) && slices.ContainsFunc(r.state.Group.Members, r.hasSoundMajority)
+}
+
+func (r roster) hasSoundMajority(m membership.Member) bool {
+	sound := r.env.Peers.Reach(m.ID.Node()).Sound
+	return r.couldOwn(m) && r.state.Group.HasMajority(func(other membership.Member) bool {
+		return other.ID == m.ID || r.isLive(other) && slices.Contains(sound, other.ID.Node())
+	})
+}
 
 // mixedShard lets shards take turns. Their plain numbers would not do, as placements repeat with those.
 func (r roster) mixedShard() uint32 { return r.state.Shard * 0x9e3779b1 >> 16 }

@@ -89,7 +89,8 @@ func (t *transfer) yieldToPreferred(ticksLed int) {
 
 // mayAbdicate reports whether the leader has bad links, and others can elect a better one without it.
 func (t *transfer) mayAbdicate() bool {
-	return t.env.Peers.Remote() && t.now() >= t.abdicateAt && !t.isSlow(t.heir()) && !t.needs(t.state.Replica)
+	badLinks := t.env.Peers.Remote() || t.isStranded(t.state.Replica.Node())
+	return badLinks && t.now() >= t.abdicateAt && !t.isSlow(t.heir()) && !t.needs(t.state.Replica)
 }
 
 // abdicate leaves the shard as a crash would. A transfer would take several round trips of the bad links, to a

@@ -59,6 +59,7 @@ func FuzzPacket(f *testing.F) {
 		m.Shard = uint32(shard)
 		sent := liveness.Heartbeat{Format: cluster.NewestFormat, Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}
 		if shard%3 == 0 {
+			sent.Reach = liveness.Reach{Clogged: []cluster.NodeID{3, 300}, Sound: []cluster.NodeID{2}}
 			sent.TakesPart, sent.Retired = true, shard%2 == 0
 			sent.Pace.Link, sent.Relapses, sent.WitnessedTrail = 5, 6, append(sent.Trail, sent.Mark)
 		}

@@ -24,6 +24,7 @@ const (
 	lineageNote
 	drawnNote
 	linkNote
+	reachNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -128,6 +129,9 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if h.Pace.Link != 0 {
 		buf = codec.AppendUint(append(buf, linkNote), h.Pace.Link)
 	}
+	if len(h.Reach.Clogged) > 0 {
+		buf = h.Reach.Append(append(buf, reachNote))
+	}
 	if g := h.Lineage; g.Last != 0 {
 		buf = codec.AppendFixed(codec.AppendFixed(append(buf, lineageNote), g.Last), g.Welcome)
 	}
@@ -182,6 +186,8 @@ func Unpack(data []byte) (Packet, error) {
 			h.Pace.Taken = r.Uint()
 		case part == linkNote:
 			h.Pace.Link = time.Duration(r.Uint())
+		case part == reachNote:
+			h.Reach = liveness.ReadReach(&r)
 		case part == lineageNote:
 			h.Lineage = cluster.Greeting{Last: r.Fixed(), Welcome: r.Fixed()}
 		case part == retiredNote:
