@@ -114,11 +114,17 @@ func (b *Book) latest(host string) entry { return b.ask(host, 1<<63-1) }
 
 // Strayed reports whether host is a name whose latest answer lacks an address. It waits for no look-up.
 func (b *Book) Strayed(host string, from netip.Addr) bool {
-	if !isName(host) {
+	if !IsName(host) {
 		return false
 	}
 	addrs := b.ask(host, recheck).addrs
 	return len(addrs) > 0 && !slices.Contains(addrs, from)
+}
+
+// Find returns where a name leads, or last led.
+func (b *Book) Find(ctx context.Context, host string) []netip.Addr {
+	known, _ := b.await(ctx, host, func(e entry) bool { return len(e.addrs) > 0 }) // Without an answer it has no addresses.
+	return known.addrs
 }
 
 // await asks for a name, and waits for the look-up. If usable holds of what is known already, it waits only for the grace.

@@ -27,7 +27,7 @@ func Insist(ctx context.Context) context.Context { return context.WithValue(ctx,
 // DialContext is that of net.Dialer.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
-	if err != nil || !isName(host) || ctx.Value(insisting{}) != nil {
+	if err != nil || !IsName(host) || ctx.Value(insisting{}) != nil {
 		return d.Dialer.DialContext(ctx, network, address)
 	}
 	if d.Timeout != 0 {
@@ -46,7 +46,8 @@ var errNoAddress = &net.AddrError{Err: "no suitable address found"}
 
 func (d *Dialer) book() *Book { return cmp.Or(d.Book, System) }
 
-func isName(host string) bool {
+// IsName reports whether a host is one, and not an IP address.
+func IsName(host string) bool {
 	_, err := netip.ParseAddr(host)
 	return host != "" && err != nil
 }

@@ -17,7 +17,7 @@ const maxFormer = 16
 func (b *Book) Hold(ctx context.Context, address string, end net.Addr) {
 	host, _, _ := net.SplitHostPort(address)
 	at, err := netip.ParseAddrPort(end.String())
-	if err != nil || !isName(host) {
+	if err != nil || !IsName(host) {
 		return
 	}
 	addr := at.Addr().Unmap()

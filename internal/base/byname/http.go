@@ -31,7 +31,7 @@ func (c *pooled) strayed() bool {
 // DialPooled is the DialContext of an http.Transport that is used through Follow.
 func (d *Dialer) DialPooled(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := d.DialContext(ctx, network, address)
-	if host, _, _ := net.SplitHostPort(address); err == nil && isName(host) {
+	if host, _, _ := net.SplitHostPort(address); err == nil && IsName(host) {
 		conn = &pooled{conn, host, d.book()}
 	}
 	return conn, err

@@ -14,6 +14,10 @@ import (
 
 // misled starts two nodes. The first has reached the second by a name, which has since come to lead to 127.0.0.9.
 func misled(t *testing.T) (a, b *node, address string) {
+	return misledAfter(t, func(a, b *node) { connect(t, a, b) })
+}
+
+func misledAfter(t *testing.T, first func(a, b *node)) (a, b *node, address string) {
 	var w network
 	var leadsTo atomic.Value
 	leadsTo.Store("127.0.0.1")
@@ -25,7 +29,7 @@ func misled(t *testing.T) (a, b *node, address string) {
 	b = w.start(t, 2)
 	address = strings.Replace(b.server.Listener.Addr().String(), "127.0.0.1", "b.wb.test", 1)
 	w.addresses.Store(b.config.Self, address)
-	connect(t, a, b)
+	first(a, b)
 	// Otherwise the second could mend a broken link before the first has dialed.
 	w.addresses.Store(a.config.Self, strings.Replace(a.server.Listener.Addr().String(), "127.0.0.1", "127.0.0.9", 1))
 
@@ -45,6 +49,13 @@ func TestANodeWhoseNameIsWrongIsFoundWhereItWas(t *testing.T) {
 	before := a.Stats().Connects
 	a.HangUp(2)
 	eventually(t, func() bool { return a.Stats().Connects > before })
+	connect(t, a, b)
+}
+
+func TestANodeThatWasNeverDialedIsFoundWhereItsNameFirstLed(t *testing.T) {
+	locate := func(a, _ *node) { a.Locate(t.Context(), 2) }
+	a, b, _ := misledAfter(t, locate)
+	locate(a, b)
 	connect(t, a, b)
 }
 
