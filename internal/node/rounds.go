@@ -156,6 +156,9 @@ func (n *Node) followCatalog(opened *cluster.Map, stop func()) {
 	for last := opened; ; {
 		n.store.PurgeWithin(last.PurgeTimes())
 		select {
+		case <-n.catalog.Replaced():
+			n.fail(catalog.ErrReplaced)
+			return
 		case <-n.catalog.Changed():
 			layout := n.layout()
 			named, listed := layout.NodeNamed(self.Name)

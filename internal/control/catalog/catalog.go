@@ -16,6 +16,7 @@
 //	provisional.go a number that an empty disk has found in a map
 //	standback.go, forgotten.go  members that may have forgotten an edit, and a catalog that has
 //	trail.go   which states a map was made from
+//	replaced.go, namesake.go  a machine whose name another has taken
 package catalog
 
 import (
@@ -50,6 +51,9 @@ type Catalog struct {
 	log  *slog.Logger
 	net  *network
 	seat *seat
+	// unpooled keeps no connection, and replaced is as in namesake.go.
+	unpooled *network
+	replaced chan struct{}
 
 	// ctx ends with Close, which then waits for workers.
 	ctx     context.Context
@@ -116,6 +120,7 @@ func New(cfg Config) (*Catalog, error) {
 		process: rand.Text(),
 		began:   time.Now(),
 	}
+	c.unpooled, c.replaced = newNetwork(cfg.Credentials), make(chan struct{})
 	c.mu.newer = make(chan struct{})
 	c.loadState()
 	d, err := readDispute(cfg.Dir)
@@ -165,6 +170,7 @@ func (c *Catalog) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST /catalog/found", c.serveFound)
 	mux.Handle("GET "+upgradePath, c.serveStage(false))
 	mux.HandleFunc("GET /catalog/knock", c.serveKnock)
+	mux.HandleFunc("GET "+bearerPath, c.serveBearer)
 	mux.HandleFunc("POST /catalog/rebuilt", c.serveRebuilt)
 	mux.HandleFunc("POST /catalog/decide", c.serveDecide)
 	mux.HandleFunc("POST /catalog/suspend", c.seat.serveSuspend)
@@ -195,6 +201,9 @@ func (c *Catalog) Start(ctx context.Context) error {
 	if _, ok := c.self(c.State()); !ok {
 		return ErrRemoved
 	}
+	if err := c.persist(ctx, c.tryRegainingName); err != nil {
+		return err
+	}
 	_ = os.Remove(c.replacedPath()) // The map has this node here, so any such note is out of date.
 	c.started.Store(true)
 	c.workers.Go(c.follow)
@@ -202,6 +211,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 	c.workers.Go(c.announceRebuilds)
 	c.workers.Go(c.remindFirstFounder)
 	c.workers.Go(c.keepZone)
+	c.workers.Go(c.watchName)
 	c.workers.Go(c.confirmNumber)
 	c.workers.Go(c.resumeMove)
 	c.workers.Go(c.finalizeUpgrade)

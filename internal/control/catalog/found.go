@@ -55,6 +55,8 @@ type hello struct {
 	Series   uint64
 	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
 	Displaced, Vacated bool
+	// Started is true once it has its place in that map.
+	Started bool
 	// Stranded is as in stranded.go.
 	Stranded bool
 	// MemberHas is the revision that its member's files should have, or 0 if it has no sound ones.
@@ -86,7 +88,7 @@ func (c *Catalog) hello() hello {
 	h := hello{
 		Name: c.cfg.Name, Zone: c.cfg.Zone, Addr: c.cfg.Advertise, Disk: c.cfg.Disk, Process: c.process, Ticket: c.seat.ticket,
 		Settings: c.cfg.Settings, Founders: c.foundersDigest(),
-		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(),
+		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(), Started: c.started.Load(),
 	}
 	if s := c.State(); s != nil {
 		h.Cluster, h.Charter, h.Revision, h.Series = s.ID, s.Charter.ID, s.Revision, s.Series

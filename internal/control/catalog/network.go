@@ -158,14 +158,18 @@ func (c *Catalog) call(ctx context.Context, method, addr, path string) ([]byte, 
 }
 
 func (c *Catalog) exchange(ctx context.Context, method, addr, path string) ([]byte, http.Header, error) {
-	req, err := http.NewRequestWithContext(ctx, method, c.net.url(addr, peerPort)+path, nil)
+	return c.exchangeOn(ctx, c.net, method, addr, path)
+}
+
+func (c *Catalog) exchangeOn(ctx context.Context, n *network, method, addr, path string) ([]byte, http.Header, error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.url(addr, peerPort)+path, nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	if c.State() != nil {
 		req.Header.Set(callerHeader, c.cfg.Advertise)
 	}
-	resp, err := peer.Do(c.net.client, req)
+	resp, err := peer.Do(n.client, req)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -20,15 +20,17 @@ const replacedName = "replaced"
 
 func (c *Catalog) replacedPath() string { return filepath.Join(c.cfg.Dir, replacedName) }
 
+func (c *Catalog) noteReplaced(at string) error { return sealed.WriteJSON(c.replacedPath(), at) }
+
 // noteSuccessor is for before the next map is saved.
 func (c *Catalog) noteSuccessor(next *State) error {
 	if me, listed := c.self(next); listed && me.ClientAddr != c.cfg.Advertise && c.started.Load() {
-		return sealed.WriteJSON(c.replacedPath(), me.ClientAddr)
+		return c.noteReplaced(me.ClientAddr)
 	}
 	return nil
 }
 
-// checkNotReplaced is for a displaced node.
+// checkNotReplaced is for a node that is displaced, or goes by a DNS name.
 func (c *Catalog) checkNotReplaced() error {
 	if _, err := os.Stat(c.replacedPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
