@@ -1,6 +1,6 @@
 # wrong-names-outlast-a-cut
 
-**State.** Fixed, for running nodes that have a link. A node that starts needs right names.
+**State.** Open in part. Fixed for running nodes that have a link. A node that starts needs right names.
 
 **Found by** [an independent test of regions and names](../runs/regions.md).
 
@@ -23,3 +23,4 @@ Its cost: if a node has moved and its old link has yet to fail, a dial reaches t
 **What is left.** Nothing is remembered across a restart. And in a cluster of over nine, two nodes may have no link, so `status` on one still calls the other down while its name is wrong.
 
 **Test.** `TestANodeWhoseNameIsWrongIsFoundWhereItWas` in `peer`. Two beside it guard the news of a crash. `TestStatusAndTheCatalogOutlastWrongNamesAndABlip` in `test/names`.
+`test/known/wrong-names-outlast-a-cut` shows the restart, and is expected to fail.
