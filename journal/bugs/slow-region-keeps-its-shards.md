@@ -15,9 +15,13 @@ A node that has one lists its clogged and its sound links in each heartbeat (`li
 It then counts as slow in that shard: it steps down, campaigns last, and gets the shard back when the link heals.
 In a jam of all links no node lists any as sound, however old its word, so no owner changes.
 
+The slow region's own clients must then be forwarded over that link, and waited for 6 to over 15 s. Its window allowed for a [detour](late-node.md) of only 0.75 s each way, so it stayed at its least, which heartbeats fill.
+That is now 1.5 s, and they are answered in 2 to 4 s, with an occasional `UNKNOWN`. Merely to stop closing the window at the old bound was worse: nothing was answered.
+From about 2 s each way no forwarded call can be answered in time, and those clients must use another region's nodes.
+
 **What was rejected.** To weigh a node's links by the shards that they carry: with two equal regions every node is stranded in some shards, and the best owner of others.
 To undo the rule for jams: the bug showed without it too, at 1 s each way.
 
 **Cost.** One election for each such shard, and up to two bytes for each watched peer in a heartbeat while a link is clogged. `status` does not say why those shards have moved.
 
-**Test.** `TestAnOwnerBehindCloggedLinksGivesWayToASoundMajority` in the simulator. `TestAnOwnerBehindCloggedLinksStaysIfNoneWouldDoBetter` guards the other side.
+**Test.** `TestAnOwnerBehindCloggedLinksGivesWayToASoundMajority` in the simulator. `TestAnOwnerBehindCloggedLinksStaysIfNoneWouldDoBetter` guards the other side, and `TestALongDetourLeavesRoom` the window.

@@ -9,8 +9,8 @@ import (
 const (
 	// lateFor is how long packets must stay late. A window that was merely too large has shrunk by then.
 	lateFor = timeout.Contact / timeout.Multiple
-	// maxDetour leaves the round trip of a full link within timeout.Longest, with room to spare.
-	maxDetour = timeout.Contact - timeout.Contact/timeout.Multiple
+	// maxDetour each way leaves the round trip of a full link within timeout.Longest.
+	maxDetour = (timeout.Longest - timeout.Contact) / 2
 )
 
 // detour is a delay on the way to a peer that sending less does not cure, as after a change of route.

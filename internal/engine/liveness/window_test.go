@@ -38,3 +38,21 @@ func TestAWindowGrowsBackStepByStep(t *testing.T) {
 		require.LessOrEqual(t, w.size, before*3/2)
 	}
 }
+
+// A call that is forwarded over such a link can still be answered in time, unless it must wait for room.
+func TestALongDetourLeavesRoom(t *testing.T) {
+	const beat, delay = 100 * time.Millisecond, 1200 * time.Millisecond
+	w, now := newWindow(), time.Minute
+	w.sent(100, now)
+	w.heard(now+time.Millisecond, now, 0, now+2*time.Millisecond, 0)
+	for began := now; now < began+time.Minute; now += beat {
+		w.roundBegins(now)
+		if ack := now - 2*delay; ack > began {
+			w.heard(now-delay, ack, 0, now, 0)
+		}
+		if now > began+20*time.Second {
+			require.Positive(t, w.room())
+		}
+		w.sent(300, now)
+	}
+}
