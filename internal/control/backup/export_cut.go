@@ -102,6 +102,8 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 // fillStore exports shards through one new store, until it is worth deleting.
 func (e *cutExporter) fillStore(ctx context.Context) (err error) {
 	const enough, memory = 256 << 20, 8 << 20
+	// A file without a name can't be closed and opened again, so each keeps a descriptor.
+	const enoughFiles = 64
 	files := newNamelessFS(e.dir)
 	defer files.close()
 	data, _, err := store.Open(store.Config{
@@ -113,7 +115,7 @@ func (e *cutExporter) fillStore(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, data.Close()) }()
 	plan := e.shards.plan
-	for size := int64(0); size < enough; {
+	for size := int64(0); size < enough && files.count() < enoughFiles; {
 		next := e.next.Add(1) - 1
 		if int(next) >= len(plan.Images) {
 			return nil

@@ -66,6 +66,14 @@ func (fs *namelessFS) Remove(name string) error {
 	return fs.FS.Remove(name)
 }
 
+// count returns how many descriptors it holds.
+func (fs *namelessFS) count() (files int) {
+	for range fs.contents.Range {
+		files++
+	}
+	return files
+}
+
 // close gives back all the room.
 func (fs *namelessFS) close() {
 	for name := range fs.contents.Range {
