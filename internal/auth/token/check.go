@@ -153,8 +153,11 @@ func (c *Checker) ForbidsChange(g *Grant, now time.Time) *api.Answer {
 		"Until it has, a change needs a token that lasts for over %v more: issue one", slowestClock+max(readOr(c.Reckoned, now).Sub(now), 0).Round(time.Second)))
 }
 
+// noteRetired leaves out a revoked token, whose holder was cut off earlier.
 func (m *Moment) noteRetired(g *Grant) {
-	if c := m.checker; m.knowsTime && c.writers.remove(g) {
+	claims := g.Claims
+	claims.Formerly = nil // A retired key vouches for none.
+	if c := m.checker; m.knowsTime && !c.Revocations.Revoked(claims) && c.writers.remove(g) {
 		c.Revocations.CutOff(g.Name, m.latestDate.Add(-MaxAhead))
 	}
 }

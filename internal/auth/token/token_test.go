@@ -165,12 +165,14 @@ func TestARetiredKeyCutsOffEachOfItsWritersOnce(t *testing.T) {
 	show("dials-again", "write")
 	show("reader", "read")
 	show("has-a-new-token", "write")
-	n.keys = n.keys[1:]
+	show("revoked", "write")
+	n.keys, n.revoked = n.keys[1:], "revoked"
 	for range 2 {
 		require.NotNil(t, checker.Lapsed(stream, now))
 		require.Nil(t, show("dials-again", "write"))
 		require.Nil(t, show("reader", "read"))
 		require.Nil(t, show("forged", "write"))
+		require.Nil(t, show("revoked", "write"))
 	}
 	require.Equal(t, []string{"connected", "dials-again"}, n.cutOff)
 }

@@ -60,12 +60,13 @@ func (e Entries) takeCutOffs(news Entries, oldest int64, limit int) {
 	}
 }
 
-// byTime returns each name once, in the order in which they were last cut off.
+// byTime returns, in order, when each name was last revoked and last cut off. The later must not hide the other, whose roll may not be made yet.
 func (e Entries) byTime() (all []once.Revoked) {
-	last := map[string]int64{}
 	cutWith := func(name, holder string) {
-		if at := max(e.madeAt(holder).Unix(), e[holder+cutOff]); at > last[name] {
-			last[name] = at
+		for _, at := range []int64{e.madeAt(holder).Unix(), e[holder+cutOff]} {
+			if at > 0 {
+				all = append(all, once.Revoked{At: uint64(at) * 1e6, Name: name})
+			}
 		}
 	}
 	for key := range e {
@@ -75,11 +76,8 @@ func (e Entries) byTime() (all []once.Revoked) {
 			cutWith(former, name)
 		}
 	}
-	for name, at := range last {
-		all = append(all, once.Revoked{At: uint64(at) * 1e6, Name: name})
-	}
 	slices.SortFunc(all, once.Revoked.Compare)
-	return all
+	return slices.Compact(all)
 }
 
 // madeAt returns when a name was last revoked, unless that was dated back. One without a date of its own covers tokens from clocks that are ahead.

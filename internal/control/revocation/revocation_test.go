@@ -136,8 +136,17 @@ func TestACutOffEndsNoTokenAndTakesNoNamesPlace(t *testing.T) {
 	want := []once.Revoked{{At: uint64(now.UnixMicro()), Name: "a"}}
 	require.Equal(t, want, l.ByTime())
 	require.NoError(t, l.merge(Entries{"a": now.Unix() - 3600}, 1, now))
-	require.Equal(t, want, open(l.path).ByTime())
+	require.Equal(t, []once.Revoked{{At: uint64(now.Add(-time.Hour - token.MaxAhead).UnixMicro()), Name: "a"}, want[0]}, open(l.path).ByTime())
 
 	require.NoError(t, l.merge(l.Entries(), 1, now.Add(2*token.MaxLifetime)))
 	require.Empty(t, l.Entries())
+}
+
+func TestALaterCutOffHidesNoRevocation(t *testing.T) {
+	now, l := time.Now().Truncate(time.Second), newList(t)
+	later := now.Add(time.Minute)
+	require.NoError(t, l.merge(Revocation{Name: "van", Until: now, Made: now}.Entries(), MaxNames, now))
+	l.CutOff("van", later)
+	require.NoError(t, l.merge(l.cutOffs.take(), MaxNames, later))
+	require.Equal(t, []once.Revoked{{At: uint64(now.UnixMicro()), Name: "van"}, {At: uint64(later.UnixMicro()), Name: "van"}}, l.ByTime())
 }
