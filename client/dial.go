@@ -45,11 +45,6 @@ func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 			defer d.unlock()
 			d.session.Accepted(now, dial)
 		})
-		if err == nil {
-			if err = d.canvass(ctx, dial); err != nil {
-				c.Close()
-			}
-		}
 		cancel()
 		if err != nil {
 			d.dialFailed(dial, err)

@@ -16,16 +16,6 @@ func (s *Session) Addrs() (cluster string, addrs []string) {
 	return s.cluster.id, addrs
 }
 
-// Undialled returns those of Addrs to which no dial is under way.
-func (s *Session) Undialled() (addrs []string) {
-	for _, n := range s.cluster.nodes {
-		if !n.dialling {
-			addrs = append(addrs, n.addr)
-		}
-	}
-	return addrs
-}
-
 // Home returns the place among Addrs of one that the session is connected to, or -1.
 func (s *Session) Home() int {
 	if len(s.links.open) == 0 {

@@ -70,7 +70,13 @@ func gatewayAnswers(t *testing.T, r *rig) {
 
 // startStranger starts another cluster, and returns the means to give it addresses.
 func startStranger(t *testing.T, r *rig) (giveAway func(given func(*http.Request) bool)) {
-	stranger := proxyToAnotherCluster(t)
+	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
+	require.NoError(t, err)
+	t.Cleanup(func() { other.Close() })
+	target, err := url.Parse(other.Nodes()[0].URL())
+	require.NoError(t, err)
+	stranger := httputil.NewSingleHostReverseProxy(target)
+	stranger.ErrorLog = log.New(io.Discard, "", 0)
 	return func(given func(*http.Request) bool) {
 		r.network.change(func() {
 			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
@@ -83,17 +89,6 @@ func startStranger(t *testing.T, r *rig) (giveAway func(given func(*http.Request
 		})
 		r.network.setOnline(true)
 	}
-}
-
-func proxyToAnotherCluster(t *testing.T) http.Handler {
-	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
-	require.NoError(t, err)
-	t.Cleanup(func() { other.Close() })
-	target, err := url.Parse(other.Nodes()[0].URL())
-	require.NoError(t, err)
-	stranger := httputil.NewSingleHostReverseProxy(target)
-	stranger.ErrorLog = log.New(io.Discard, "", 0)
-	return stranger
 }
 
 // anotherCluster gives the address that the device uses to another cluster, and then all but one. At last it gives that all addresses, as a restore would.

@@ -1,24 +1,28 @@
 # new-client-meets-a-stranger
 
-**State.** Fixed in part.
+**State.** Open.
 
 **Found by** following up [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md).
 
-**How it showed.** One of a new client's three addresses led to another cluster, and there was no TLS. If it tried that one first, its writes were confirmed there.
+**How it shows.** One of a new client's addresses leads to another cluster, and there is no TLS. If that one answers first, the client's writes are confirmed there.
+With TLS, clusters that share an authority are told apart only by the names in their certificates.
 
-**Cause.** The first answer told a client which cluster is its own.
+**Cause.** The first answer tells a client which cluster is its own.
 
-**Fix.** Without TLS, all four libraries first ask up to four more of their addresses. They go on once over half name the same cluster, or if none names another in time.
-Otherwise they send nothing, and say why, until over half agree and none contradicts.
+**Tried, and undone.** Without TLS, all four libraries first asked up to four more of their addresses, for a second, or in Go for a quarter. They went on once over half named the same cluster, or if none named another in time.
+Otherwise they sent nothing until over half agreed and none contradicted. [The patch](../runs/new-client-asks-its-addresses.patch) has that, with its tests. An independent test found three bugs in it, each with a stranger at one of three addresses:
 
-**Not chosen.** To go with the majority would spare that wait. But if two of three addresses were given away, every client would then write to the stranger, also one that had met its own cluster first.
+| Name | How it showed | Cause |
+|---|---|---|
+| `canvass-hands-a-client-to-the-stranger` | At round trips of 160 to 200 ms, 21 of 43 Go clients whose own cluster had answered first wrote to the stranger. Without the patch, none of 17 did. | Other dials went on while the first was asking. The stranger's found nobody left to ask, and so won. |
+| `short-call-ends-the-canvass` | After a first read with a time-out of 0.3 s, 18 of 40 Python clients wrote to the stranger. Java had the same line. | The caller's deadline ended the wait, and the silence counted as consent. |
+| `pause-stops-a-new-client-for-good` | A client met its own cluster first, while its other node was paused for 3 s. It never sent anything. | A dispute ended only once no address contradicted. All four libraries had that rule. |
 
-**Tried.** Go's library waited a second, as the others do. `TestAPausedNodeDoesNotHoldUpADial` then took 1.25 s for its 0.25. So it waits a quarter, and not again for an address that it is dialling.
+It cost sound clusters too: at a round trip of 600 ms, Python's first write took 4.6 s for 2.4 s. With a wait of a second in Go, `TestAPausedNodeDoesNotHoldUpADial` took 1.25 s for its 0.25.
 
-**Cost.** Without TLS, a new client with several addresses makes a few short connections more, and waits for them. If half of its addresses are silent, that takes all of the second or the quarter, and a first call with less time fails.
+**Not chosen.** To go with the majority would end each dispute. But if two of three addresses were given away, every client would then write to the stranger, also one that had met its own cluster first.
 
-**Left.** Only the stranger answers in time, or it has most of the addresses. Two histories look the same then. In both, the client has the addresses A, B and C, of which only A answers.
+**What no asking can mend.** If only the stranger answers, two histories look the same. In both, the client has the addresses A, B and C, of which only A answers.
 In one, A is its cluster, which has a majority without B and C, and the write must go there. In the other, A was given away and B and C are cut off, and it must not. No wait is long enough to tell them apart.
-With TLS nobody is asked, so clusters that share an authority are told apart only by the names in their certificates. Go's lists and changes do not wait for the check in a client from `New` that has yet to connect.
 
-**Tests.** `TestANewClientThatFirstMeetsAStrangerSendsItNothing` in `client`, and the conformance case `stranger-comes-first`. `test/known/new-client-meets-a-stranger` shows what is left, and is expected to fail.
+**Test.** `test/known/new-client-meets-a-stranger` is expected to fail.

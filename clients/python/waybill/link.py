@@ -10,13 +10,11 @@ import socket
 import ssl
 import struct
 import threading
-from typing import Callable, Iterable, Iterator
+from typing import Callable, Iterable
 from urllib.parse import urlsplit
 
 from .clock import uptime
 from .compass import Compass
-from .line import Line
-from .monitor import Monitor
 from .names import Name
 
 _CONNECT_TIMEOUT = 3.0
@@ -33,9 +31,6 @@ _WARY = 60.0
 _MAX_IDLE_CONNECTIONS = 5
 # A distance is the least of so many round trips.
 _PROBES = 4
-# A new client asks so many other addresses, and waits so long for them.
-_CANVASSED, _CANVASS_TIME = 4, 1.0
-_CLUSTER = re.compile(r"[!-~]+")
 
 
 class Link:
@@ -64,7 +59,6 @@ class Link:
         # The cluster that requests are meant for, and the one that each address has named since that last answered.
         self._cluster, self._named = "", [""] * len(self._nodes)
         self._outvoted_at: dict[int, int] = {}  # For each address, its first visit at which most had named another.
-        self._is_new, self._disputed, self._canvassers = not self._tls and len(self._nodes) > 1, False, Line(1)
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
@@ -76,11 +70,6 @@ class Link:
                 raise TimeoutError("no time was left, or the client is closed")
             return left
 
-        if self._is_new and own is None:
-            first = self._ask_name(visit, token, deadline)
-            with self._canvassers.place(deadline):
-                if self._is_new:
-                    self._canvass(visit, first, token, deadline)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
         idle = self._take(visit) if own is None else own.pop() if own else None
@@ -126,7 +115,7 @@ class Link:
     def hear(self, visit: int, cluster: str, token: str) -> None:
         """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none."""
         self._begin(self._survey, self.visit, token, self._compass.is_due)
-        if _CLUSTER.fullmatch(cluster):
+        if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
                 votes, count = self._named.count(cluster), len(self._nodes)
@@ -185,51 +174,20 @@ class Link:
             if visit == self.visit:
                 self._move(best)
 
-    def _canvass(self, visit: int, first: str | None, token: str, deadline: float) -> None:
-        """Fails if the first cluster that a client meets may be a stranger at one of its addresses. docs/clients/libraries.md has the rule."""
-        asked = min(len(self._nodes) - 1, _CANVASSED) if first else 0
-        names, heard, end = list[str](), Monitor(), min(deadline, uptime() + _CANVASS_TIME)
-
-        def ask(address: int) -> None:
-            name = ""
-            with contextlib.suppress(OSError, http.client.HTTPException):
-                name = self._ask_name(address, token, end) or ""
-            with heard:
-                names.append(name)
-                heard.notify_all()
-
-        def has_most() -> bool:
-            return 2 * (1 + names.count(first or "")) > 1 + asked
-
-        for n in range(asked):
-            with contextlib.suppress(RuntimeError):  # Python is ending, or the system has no thread to spare.
-                threading.Thread(target=ask, args=(visit + 1 + n,), name="waybill canvass", daemon=True).start()
-        with heard:
-            heard.wait_until(lambda: len(names) == asked or has_most() and not self._disputed, end)
-            signs = has_most(), set(names) <= {first, ""}
-        self._disputed = not (bool(first) and all(signs) if self._disputed else any(signs))
-        if self._disputed:
-            raise ConnectionError("the addresses have led to more than one cluster")
-        if first is not None:
-            self._cluster, self._is_new = first, False
-
-    def _ask_name(self, address: int, token: str, deadline: float) -> str | None:
-        """Returns "" if a gateway hides it."""
-        with _own_connection() as own:
-            head, _ = self.exchange(address, "/v1/time", token, b"", deadline, 0, own)
-        name = head.getheader("Waybill-Cluster", "")
-        return name if _CLUSTER.fullmatch(name) else "" if head.status == 200 else None
-
     def _measure(self, address: int, token: str) -> float:
-        least = math.inf
-        with _own_connection() as own, contextlib.suppress(OSError, http.client.HTTPException):
+        least, own = math.inf, list[socket.socket]()
+        try:
             for _ in range(_PROBES):
                 began = uptime()
                 if self.exchange(address, "/readyz?traffic", token, b"", began + _CONNECT_TIMEOUT, 0, own)[0].status != 200:
                     return math.inf
                 least = min(least, uptime() - began)
             return least
-        return math.inf
+        except (OSError, http.client.HTTPException):
+            return math.inf
+        finally:
+            for sock in own:
+                sock.close()
 
     def _drop_idle(self) -> None:
         """It leaves the list as it is, as the call that a handler has interrupted may be about to take from it."""
@@ -257,16 +215,6 @@ class Link:
                 self._idle.append(sock)
             else:
                 sock.close()
-
-
-@contextlib.contextmanager
-def _own_connection() -> Iterator[list[socket.socket]]:
-    own = list[socket.socket]()
-    try:
-        yield own
-    finally:
-        for sock in own:
-            sock.close()
 
 
 def _head(host: str, path: str, token: str, cluster: str, tag: str, size: int) -> bytes:

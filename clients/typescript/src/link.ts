@@ -7,9 +7,7 @@ import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
 import { Compass } from "./compass.js";
-import { Line } from "./line.js";
 import { newLookup } from "./names.js";
-import { until } from "./signals.js";
 
 /** A node answers within this many milliseconds, also in a failover. Each byte that moves starts it again. */
 const silence = 10_000;
@@ -23,20 +21,6 @@ const wary = 60_000;
 // A distance is the least of so many round trips, each of which may take so long.
 const probes = 4;
 const probeTime = 3000;
-// A new client asks so many other addresses, and waits so long for them.
-const canvassed = 4;
-const canvassTime = 1000;
-const clusterName = /^[!-~]+$/;
-
-interface Probe {
-  visit: number;
-  agent: http.Agent;
-  /** A call waits for it. */
-  awaited?: boolean;
-}
-
-/** Asks the address that is so much further on for its cluster. It gives "" if a gateway hides that. */
-type AskName = (further: number, ends: AbortSignal) => Promise<string | undefined>;
 
 export class Link {
   /** It rises whenever the connections are dropped. Modulo their number, it is the address in use. */
@@ -61,9 +45,6 @@ export class Link {
   readonly #named: string[] = [];
   /** For each address, its first visit at which most had named another. */
   readonly #outvotedAt: number[] = [];
-  #isNew: boolean;
-  #disputed = false;
-  readonly #canvassers = new Line(1);
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions) {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
@@ -77,17 +58,13 @@ export class Link {
     if (this.#secure && this.#nodes.some((node) => node.protocol !== "https:")) {
       throw new TypeError("with TLS, every node's URL must begin with https://");
     }
-    this.#isNew = !this.#secure && nodes.length > 1;
     this.#tls = { ...tls };
     this.#agent = this.#newAgent();
     this.#compass = new Compass(nodes.length);
   }
 
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
-  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: Probe) {
-    if (this.#isNew && !probe) {
-      await this.#introduce(this.visit, token, signal);
-    }
+  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
     const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
     const tag = randomUUID();
     const headers = {
@@ -99,7 +76,7 @@ export class Link {
     };
     const url = new URL(path, this.#nodes[visit % this.#nodes.length]);
     const request = (this.#secure ? https : http).request(url, { agent, headers, signal, method: data ? "POST" : "GET" });
-    if (probe && !probe.awaited) { // It must not keep a program from ending.
+    if (probe) { // It must not keep a program from ending.
       request.on("socket", (socket) => socket.unref());
     }
     const [size, began] = [data?.length ?? 0, performance.now()];
@@ -180,7 +157,7 @@ export class Link {
     if (!this.#surveying && this.#compass.isDue()) {
       void this.#survey(this.visit, token);
     }
-    if (clusterName.test(cluster)) {
+    if (/^[!-~]+$/.test(cluster)) {
       this.#named[visit % this.#nodes.length] = cluster;
       const votes = this.#named.filter((named) => named === cluster).length;
       const count = this.#nodes.length;
@@ -237,45 +214,6 @@ export class Link {
     this.#surveying = false;
     if (visit === this.visit && best !== here) {
       this.#move(best);
-    }
-  }
-
-  /** Fails if the first cluster that a client meets may be a stranger at one of its addresses. docs/clients/libraries.md has the rule. */
-  async #introduce(visit: number, token: string, signal: AbortSignal): Promise<void> {
-    const agent = this.#newAgent();
-    const askName: AskName = async (further, ends) => {
-      const { head } = await this.exchange("/v1/time", token, undefined, ends, 0, { visit: visit + further, agent, awaited: true });
-      const name = String(head.headers["waybill-cluster"] ?? "");
-      return clusterName.test(name) ? name : head.statusCode === 200 ? "" : undefined;
-    };
-    try {
-      const first = await askName(0, signal);
-      await this.#canvassers.inPlace(signal, async () => (this.#isNew ? this.#canvass(first, askName, signal) : undefined));
-    } finally {
-      agent.destroy();
-    }
-  }
-
-  async #canvass(first: string | undefined, askName: AskName, signal: AbortSignal): Promise<void> {
-    const asked = first ? Math.min(this.#nodes.length - 1, canvassed) : 0;
-    const names: (string | undefined)[] = [];
-    const hasMost = () => 2 * (1 + names.filter((name) => name === first).length) > 1 + asked;
-    const ends = AbortSignal.timeout(canvassTime);
-    await until(new Promise((enough) => {
-      void Promise.allSettled(Array.from({ length: asked }, async (_, n) => {
-        names.push(await askName(1 + n, ends));
-        if (hasMost() && !this.#disputed) {
-          enough(names);
-        }
-      })).then(enough);
-    }), signal);
-    const unopposed = names.every((name) => !name || name === first);
-    this.#disputed = !(this.#disputed ? first && hasMost() && unopposed : hasMost() || unopposed);
-    if (this.#disputed) {
-      throw new Error("the addresses have led to more than one cluster");
-    }
-    if (first !== undefined) {
-      [this.#cluster, this.#isNew] = [first, false];
     }
   }
 

@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -29,9 +28,6 @@ final class Link {
     private static final int MAX_IDLE_CONNECTIONS = 5;
     /** A distance is the least of so many round trips, which may take so long in all. */
     private static final int PROBES = 4, PROBE_TIME = 5000;
-    /** A new client asks so many other addresses, and waits so long for them. */
-    private static final int CANVASSED = 4, CANVASS_TIME = 1000;
-    private static final String CLUSTER_NAME = "[!-~]+";
 
     /** It rises whenever the connections are dropped. Modulo their number, it is the address in use. */
     volatile long visit;
@@ -50,8 +46,6 @@ final class Link {
     private final String[] named;
     /** For each address, its first visit at which most had named another. */
     private final Map<Integer, Long> outvotedAt = new HashMap<>();
-    private volatile boolean isNew, disputed;
-    private final Line canvassers = new Line(1);
 
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
@@ -75,31 +69,12 @@ final class Link {
         Collections.shuffle(nodes);
         this.tls = tls == null && secured > 0 ? HttpsURLConnection.getDefaultSSLSocketFactory() : tls;
         this.monitor = monitor;
-        isNew = this.tls == null && nodes.size() > 1;
         named = new String[nodes.size()];
         compass = new Compass(nodes.size());
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
     Reply exchange(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
-        if (isNew) {
-            Reply first = ask(visit, "/v1/time", token, new byte[0], deadline, 0);
-            Monitor place = new Monitor();
-            try {
-                if (!canvassers.enter(place, deadline)) {
-                    throw new SocketTimeoutException("no time was left");
-                }
-                if (isNew) {
-                    canvass(visit, first, token, deadline);
-                }
-            } finally {
-                canvassers.leave(place);
-            }
-        }
-        return ask(visit, path, token, data, deadline, wait);
-    }
-
-    private Reply ask(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
         String tag = Writer.newTag();
@@ -144,7 +119,7 @@ final class Link {
             Task.THREADS.execute(() -> survey(from, token));
             surveying = true;
         }
-        if (told != null && told.matches(CLUSTER_NAME)) {
+        if (told != null && told.matches("[!-~]+")) {
             named[addressOf(visit)] = told;
             int votes = Collections.frequency(Arrays.asList(named), told);
             // Any address may close the round, as the one that began it may have died.
@@ -219,47 +194,6 @@ final class Link {
                 move(best);
             }
         }
-    }
-
-    /** Fails if the first cluster that a client meets may be a stranger at one of its addresses. docs/clients/libraries.md has the rule. */
-    private void canvass(long from, Reply reply, String token, long deadline) throws IOException {
-        String first = nameIn(reply);
-        int asked = first.isEmpty() ? 0 : Math.min(nodes.size() - 1, CANVASSED);
-        List<String> names = new CopyOnWriteArrayList<>();
-        List<Connection> connections = new ArrayList<>();
-        for (int n = 1; n <= asked; n++) {
-            Connection connection = new Connection(nodes.get(addressOf(from + n)), tls);
-            connections.add(connection);
-            new Task<>(monitor, () -> names.add(askName(connection, token)));
-        }
-        Monitor.Condition hasMost = () -> 2 * (1 + Collections.frequency(names, first)) > 1 + asked;
-        monitor.await(() -> names.size() == asked || hasMost.holds() && !disputed, Math.min(deadline, Moment.uptime() + CANVASS_TIME));
-        for (Connection connection : connections) {
-            connection.close();
-        }
-        boolean unopposed = Arrays.asList(first, "").containsAll(names);
-        disputed = !(disputed ? asked > 0 && hasMost.holds() && unopposed : hasMost.holds() || unopposed);
-        if (disputed) {
-            throw new IOException("the addresses have led to more than one cluster");
-        }
-        if (asked > 0 || reply.status == 200) { // A gateway may hide the name.
-            cluster = first;
-            isNew = false;
-        }
-    }
-
-    private static String askName(Connection connection, String token) {
-        try {
-            connection.send("/v1/time", token, "", Writer.newTag(), new byte[0], () -> { });
-            return nameIn(connection.receive(() -> { }));
-        } catch (IOException e) {
-            return "";
-        }
-    }
-
-    private static String nameIn(Reply reply) {
-        String name = reply.headers.get("waybill-cluster");
-        return name != null && name.matches(CLUSTER_NAME) ? name : "";
     }
 
     private double measure(int address, String token) {
