@@ -38,3 +38,13 @@ func TestAnOwnerWhoseTimeIsLateShortensNoLife(t *testing.T) {
 		s.lives(s.machine(4), wr, 30*time.Second, 0)
 	})
 }
+
+func TestAnOwnerThatHearsMostNodesLateTellsNoOldTime(t *testing.T) {
+	tellOfALateOwner(t, 3600*time.Millisecond, func(s script, owner *machine, heal func()) {
+		told := s.read(owner).Now
+		if age := -s.ahead(told); age > time.Second {
+			s.violate(OnTime, "a read has a time that is %v old", age)
+		}
+		heal()
+	})
+}
