@@ -243,7 +243,7 @@ func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
 		}
 		return 0
 	}
-	f.run(12*time.Second, func(m *machine) {
+	f.run(24*time.Second, func(m *machine) {
 		require.True(t, m.Now().Told() == 0 || f.ahead(m) >= -600*time.Millisecond, f.ahead(m))
 		require.True(t, m.Now().Told() != 0 || m == f.nodes[0])
 	})

@@ -12,6 +12,8 @@ type Saved struct {
 	Mark uint64
 	Gaps Gaps
 	Legacy
+	// Shards is what the node adds of its shards, as varints.
+	Shards string
 	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
 	Age uint64
 }
@@ -35,7 +37,8 @@ func (c *Clock) Save() Saved {
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	return s.Gaps.append(codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed))
+	buf = s.Gaps.append(codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed))
+	return append(buf, s.Shards...)
 }
 
 // Replay takes in a later note.
@@ -50,6 +53,7 @@ func (s *Saved) Replay(data []byte) error {
 	n := [18]uint64{next(), next()}
 	if n[0] == 0 && n[1] == 1 {
 		*s = Saved{Floor: next(), Ahead: next(), Mark: next(), Legacy: Legacy{Reached: next(), Owed: next()}, Gaps: readGaps(next)}
+		s.Shards = string(data[len(data)-r.Len():])
 		return r.Err()
 	}
 	for i := 2; i < len(n); i++ {

@@ -29,6 +29,8 @@ type row struct {
 	mono, uptime, wall, guess int64
 	// logged is the latest time that the node has told, or has in a log.
 	logged int64
+	// steady is for how many seconds it has kept the time, with no jump, leap or pause.
+	steady int64
 	// Its map had so many nodes, at that revision.
 	nodes, revision int64
 	// It has been in tables since heldSince, by our monotonic clock. Travel bounds its time on the way.
@@ -178,7 +180,7 @@ func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
 	buf = c.mark.Gaps.append(buf)
 	for _, r := range c.rows {
 		if r.node != to && c.counts(r) {
-			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime),
+			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime), uint64(r.steady),
 				short(r.wall), short(r.guess), short(r.logged), uint64(c.held(r)), uint64(r.travel), uint64(r.nodes), protowire.EncodeZigZag(r.revision-c.own.revision))
 		}
 	}
@@ -195,7 +197,7 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 	for in.Err() == nil && in.More() {
 		r := row{node: cluster.NodeID(number())}
 		r.boot, r.mono = uint32(number()), number()
-		r.uptime, r.wall, r.guess, r.logged = r.mono-number(), moment(), moment(), moment()
+		r.uptime, r.steady, r.wall, r.guess, r.logged = r.mono-number(), number(), moment(), moment(), moment()
 		r.heldSince, r.travel = c.own.mono-number(), number()+trip.Microseconds()
 		r.nodes, r.revision = number(), revision+protowire.DecodeZigZag(in.Uint())
 		if in.Err() == nil {

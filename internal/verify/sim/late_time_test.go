@@ -30,12 +30,30 @@ func tellOfALateOwner(t *testing.T, late time.Duration, story func(s script, own
 }
 
 func TestAnOwnerWhoseTimeIsLateShortensNoLife(t *testing.T) {
+	for _, late := range []time.Duration{3600 * time.Millisecond, 6600 * time.Millisecond} {
+		t.Run(late.String(), func(t *testing.T) {
+			tellOfALateOwner(t, late, func(s script, owner *machine, heal func()) {
+				wr := s.applyFor(owner, 30*time.Second)
+				s.runFor(300 * time.Millisecond)
+				owner.stop(killed)
+				heal()
+				s.lives(s.machine(4), wr, 30*time.Second, 0)
+			})
+		})
+	}
+}
+
+// To its followers, the entry seems to have been on its way for as long as the owner stood still.
+func TestAnOwnerThatHasStoodStillShortensNoLife(t *testing.T) {
 	tellOfALateOwner(t, 3600*time.Millisecond, func(s script, owner *machine, heal func()) {
-		wr := s.applyFor(owner, 30*time.Second)
-		s.runFor(300 * time.Millisecond)
+		const stood = 1800 * time.Millisecond
+		s.isolate(s.machine(3), stood+time.Second) // No other owner is elected meanwhile.
+		wr := s.stampedBeforeSuspending(stood, 30*time.Second, owner)
+		s.ask(owner, wr.copy(), wr)
+		s.Less(s.ahead(s.ledgers[0].last.times.Time), -stood+100*time.Millisecond)
 		owner.stop(killed)
 		heal()
-		s.lives(s.machine(4), wr, 30*time.Second, 0)
+		s.lives(s.machine(4), wr, 30*time.Second, 2*stood)
 	})
 }
 
@@ -47,4 +65,16 @@ func TestAnOwnerThatHearsMostNodesLateTellsNoOldTime(t *testing.T) {
 		}
 		heal()
 	})
+}
+
+// stampedBeforeSuspending returns a write with a deadline, to be sent as the machines wake. With a later seq it would wait for their time.
+func (s script) stampedBeforeSuspending(d, life time.Duration, machines ...*machine) *write {
+	wr := s.stamped(machines[0])
+	wr.request.Ops = append(wr.request.Ops, expireOp(uint32(life.Seconds())))
+	for _, m := range machines {
+		m.suspend(d, true)
+	}
+	s.runFor(d)
+	wr.stamp.sent = s.now
+	return wr
 }
