@@ -253,6 +253,21 @@ func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
 	require.NotZero(t, f.nodes[0].Now().Told())
 }
 
+// Fences and floors rely on the lead.
+func TestAFastClockBehindASlowLinkStaysWithinTheLead(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(5*time.Second, nil)
+	began := f.now
+	f.way = func(_, to int) time.Duration {
+		if to == 0 {
+			return min((f.now-began)/2, 6*time.Second)
+		}
+		return 0
+	}
+	f.nodes[0].gain = round / 10
+	f.run(2*time.Minute, func(m *machine) { require.LessOrEqual(t, f.ahead(m), Lead(3)) })
+}
+
 func TestBothHalvesTellTheTimeBesideASlowLink(t *testing.T) {
 	for _, size := range []int{4, 6} {
 		f := newFleet(t, size)

@@ -77,6 +77,9 @@ func (r *Raft) stepOrHold(m *pb.Message) {
 	}
 }
 
+// HoldsMessages reports whether any wait for that sync.
+func (r *Raft) HoldsMessages() bool { return len(r.fallback.held) > 0 }
+
 // releaseHeld gives the library the messages that waited, once the log that it started with is on disk.
 func (r *Raft) releaseHeld() {
 	f := &r.fallback

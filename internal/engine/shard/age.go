@@ -25,9 +25,20 @@ func (r *Replica) tellAge(m *wire.RaftMessage) {
 }
 
 func (r *Replica) hearAge(m *wire.RaftMessage) {
-	if m.Age != 0 && m.Last == r.raft.Last() {
+	if m.Age != 0 && r.endsWith(m.Last) {
 		r.got = min(r.got, r.roster.env.Owners.Now.SentAt(m.Date)-clock.Moment(m.Age))
 	}
+}
+
+// endsWith keeps an entry's age from going to a later one, which the library has not yet given to the log.
+func (r *Replica) endsWith(last raftlog.EntryID) bool { return last == r.raft.Last() && !r.appending }
+
+// stepWrites gives Raft an append that has writes.
+func (r *Replica) stepWrites(m *wire.RaftMessage) (flush bool) {
+	r.got = max(r.got, r.roster.env.Owners.Now.MadeBy(m.Date))
+	flush = r.raft.Step(m)
+	r.appending = !r.raft.OnFastPath()
+	return flush
 }
 
 // dateAppend spares shards without deadlines the bytes.
@@ -48,7 +59,7 @@ func (r *Replica) UnloggedAge() uint64 {
 
 // WasOld says how old a log that ends with last was, as the node's stopwatch started.
 func (r *Replica) WasOld(last raftlog.EntryID, age uint64) {
-	if last == r.raft.Last() && !r.state.Times.Unmetered {
+	if r.endsWith(last) && !r.state.Times.Unmetered {
 		r.got = min(r.got, -clock.Moment(age))
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -108,5 +109,31 @@ func TestALastEntryOnSlowLinksPutsOffNoDeadline(t *testing.T) {
 		s.hasLostNoTime()
 		delay(0)
 		s.lives(first, wr, time.Minute, 0)
+	})
+}
+
+// Off the fast path, the log shows a new entry only at the round's end. Until then it seems to end with the one whose age is told.
+func TestAnAgeThatComesJustAfterANewEntryShortensNoLife(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, heir, third := s.cast()
+		s.applyFor(owner, time.Hour)
+		s.runFor(3500 * time.Millisecond)
+		heir.stop(killed)
+		heir.start()
+		s.until("it has the time", heir.process.tellsTime)
+		s.runFor(50 * time.Millisecond)
+		heir.process.pause(200 * time.Millisecond)
+		s.runFor(100 * time.Millisecond)
+		s.read(owner)
+		wr := s.applyFor(owner, 30*time.Second)
+		s.runFor(20 * time.Millisecond)
+		slices.Reverse(heir.process.input.Packets)
+		s.runFor(200 * time.Millisecond)
+		for _, m := range []*machine{owner, third} {
+			m.stop(killed)
+			m.setClock(time.Hour)
+			m.start()
+		}
+		s.lives(heir, wr, 30*time.Second, putOffBy(0))
 	})
 }

@@ -114,7 +114,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "any-entrys-age-is-taken", breaks: OnTime, script: "TestTheAgeOfAnEarlierEntryShortensNoLife",
 		file: "engine/shard/age.go",
-		old:  " && m.Last == r.raft.Last()", new: "",
+		old:  " && r.endsWith(m.Last)", new: "",
 	},
 	{
 		name: "nothing-is-skipped", breaks: OnTime, seeds: ExpiringSeeds,
