@@ -233,16 +233,21 @@ func TestRowsThatARemovalMakesHalfAreNotWaitedOnAgain(t *testing.T) {
 	f.run(time.Second, f.tells(0, round))
 }
 
-func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
-	f := newFleet(t, 3)
-	f.run(5*time.Second, nil)
+// queueForTheFirst lets the queue on the way to the first node grow to a length.
+func (f *fleet) queueForTheFirst(most time.Duration) {
 	began := f.now
 	f.way = func(_, to int) time.Duration {
 		if to == 0 {
-			return (f.now - began) / 2 // Its link's queue grows.
+			return min((f.now-began)/2, most)
 		}
 		return 0
 	}
+}
+
+func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(5*time.Second, nil)
+	f.queueForTheFirst(time.Minute)
 	f.run(24*time.Second, func(m *machine) {
 		require.True(t, m.Now().Told() == 0 || f.ahead(m) >= -600*time.Millisecond, f.ahead(m))
 		require.True(t, m.Now().Told() != 0 || m == f.nodes[0])
@@ -257,13 +262,7 @@ func TestNoClientIsToldATimeThatLateRowsHoldBack(t *testing.T) {
 func TestAFastClockBehindASlowLinkStaysWithinTheLead(t *testing.T) {
 	f := newFleet(t, 3)
 	f.run(5*time.Second, nil)
-	began := f.now
-	f.way = func(_, to int) time.Duration {
-		if to == 0 {
-			return min((f.now-began)/2, 6*time.Second)
-		}
-		return 0
-	}
+	f.queueForTheFirst(6 * time.Second)
 	f.nodes[0].gain = round / 10
 	f.run(2*time.Minute, func(m *machine) { require.LessOrEqual(t, f.ahead(m), Lead(3)) })
 }
