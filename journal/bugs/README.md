@@ -9,10 +9,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
-- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
+- [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
-- [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
@@ -27,6 +26,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
+- [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
 ## Fixed in part
 
@@ -40,12 +40,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
+- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
-- [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md)
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md)
 - [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
@@ -53,17 +53,18 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
+- [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
-- [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
 ## Fixed
 
@@ -180,6 +181,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
 - [export-omits-put-off-records](export-omits-put-off-records.md)
+- [export-runs-out-of-files](export-runs-out-of-files.md)
 - [failed-put-applies](failed-put-applies.md)
 - [failures-seen-once](failures-seen-once.md)
 - [fast-client-waits-while-a-node-is-down](fast-client-waits-while-a-node-is-down.md)
@@ -337,6 +339,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [narrow-token-hides-a-dead-consumer](narrow-token-hides-a-dead-consumer.md)
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
+- [new-entry-takes-an-old-age](new-entry-takes-an-old-age.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [next-build-refuses-todays-data](next-build-refuses-todays-data.md)
@@ -501,12 +504,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [repeated-answer-goes-to-the-next-write](repeated-answer-goes-to-the-next-write.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
+- [replaced-machine-fights-its-successor](replaced-machine-fights-its-successor.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replaced-token-outlasts-its-time](replaced-token-outlasts-its-time.md)
 - [replacement-dated-ahead](replacement-dated-ahead.md)
 - [replacement-leaves-out-the-log](replacement-leaves-out-the-log.md)
 - [reprinted-records-hide-a-delete](reprinted-records-hide-a-delete.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
+- [restarted-outrun-replica-names-no-wait](restarted-outrun-replica-names-no-wait.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
 - [restarts-eat-the-reserve](restarts-eat-the-reserve.md)
@@ -537,6 +542,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-outbox-takes-its-own-cancel](restored-outbox-takes-its-own-cancel.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
+- [retired-key-undoes-a-revocations-roll](retired-key-undoes-a-revocations-roll.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
 - [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
@@ -696,5 +702,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [write-ignores-timeout-behind-another](write-ignores-timeout-behind-another.md)
 - [write-passes-a-future-id](write-passes-a-future-id.md)
 - [writes-wait-for-the-fastest-clock](writes-wait-for-the-fastest-clock.md)
+- [wrong-names-stop-forwarding](wrong-names-stop-forwarding.md)
 - [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)
 - [zone-piles-onto-first-back](zone-piles-onto-first-back.md)

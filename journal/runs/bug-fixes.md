@@ -20,3 +20,12 @@ On a write's path are the mark of its key in each outcome, the charging of token
 |---|---|---|
 | 1f5343d6 | 53.8, 49.4, 50.3 | 3,584, 107, 106 |
 | dc698309 | 48.0, 50.4, 51.6 | 234, 70, 104 |
+
+## Those of format 8
+
+On a write's path are the mark of its key in outcomes without tokens, and the ballast's watch on files. They were timed together in the same way, without `--secure`. That load has no deadlines or follow-ups, whose paths changed too.
+
+| | µs of CPU a write | p99, ms |
+|---|---|---|
+| 7f31f5b0 | 48.1, 42.6, 43.2 | 25.4, 14.8, 13.3 |
+| 0b2db40d | 44.4, 43.4, 41.5 | 16.5, 14.5, 14.8 |
