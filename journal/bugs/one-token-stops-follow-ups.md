@@ -1,6 +1,6 @@
 # one-token-stops-follow-ups
 
-**State.** Fixed.
+**State.** Fixed, but for a remnant: a cluster without tokens.
 
 **Found by** an independent test of access, after 1.0.0.
 
@@ -26,7 +26,8 @@ But the bound need not be one number. Only the operator makes names, so a bound 
 A new owner works out again which follow-ups had no room.
 
 **Its cost.** While a queue is full, each name that writes may add one write's follow-ups on disk, and about 100 bytes of memory for each. A name whose place is taken waits until that has been delivered.
-Without tokens there are no such places. Names are then free, and a hostile client could use its victim's.
+
+**What is left.** Without tokens there are no such places, and some hundreds of names can still use up the reserve. Names are then free: a place for each would leave the queue no bound, and a hostile client could use its victim's.
 
 **Test.** `TestRefusedFollowUpsHoldUpNoOthers`, `TestNamesThatFillTheQueueLeaveRoomForOthers` and `TestNoNumberOfTokensTakesAnotherNamesPlace` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
-`TestHundredsOfTokensKeepNoFollowUpOut` in `test` has the load that showed the remnant, with a token for each name.
+`TestHundredsOfTokensKeepNoFollowUpOut` in `test` has the load that showed the remnant, with a token for each name. `test/known/one-token-stops-follow-ups` has it without tokens, and is expected to fail.
