@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"testing"
@@ -8,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // To a node that is alone, a token with a day left is the same as one that ended in an outage of a day, on a clock that stood still.
-func TestARebootedNodeLetsNoTokenNearItsEndChangeTheCluster(t *testing.T) {
+func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
+	const rebuild = "/v1/admin/catalog/rebuild"
 	running, memory := startWithMemory(t, devcluster.Config{Secure: true})
 	c := secured{running, &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: running.TLS(), DisableKeepAlives: true}}}
 	node := c.Node("n1")
@@ -29,10 +32,17 @@ func TestARebootedNodeLetsNoTokenNearItsEndChangeTheCluster(t *testing.T) {
 		node.Kill()
 		require.NoError(t, node.Restart())
 		require.Equal(t, http.StatusOK, c.ask(node, short.Token, "/metrics", nil).Status)
-		require.Equal(t, http.StatusOK, c.ask(node, long, "/v1/admin/init", struct{}{}).Status)
-		require.ErrorContains(t, short.RebuildCatalog(t.Context()), "needs a token that lasts for over 48h")
+		require.Equal(t, http.StatusOK, c.ask(node, short.Token, "/v1/admin/init", struct{}{}).Status)
+		require.Equal(t, http.StatusForbidden, c.ask(node, short.Token, rebuild, struct{}{}).Status)
+		require.ErrorContains(t, short.RebuildCatalog(t.Context()), "token issue NAME --role admin --for 72h")
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := short.DoWithout(ctx, admin.DoWithoutRequest{Nodes: []string{"n2", "n3"}})
+		require.NoError(t, err)
 	}
 
+	require.Equal(t, http.StatusOK, c.ask(node, long, rebuild, struct{}{}).Status)
+
 	c.restart(c.Node("n2"), c.Node("n3"))
-	require.Equal(t, http.StatusOK, c.ask(node, short.Token, "/v1/admin/init", struct{}{}).Status)
+	require.NotEqual(t, http.StatusForbidden, c.ask(node, short.Token, rebuild, struct{}{}).Status)
 }

@@ -210,7 +210,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 		config.TLS = credentials.ForClients()
 		config.Tokens = &token.Checker{
 			Keys: credentials.TokenKeys, Revocations: n.Revocations().List,
-			ClusterTime: n.Now, Walls: n.Walls, Witnessed: n.Witnessed, Reckoned: n.Reckoned, SeenEnded: n.SeenEnded, Rebooted: n.Rebooted,
+			ClusterTime: n.Now, Walls: n.Walls, Witnessed: n.Witnessed, Reckoned: n.Reckoned, Rebooted: n.Rebooted,
 		}
 		extra.Handle(admin.TokenKeysPath, admin.TokenKeys(config.Tokens))
 	}

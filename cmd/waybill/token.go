@@ -35,7 +35,6 @@ func newTokenIssueCommand() *cobra.Command {
 	prefixes := flags.StringArray("prefix", nil, "limit the token to the keys that begin with this `text`; may be repeated")
 	opNames := flags.StringSlice("ops", nil, "limit its writes and follow-ups to these `operations`, such as add,append,move")
 	lifetime := flags.Duration("for", 30*24*time.Hour, "how long the token lasts")
-	ahead := flags.Duration("ahead", 0, "date the token so far ahead, for a cluster that has run on fast clocks; a node's refusal says how far")
 	clients := flags.Int("clients", 1, "how many clients share the token, as behind a gateway; it multiplies a client's limits")
 	formerly := flags.StringArray("formerly", nil, "a `name` that the holder once had, and may still write as, so that its outbox can send what it queued then; may be repeated")
 	// It is off so that no token escapes a revocation by accident: journal/bugs/token-dated-ahead.md.
@@ -66,14 +65,11 @@ func newTokenIssueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *ahead > 0 {
-			claims.Issued, claims.Made = now.Add(*ahead), now
-		}
-		claims.Expires = claims.Issued.Add(*lifetime)
-		if claims.Follows.After(claims.Issued) {
+		if claims.Follows.After(now) {
 			// The revocation still covers today's date.
 			claims.Issued, claims.Made = claims.Follows, now
 		}
+		claims.Expires = now.Add(*lifetime)
 		text, err := token.Issue(key, claims)
 		if err != nil {
 			return usageError(cmd, err)

@@ -43,9 +43,6 @@ func (n *Node) Witnessed() uint64 { return n.witnessed.Load() }
 // Reckoned is Witnessed, run on by this machine alone.
 func (n *Node) Reckoned() uint64 { return n.reckoned.Load() }
 
-// SeenEnded returns the time of issue up to which a token with this end has ended for good, though Witnessed may be earlier, or 0.
-func (n *Node) SeenEnded(end uint64) uint64 { return n.status.Load().gaps.IssuedBy(end) }
-
 // Rebooted reports whether the node has had no cluster time since its machine was off. A member that has run no round yet must assume so.
 func (n *Node) Rebooted() bool {
 	return n.roundMono.Load() == 0 && n.catalog.Map() != nil || n.status.Load().rebooted

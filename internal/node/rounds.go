@@ -10,7 +10,6 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
-	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
@@ -30,9 +29,7 @@ type status struct {
 	ready               error
 	overloaded, slow    bool
 	room                int
-	// These are for judging tokens.
-	gaps     clock.Gaps
-	rebooted bool
+	rebooted            bool
 }
 
 // smallMachine is the most cores at which the rounds read from peers. With more, other threads do that beside a round.
@@ -114,7 +111,7 @@ func (n *Node) publishStatus() {
 		mono := uint64(now.Mono.Microseconds())
 		is.offset, is.wallsOffset = now.Cluster-mono, n.core.Walls()-mono
 	}
-	is.gaps, is.rebooted = n.core.Gaps(), n.core.Rebooted()
+	is.rebooted = n.core.Rebooted()
 	if is != was {
 		n.status.Store(&is)
 	}

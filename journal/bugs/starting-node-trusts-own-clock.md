@@ -18,13 +18,13 @@ It adds what its own monotonic clock has run since, and the time that it was sto
 **Tried.** A rebooted node took no token while its wall clock was earlier than at its last note of the time. But a fast clock that has been mended looks the same, and [its node could not rebuild the catalog](mended-clock-refuses-all-tokens.md). We undid it.
 
 **A token that ended while the machine was off** was still judged by the node's own clock for `init` and `catalog rebuild`, which must work where no majority is.
-Now a rebooted node without the time allows for a clock that is 48 hours slow: it takes a change only from a token that has so long left, by its clock and by its log. So does a member that has run no round yet.
+Now a rebooted node without the time allows for a clock that is 48 hours slow: it takes `catalog rebuild` only from a token that has so long left, by its clock and by its log. So does a member that has run no round yet.
 That locks nobody out, on a mended clock either, as a token may be issued for longer.
 
-**What is left.** A clock that is over 48 hours slow, after an outage of over 48 hours. To a node that is alone, that is a right clock after a short outage. Reports still go by its own clock, so that monitoring works in an outage, and so does a node on an empty disk.
+**What is left.** A clock that is over 48 hours slow, after an outage of over 48 hours. To a node that is alone, that is a right clock after a short outage. Reports and [the other verbs](day-token-cannot-recover.md), such as `node do-without`, still go by its own clock, so that they work in an outage. So does a node on an empty disk.
 
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them. A lone node whose boot clock has leapt needs a token that lasts so much longer.
-An operator whose token has under 48 hours left needs a new one to change anything through a rebooted node, while over half of the nodes are away. The refusal says so.
+An operator whose token has under 48 hours left needs a new one to rebuild the catalog through a rebooted node, while over half of the nodes are away. The refusal says so.
 
 **Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` and `TestANodeWithoutTheTimeGoesByItsMonotonicClockToo` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
-`TestARebootedNodeLetsNoTokenNearItsEndChangeTheCluster` is in `test` and in `internal/auth/token`. `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.
+`TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` is in `test` and in `internal/auth/token`. `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

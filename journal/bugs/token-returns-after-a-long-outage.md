@@ -1,6 +1,6 @@
 # token-returns-after-a-long-outage
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed if any node's machine stayed up. Otherwise it is the price of [another fix](late-mended-clocks-refuse-new-tokens.md).
 
 **Found by** [an independent test](../runs/time.md), by reading.
 
@@ -10,18 +10,11 @@
 
 **Fix.** It crosses at once as much of the gap as a node's own machine has counted, and the other nodes take it from there (`clock/mark.go`).
 
-**If all machines were off,** they may boot a day later by their clocks, which then go back by a day. Either they booted at once on fast clocks, or they were off for a day and are now slow.
-The nodes see the same in both, but need not tell them apart: in both they have refused the token already, and a new one costs little. So while the mark waits, they note the *gap*: where the mark stands, and what the clocks show (`clock/gaps.go`).
-They log that and pass it on. A token that ends in a gap stays ended, unless it was issued after the gap's start, and by a clock that agrees with the nodes' present ones.
+**What can't be fixed.** All machines were off. They boot a day later by their clocks, which then go back by a day. Either they booted at once on fast clocks, or they were off for a day and are now slow.
+The nodes see the same in both, and a token that is good in the first has ended in the second. To refuse it in both would let one boot on clocks that are years fast lock every client out.
 
-**Weighed.** To start the gap where the wall clocks land would end more tokens. But clocks with different errors are mended one by one, so their vote lands on wrong times first, and new tokens would be refused for that long.
-A list of the tokens that were refused would miss a stolen one that is kept back.
+**Tried, and undone** ([the patch](../runs/gaps-end-tokens.patch), against the parent of 5f74a440). While the mark waited, nodes logged and passed on the *gap* between it and the clocks. A token from before a gap that ended in it stayed ended, and new ones worked.
+That mended all but the tokens that were issued in the outage. But [seconds of fast clocks then ended every token](brief-fast-clocks-end-all-tokens.md), and so could [a later power cut on right ones](power-cut-ends-all-tokens.md).
+A gap of at most 48 hours would still cost a fleet with daily tokens all of them. The manual promises that mended clocks cost a token 5 minutes at most, and the mark crosses that much already.
 
-**Cost.** A start on fast clocks now ends for good the older tokens that end within the error, however soon it is mended. If the clocks were years fast, every client needs a new token.
-If the mark itself is ahead, new tokens need `token issue --ahead`. That also ends the lock-out of a cluster whose mark is over 366 days ahead. Each table of clocks has a byte more.
-
-**What is left.** A token that was both issued and ended during the outage works while the slow clocks pass through its life. It is, byte for byte, the new token of an operator who has mended fast clocks.
-To refuse both would bring [that bug](late-mended-clocks-refuse-new-tokens.md) back, for every service that hands out tokens.
-
-**Test.** `TestTokensThatEndInALongOutageStayEnded` and `TestTokensThatEndInALongPowerCutStayEnded` in `internal/verify/sim`, `TestATokenThatWasSeenEndedStaysSoAndANewOneWorks` in `internal/auth/token`, and `TestAnOldGapEndsNoTokenInALaterOutage` in `internal/engine/clock`.
-`test/known/token-returns-after-a-long-outage` checks the fix on real processes, and is expected to fail for what is left.
+**Test.** `TestTokensThatEndInALongOutageStayEnded` in `internal/verify/sim`. `test/known/token-returns-after-a-long-outage` cuts the power, and is expected to fail.

@@ -1,7 +1,6 @@
 package token
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -20,8 +19,6 @@ type Checker struct {
 	// Walls is what most of the nodes' wall clocks show. Witnessed has surely passed, whatever any clock shows now.
 	// Reckoned has passed by this machine's monotonic clocks, which count only while cluster time is unknown.
 	ClusterTime, Walls, Witnessed, Reckoned func() uint64
-	// SeenEnded, if set, is for an end that the clocks have passed, and Witnessed has not. It returns what that was then, or else 0.
-	SeenEnded func(end uint64) uint64
 	// Rebooted, if set, reports whether only this node's wall clock says how long it was off.
 	Rebooted func() bool
 
@@ -109,17 +106,14 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	expired := !earlier.Before(g.Expires) || !m.witnessed.Before(g.Expires)
 	early := g.Issued.After(m.latestDate)
 	switch {
-	case !m.knowsTime && (expired || early || !m.reckoned.Before(g.Expires) || m.seenEnded(g)):
+	case (expired || early || !m.reckoned.Before(g.Expires)) && !m.knowsTime:
 		// Only this node says so, and another node may take the token.
 		return api.Refusal(api.Cause_NOT_SERVING, "this node is starting, and can't yet tell whether the token's times are good. If that lasts, check its clock")
 	case expired && earlier.Before(g.Expires):
-		return unauthenticated("the token expired at %s by cluster time, which is %v ahead of the nodes' clocks: a new one must last longer than that, or be issued with so much --ahead",
+		return unauthenticated("the token expired at %s by cluster time, which is %v ahead of the nodes' clocks: a new one must last longer than that",
 			g.Expires.UTC().Format(time.RFC3339), m.witnessed.Sub(earlier).Round(time.Second))
 	case expired:
 		return unauthenticated("the token expired at %s", g.Expires.UTC().Format(time.RFC3339))
-	case m.seenEnded(g):
-		return unauthenticated("the token expired at %s, by clocks that have since gone back. A new one works, or else one from `token issue --ahead %v`",
-			g.Expires.UTC().Format(time.RFC3339), (m.latestDate.Sub(earlier) - MaxAhead).Round(time.Second))
 	case early:
 		return unauthenticated("the token was issued in the future, by the cluster's clocks")
 	case c.Revocations.Revoked(g.Claims):
@@ -131,26 +125,19 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	return nil
 }
 
-// seenEnded reports whether the clocks have once passed a token's end, unless it may have been issued since, by one that agrees with the nodes'.
-func (m *Moment) seenEnded(g *Grant) bool {
-	if m.checker.SeenEnded == nil {
-		return false
-	}
-	then, made := m.checker.SeenEnded(uint64(g.Expires.UnixMicro())), cmp.Or(g.Made, g.Issued)
-	return then != 0 && (made.UnixMicro() <= int64(then) || min(made.Sub(m.earlier), made.Sub(m.witnessed)) > MaxAhead)
-}
-
-// slowestClock is how slow a lone node's clock may be, and let no expired token change the cluster. A wrong zone or day is less.
+// slowestClock is how slow a lone node's clock may be, and let no expired token rebuild the catalog. A wrong zone or day is less.
 const slowestClock = 48 * time.Hour
 
-// ForbidsChange returns the refusal if a grant that holds may not change the cluster through this node.
-// To refuse all while the time is unknown would leave no way to rebuild the catalog.
-func (c *Checker) ForbidsChange(g *Grant, now time.Time) *api.Answer {
-	if c.Rebooted == nil || !c.Rebooted() || min(g.Expires.Sub(now), g.Expires.Sub(readOr(c.Reckoned, now))) > slowestClock {
+// ForbidsRebuild returns the refusal if a grant that holds may not rebuild the catalog through this node.
+// It is final, as the time that the node lacks may come only with a rebuild.
+func (c *Checker) ForbidsRebuild(g *Grant, now time.Time) *api.Answer {
+	needed := slowestClock + max(readOr(c.Reckoned, now).Sub(now), 0)
+	if c.Rebooted == nil || !c.Rebooted() || g.Expires.Sub(now) > needed {
 		return nil
 	}
-	return api.Refusal(api.Cause_NOT_SERVING, fmt.Sprintf("this node has not had the cluster's time since it rebooted, and its clock may be slow. "+
-		"Until it has, a change needs a token that lasts for over %v more: issue one", slowestClock+max(readOr(c.Reckoned, now).Sub(now), 0).Round(time.Second)))
+	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this node has not had the cluster's time since it started, and its clock may be slow. "+
+		"So a rebuild needs a token that lasts for over %v more: get one with `waybill token issue NAME --role admin --for %dh`",
+		needed.Round(time.Second), int(needed.Hours())+24))
 }
 
 // noteRetired leaves out a revoked token, whose holder was cut off earlier.

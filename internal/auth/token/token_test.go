@@ -113,43 +113,13 @@ func TestANodeWithoutTheTimeGoesByItsMonotonicClockToo(t *testing.T) {
 	require.Nil(t, refusal)
 }
 
-func TestATokenThatWasSeenEndedStaysSoAndANewOneWorks(t *testing.T) {
-	checker, _ := newChecker()
-	micros := func(d time.Duration) uint64 { return uint64(now.Add(d).UnixMicro()) }
-	// The clocks showed a day more until a minute ago.
-	const day = 24 * time.Hour
-	checker.ClusterTime = func() uint64 { return micros(day) }
-	checker.SeenEnded = func(end uint64) uint64 {
-		if end > micros(day) {
-			return 0
-		}
-		return micros(-time.Minute)
-	}
-	for name, test := range map[string]struct {
-		issued, ends time.Duration
-		made         time.Time
-		works        bool
-	}{
-		"from before":             {issued: -time.Hour, ends: time.Hour},
-		"from late in the outage": {issued: day / 2, ends: day},
-		"never seen ended":        {issued: -time.Hour, ends: 2 * day, works: true},
-		"new":                     {ends: time.Minute, works: true},
-		"new, past a revocation":  {issued: day, made: now, ends: time.Minute, works: true},
-	} {
-		text, err := Issue(key, Claims{Name: "a", Role: Read, Issued: now.Add(test.issued), Expires: now.Add(test.ends), Made: test.made})
-		require.NoError(t, err)
-		_, refusal := checker.Check(text, now)
-		require.Equal(t, test.works, refusal == nil, name)
-	}
-}
-
-func TestARebootedNodeLetsNoTokenNearItsEndChangeTheCluster(t *testing.T) {
+func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 	checker, _ := newChecker()
 	checker.Rebooted = func() bool { return true }
 	checker.Reckoned = func() uint64 { return uint64(now.UnixMicro()) }
 	for _, own := range []time.Time{now, now.Add(-2 * slowestClock)} {
-		require.NotNil(t, checker.ForbidsChange(&Grant{Claims: Claims{Expires: now.Add(slowestClock)}}, own))
-		require.Nil(t, checker.ForbidsChange(&Grant{Claims: Claims{Expires: now.Add(slowestClock + time.Second)}}, own))
+		require.NotNil(t, checker.ForbidsRebuild(&Grant{Claims: Claims{Expires: now.Add(slowestClock)}}, own))
+		require.Nil(t, checker.ForbidsRebuild(&Grant{Claims: Claims{Expires: now.Add(slowestClock + time.Second)}}, own))
 	}
 }
 

@@ -50,30 +50,3 @@ func TestMarksThatArePassedOnRunNoFaster(t *testing.T) {
 	}
 	require.InDelta(t, began+99e6, marks[1].At, 1e6)
 }
-
-func TestAnOldGapEndsNoTokenInALaterOutage(t *testing.T) {
-	const began, hour, year = 1 << 50, 3600e6, 365 * 24 * 3600e6
-	mark := Mark{At: began}
-	mark.Follow(began+year, began+year, 0)
-	mark.Follow(began+year+hour, began+hour, time.Hour)
-	mark.Follow(began+year+hour, began+3*hour, time.Hour)
-	require.Equal(t, Gaps{{began + hour, began + 3*hour}, {began, began + year}}, mark.Gaps)
-
-	var saved Saved
-	require.NoError(t, saved.Replay(Saved{Gaps: mark.Gaps}.Append(nil)))
-	require.Equal(t, mark.Gaps, saved.Gaps)
-	require.NoError(t, saved.Replay([]byte{0, 1, 2, 3, 4, 5, 6}))
-	require.Equal(t, Saved{Floor: 2, Ahead: 3, Mark: 4, Legacy: Legacy{5, 6}}, saved, "a note of format 7")
-
-	mark.Follow(began+year+2*hour, began+4*hour, 2*time.Hour)
-	require.Equal(t, Gaps{{began, began + year}}, mark.Gaps)
-}
-
-func TestAPeerThatSeesTheClocksMendedFirstMovesNoGap(t *testing.T) {
-	const began, fast = 1 << 50, 1 << 51
-	mark := Mark{At: began}
-	mark.Follow(fast, fast, 0)
-	mark.Raise(began + 60e6)
-	mark.Follow(fast, fast, time.Second)
-	require.EqualValues(t, began+1_000_000, mark.Gaps.IssuedBy(fast))
-}

@@ -13,16 +13,20 @@ import (
 
 // forRole guards what concerns the whole cluster.
 func (s *Server) forRole(role token.Role, next http.Handler) http.Handler {
+	return s.unless(func(g *token.Grant) *api.Answer { return g.NeedsWhole(role) }, next)
+}
+
+func (s *Server) forbidsRebuild(g *token.Grant) *api.Answer {
+	return s.tokens.ForbidsRebuild(g, time.Now())
+}
+
+// unless passes on the requests whose grants get no refusal.
+func (s *Server) unless(forbids func(*token.Grant) *api.Answer, next http.Handler) http.Handler {
 	if s.tokens == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		grant := passOf(r).grant
-		refusal := grant.NeedsWhole(role)
-		if refusal == nil && role == token.Admin && r.Method != http.MethodGet {
-			refusal = s.tokens.ForbidsChange(grant, time.Now())
-		}
-		if refusal != nil {
+		if refusal := forbids(passOf(r).grant); refusal != nil {
 			s.turnAway(w, refusal)
 		} else {
 			next.ServeHTTP(w, r)

@@ -56,29 +56,3 @@ func TestFastClocksThatAreMendedEndNoToken(t *testing.T) {
 		s.tokensEndAt(-5*time.Second, time.Second/10)
 	})
 }
-
-// No machine counts the outage. The clocks are set back while the mark waits, and one node has seen none of that.
-func TestTokensThatEndInALongPowerCutStayEnded(t *testing.T) {
-	tell(t, 3, func(s script) {
-		issued := s.machine(1).process.core.Witnessed() - 2e6
-		end := issued + 7*60e6
-		s.cutPower()
-		s.runFor(7 * time.Minute)
-		s.startAll()
-		s.rest()
-		for _, m := range s.machines {
-			m.setClock(-time.Hour)
-		}
-		s.runFor(2 * time.Second)
-		s.restartAllOn(-time.Hour)
-		s.machine(3).stop(powerCut)
-		s.wipe(s.machine(3))
-		s.machine(3).start()
-		s.runFor(5 * time.Second)
-		for _, m := range s.machines {
-			if gaps := m.process.core.Gaps(); gaps.IssuedBy(end) < issued || gaps.IssuedBy(end) > issued+60e6 {
-				s.violate(TokensEnd, "%v has the gaps %v, for a token from %d to %d", m, gaps, issued, end)
-			}
-		}
-	})
-}
