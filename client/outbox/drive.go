@@ -19,8 +19,6 @@ const firstDiskPause, maxDiskPause = 100 * time.Millisecond, 30 * time.Second
 // now is in microseconds, as all the machine's times are.
 func now() int64 { return uptime.Now().Microseconds() }
 
-func epoch() int64 { return time.Now().UnixMicro() - now() }
-
 // inbox has what other goroutines have left for the driver.
 type inbox struct {
 	puts    []*put
@@ -82,7 +80,7 @@ type driver struct {
 func newDriver(o *Outbox, writes []machine.Write) *driver {
 	return &driver{Outbox: o, machine: machine.New(machine.Config{
 		Name: o.config.Client.Name, MaxInFlight: int64(o.config.MaxInFlight), Jitter: 750 + mathrand.Int64N(501),
-		Epoch: epoch(),
+		Epoch: time.Now().UnixMicro() - now(),
 		Tag:   func() string { return rand.Text()[:session.SuffixSize] },
 	}, writes)}
 }
@@ -133,7 +131,6 @@ func (d *driver) takeNews() bool {
 // step makes one commit, and returns how long the next can wait, or -1 for ever.
 func (d *driver) step() time.Duration {
 	d.latest = max(d.latest, now())
-	d.machine.Clock(epoch())
 	puts, forgets := d.takePuts(), d.takeForgets()
 	out, last := d.machine.Step(d.latest), d.file.queue.last
 	r, results := record{Last: counter(last + uint64(len(puts))), Steps: stepsOf(forgets)}, false

@@ -23,7 +23,6 @@ import (
 var claimCases = []testCase{
 	{"outbox-old-backup-forgotten", window, outboxOldBackup},
 	{"outbox-lost-claim-forgotten", window, outboxLostClaim},
-	{"outbox-clock-put-right-forgotten", window, outboxClockPutRight},
 	{"outbox-two-copies", time.Hour, outboxTwoCopies},
 	{"outbox-claim-in-doubt", time.Hour, outboxClaimInDoubt},
 	{"outbox-batch-expires", window, outboxBatchExpires},

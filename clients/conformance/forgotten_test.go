@@ -13,44 +13,22 @@ import (
 func outboxLostClaim(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)
 	queueOffline(r, settings, 2)
-	recoverAndForget(t, r)
-
-	// The writes keep their age, though the file is new.
-	r.network.setOnline(false)
-	r.start(settings).kill()
-	r.network.setOnline(true)
-	d := r.start(copyOf(t, settings["outbox"].(string)))
-	require.Equal(t, "EXPIRED", d.wait(1).Outcome)
-	require.Equal(t, "EXPIRED", d.wait(2).Outcome)
-	requireApplied(t, d.wait(d.put(parcel, "new")), collected(2)...)
-	r.requireStored(parcel, "later", "new")
-}
-
-// outboxClockPutRight queues a write before the device's clock is set forward, and one after. Both are younger than the recovery.
-func outboxClockPutRight(t *testing.T, r *rig) {
-	recoverAndForget(t, r)
-	settings, _ := withOutbox(t)
-	r.network.setOnline(false)
-	r.clock.set("-3d")
-	d := r.start(settings)
-	d.put(parcel, "before")
-	r.clock.set("+1d")
-	d.put(parcel, "after")
-	d.kill()
-	r.clock.set("+0") // They are young however long the restart takes.
-	r.network.setOnline(true)
-	requireApplied(t, r.start(settings).wait(2), collected(3)...)
-	r.requireStored(parcel, "later", "before", "after")
-}
-
-// recoverAndForget returns once the outcome of a write after the recovery is gone.
-func recoverAndForget(t *testing.T, r *rig) {
 	r.recoverFromFirstNode()
 	r.network.setOnline(true)
 	d := r.start(nil)
 	later := d.write(parcel, collect("later")...)
 	requireApplied(t, later, collected(1)...)
 	require.Eventually(t, func() bool { return d.do("outcome", object{"id": later.ID}).Outcome == "EXPIRED" }, patience, 200*time.Millisecond)
+
+	// The writes keep their age, though the file is new.
+	r.network.setOnline(false)
+	r.start(settings).kill()
+	r.network.setOnline(true)
+	d = r.start(copyOf(t, settings["outbox"].(string)))
+	require.Equal(t, "EXPIRED", d.wait(1).Outcome)
+	require.Equal(t, "EXPIRED", d.wait(2).Outcome)
+	requireApplied(t, d.wait(d.put(parcel, "new")), collected(2)...)
+	r.requireStored(parcel, "later", "new")
 }
 
 // TestOlderFilesThatHaveLainForLong has two writes that an older library queued, longer ago than outcomes are kept. They must be sent.

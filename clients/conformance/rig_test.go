@@ -146,10 +146,6 @@ func (c wallClock) environment() string {
 // step sets the clock wrong by one to three days, either way.
 func (c wallClock) step() {
 	days := []string{"-3d", "-2d", "-1d", "+1d", "+2d", "+3d"}
-	c.set(days[rand.N(len(days))])
-}
-
-func (c wallClock) set(offset string) {
-	require.NoError(c.t, os.WriteFile(c.file+".new", []byte(offset), 0o600))
+	require.NoError(c.t, os.WriteFile(c.file+".new", []byte(days[rand.N(len(days))]), 0o600))
 	require.NoError(c.t, os.Rename(c.file+".new", c.file))
 }

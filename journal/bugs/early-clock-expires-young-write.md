@@ -1,6 +1,6 @@
 # early-clock-expires-young-write
 
-**State.** Fixed.
+**State.** Open. A fix was built and undone.
 
 **Found by** an independent test of the clients.
 
@@ -8,16 +8,12 @@
 
 **Cause.** All four libraries read the wall clock only at the opening. So the write looked older than the recovery and all outcomes, and [such a one is given up](lost-claim-doubles-a-follow-up.md).
 
-**Fix.** The driver tells the machine of the wall clock before each step. Nobody knows which reading is right, so each write goes by the one that makes it youngest:
+**Built, and undone: to set the clock ages no write.** In [this patch](../runs/outbox-dates-writes-anew.patch) the driver read the wall clock before each step, and each write went by the reading that made it youngest.
+At a step forward, this opening's writes were saved with new dates. That mended the case above. An independent test then found three bugs that it had brought:
 
-- This opening's writes are dated by the clock that was furthest ahead, and are saved anew when it is set forward.
-- An earlier opening's are judged by the clock that was furthest behind.
-- The JVM can't tell a sleep from a step forward, so neither ages this opening's writes. That also holds for `writeAsync`.
+- **A JVM's sleep doubled writes, with all clocks right.** The JVM can't tell a sleep from a step forward, so its writes did not age while it was suspended. A copy of its file sent them, a recovery lost the claims, and the JVM woke and applied them again.
+- **A clock that was ahead for 3 s doubled writes.** The new dates stayed in the file. A backup of it passed for young after such a recovery.
+- **A step of 2 s stopped an outbox on a full disk, with no recovery.** The new dates of 12,000 writes went into one commit, for which no room is kept, and nothing is sent until a commit succeeds. That showed in Python, Java and TypeScript.
 
-Only to read the clock at each put would still lose the writes from before it was put right, and also those after it was wrongly set back.
-
-**Cost.** One commit of the queued writes' states at each such step. A write may seem younger than it is. An old backup then sends it again, if a recovery has lost its claim and its outcome is gone.
-
-**What is left.** A clock that is put right only after the put's opening has ended. That write is still the twin of an old one.
-
-**Test.** The stories `clock-put-right-after-a-recovery` and `clock-ahead-after-a-recovery`, and the conformance case `outbox-clock-put-right-forgotten`, which can't set Go's clock.
+It also still lost the write if the outbox was closed just after the step, if the program had restarted before it, or if a JVM's clock went ahead over an earlier opening's write.
+A write that is given up says so, and one that applies twice does not, so the old bug is the lesser.

@@ -46,7 +46,7 @@ We had concluded that nothing could be done, which assumed that B's write must b
 Two cases can't be told from their twins, as only the device was there at the put:
 
 - The clock was set back, or the write is of format 5 and has no floor. The write looks like one that was queued later, and is sent.
-- The clock was behind at the put, and was put right [only after that opening](early-clock-expires-young-write.md). The write looks like one that was queued before an old recovery of its claims' shard, and ends as `EXPIRED`.
+- The clock was behind at the put, and was put right before the next opening. The write looks like one that was queued before an old recovery of its claims' shard, and ends as `EXPIRED`.
 
 **Built, and undone: an unknown age counts as old.** A put that was yet to come by the device's clock was taken to be of any age, and a write of format 5 without a floor took its file's time of modification.
 An independent review of the libraries led to what that costs. A sound file's unsent write ended as `EXPIRED` if the clock went back by over a window and its claims' shard had ever been recovered, even long before the put.

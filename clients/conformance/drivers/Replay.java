@@ -49,7 +49,6 @@ public final class Replay {
                         () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"));
             }
             case "token" -> machine.token(event.optLong("issued"), event.optLong("expires"));
-            case "clock" -> machine.clock(event.getLong("epoch"));
             case "put" -> machine.put(now, event.getLong("number"), event.getString("key"), event.optLong("size"));
             case "answered" -> machine.answered(now, event.getLong("id"), event.has("reply") ? fill(new Reply(), event.getJSONObject("reply")) : null);
             case "unsaved" -> machine.unsaved();

@@ -18,7 +18,6 @@ const events = {
     machine = new Machine({ ...config, tag: () => tags + ++count }, writes.map(writeOf));
   },
   token: ({ issued = 0, expires = 0 }) => machine.token(issued, expires),
-  clock: ({ epoch }) => machine.clock(epoch),
   shouldWait: ({ now, key, wait = false }) => deepStrictEqual(machine.shouldWait(now, key), wait),
   put: ({ now, number, key, size = 0 }) => machine.put(now, number, key, size),
   answered: ({ now, id, reply }) => machine.answered(now, id, reply),

@@ -38,8 +38,6 @@ def play(event):
             machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"])
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
-        case "clock":
-            machine.clock(event["epoch"])
         case "put":
             machine.put(now, event["number"], event["key"], event.get("size", 0))
         case "answered":

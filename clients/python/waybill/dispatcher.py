@@ -30,10 +30,6 @@ def micros() -> int:
     return int(uptime() * 1e6)
 
 
-def _epoch() -> int:
-    return time.time_ns() // 1000 - micros()
-
-
 def id_of(write: Write) -> WriteID:
     return WriteID(write.client or write.stream, write.seq, write.key, write.lineage, seal_of(write.key))
 
@@ -103,7 +99,8 @@ class Dispatcher(ABC, Generic[P]):
         self._refuse([*self._waiting, *self._take_offered()])
 
     def _start_machine(self, writes: Iterable[Write]) -> Machine:
-        self._machine, self._known_token = Machine(self._name, _MAX_IN_FLIGHT, random.randint(750, 1250), new_tag, writes, _epoch()), None
+        epoch = time.time_ns() // 1000 - micros()
+        self._machine, self._known_token = Machine(self._name, _MAX_IN_FLIGHT, random.randint(750, 1250), new_tag, writes, epoch), None
         self._note_token(self._machine)
         return self._machine
 
@@ -160,8 +157,6 @@ class Dispatcher(ABC, Generic[P]):
     def _gather(self) -> None:
         self._waiting += self._take_offered()
         self._now = max(self._now, micros())
-        if self._machine:
-            self._machine.clock(_epoch())
 
     def _take_news(self, wake_at: int) -> None:
         news = []

@@ -17,8 +17,6 @@ const tick = second;
 /** Silence is trouble after so long. */
 const networkPatience = 30 * second;
 
-const epoch = (): number => 1000 * Date.now() - micros();
-
 /** A write on its way to the machine. */
 export interface Put {
   write: Content;
@@ -60,7 +58,8 @@ export abstract class Dispatcher<P extends Put> {
   }
 
   protected start(writes: readonly Write[]): void {
-    this.machine = new Machine({ name: this.name, maxInFlight, jitter: randomInt(750, 1251), epoch: epoch(), tag: newTag }, writes);
+    const epoch = 1000 * Date.now() - micros();
+    this.machine = new Machine({ name: this.name, maxInFlight, jitter: randomInt(750, 1251), epoch, tag: newTag }, writes);
     this.#token = undefined;
   }
 
@@ -95,7 +94,6 @@ export abstract class Dispatcher<P extends Put> {
 
   /** Gives the waiting puts to take, in turn, up to the first that had better wait. */
   protected takePuts(machine: Machine, now: number, take: (put: P) => void): void {
-    machine.clock(epoch());
     let count = 0;
     for (const put of this.waiting) {
       if (now - put.since < putWait && machine.shouldWait(now, put.write.key)) {

@@ -17,8 +17,6 @@ type entry struct {
 	stream *stream
 	// isNew says that its put is not yet known to be on disk.
 	isNew bool
-	// datedHere says that its Since is from this opening.
-	datedHere bool
 	// claimed says that a claim for it is under way. listed is the last id that its stream's record is known to have for it.
 	claimed       bool
 	listedSeq     int64

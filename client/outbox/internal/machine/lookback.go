@@ -18,7 +18,7 @@ func (m *Machine) outOfSight(s search, e *entry) bool {
 	since := e.Floor
 	if e.Since != 0 {
 		// Only its age is taken from the device's clock.
-		since = max(since, m.earliest()-m.ageOf(e))
+		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
 	}
 	return since != 0 && since < s.keptFrom && since < s.claimsLost
 }

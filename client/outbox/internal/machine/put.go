@@ -41,7 +41,7 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 		}
 	}
 	if e.Seq == 0 {
-		e.Since, e.datedHere = m.highEpoch+now, true
+		e.Since = m.config.Epoch + now
 	}
 	m.enqueue(e)
 	m.changed[number] = e

@@ -390,35 +390,6 @@ var stories = []story{
 		d.queue(w.newScan(here), Write{Stream: w.lives[0].machine.own.name, Since: w.now + skew + 365*day})
 		d.open()
 	}, "APPLIED"},
-	{"clock-put-right-after-a-recovery", "Long after a recovery, a device starts with a clock that is behind. It queues a write before that is put right, one after, and one once it is behind again. None is old at the next opening.", func(w *world, d *device) {
-		d.close()
-		for _, s := range w.shards {
-			w.recover(s, 0)
-		}
-		w.sleep(10 * day)
-		w.offline, d.behind = true, 30*day
-		d.open()
-		for _, behind := range []int64{30 * day, 0, 30 * day} {
-			d.setClock(behind)
-			d.put(w.newScan(here))
-			w.run(second)
-		}
-		w.offline, d.behind = false, 0
-		d.open()
-	}, "APPLIED APPLIED APPLIED"},
-	{"clock-ahead-after-a-recovery", "Long after a recovery, a file is opened by a clock that is ahead. That is put right, and then ahead again. Neither its write nor a new one is old for that.", func(w *world, d *device) {
-		for _, s := range w.shards {
-			w.recover(s, 0)
-		}
-		w.sleep(10 * day)
-		d.scanOffline(here)
-		w.offline, d.behind = true, -30*day
-		d.open().put(w.newScan(here))
-		w.run(second)
-		d.setClock(0)
-		d.setClock(-60 * day)
-		w.offline = false
-	}, "APPLIED APPLIED"},
 	{"format-5-through-a-recovery", "A sound file's write has neither an age nor a floor. It is sent, though it has lain through a recovery and for longer than outcomes are kept.", func(w *world, d *device) {
 		_, claims := d.keyApartFromClaims()
 		d.close()

@@ -128,7 +128,6 @@ type event struct {
 	Size    int64   `json:"size,omitempty"`
 	Issued  int64   `json:"issued,omitempty"`
 	Expires int64   `json:"expires,omitempty"`
-	Epoch   int64   `json:"epoch,omitempty"`
 	ID      int64   `json:"id,omitempty"`
 	Reply   *Reply  `json:"reply,omitempty"`
 	Wait    bool    `json:"wait,omitempty"`
@@ -158,8 +157,6 @@ func (t *transcript) do(e event) event {
 		e.Wait = m.ShouldWait(e.Now, e.Key)
 	case "put":
 		m.Put(e.Now, e.Number, e.Key, e.Size)
-	case "clock":
-		m.Clock(e.Epoch)
 	case "token":
 		m.Token(e.Issued, e.Expires)
 	case "answered":

@@ -118,8 +118,6 @@ type device struct {
 	opened, wakeAt int64
 	waiting        []waitingPut
 	trouble        *Answer
-	// behind is how far its wall clock is from what it usually shows.
-	behind int64
 }
 
 type waitingPut struct {
@@ -142,18 +140,11 @@ func (d *device) open() *device {
 	for _, number := range slices.Sorted(maps.Keys(d.rows)) {
 		writes = append(writes, d.rows[number].Write)
 	}
-	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - d.behind - second}
+	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - second}
 	d.life = newTranscript(config, fmt.Sprint("t", len(d.lives), "x"), writes)
 	d.lives, d.opened, d.wakeAt, d.waiting = append(d.lives, d.life), d.now, 0, nil
 	d.step()
 	return d
-}
-
-// setClock sets the wall clock under an open outbox.
-func (d *device) setClock(behind int64) {
-	d.behind = behind
-	d.life.do(event{Event: "clock", Epoch: d.now + skew - behind - d.clock()})
-	d.step()
 }
 
 func (d *device) close() { d.life = nil }

@@ -35,7 +35,7 @@ class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
     __slots__ = (
-        "record", "weight", "is_new", "dated_here", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
+        "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
         "answer", "invalid", "expired", "cancelled", "resend",
     )
 
@@ -44,8 +44,6 @@ class Entry(Save):
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
-        # Its `since` is from this opening.
-        self.dated_here = False
         # The last id that its stream's record is known to have for it.
         self.listed_seq, self.listed_lineage = 0, ""
         # The record forbids it any further id.

@@ -12,8 +12,7 @@ def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
     since = e.floor
     if e.since:  # Only its age is taken from the device's clock.
-        epoch = m.high_epoch if e.dated_here else m.low_epoch
-        since = max(since, m.earliest() - (epoch + m.now - e.since))
+        since = max(since, m.earliest() - (m.epoch + m.now - e.since))
     return 0 < since < min(s.kept_from, s.claims_lost)
 
 

@@ -16,9 +16,7 @@ MAX_ITEMS, MAX_REQUEST = 1000, 2 << 20
 
 class State:
     def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], epoch: int) -> None:
-        self.name, self.max_in_flight, self.jitter, self.tag = name, max_in_flight, jitter, tag
-        # The lowest and the highest of this opening. Nobody knows which is right, so each is used where it makes a write younger.
-        self.low_epoch = self.high_epoch = epoch
+        self.name, self.max_in_flight, self.jitter, self.tag, self.epoch = name, max_in_flight, jitter, tag, epoch
         self.now = 0
         # The unsettled writes by number, and by shard. No lane is empty after a step.
         self.entries: dict[int, Entry] = {}

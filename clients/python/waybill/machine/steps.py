@@ -50,17 +50,6 @@ class Machine(State):
         for lane in self.lanes.values():
             lane.retry_at = lane.writes[0].record.retry_at = 0
 
-    def clock(self, epoch: int) -> None:
-        """Gives the wall clock less `now`, before each step's puts. If that clock was set forward, this opening's writes are dated anew."""
-        self.low_epoch = min(self.low_epoch, epoch)
-        if epoch - self.high_epoch < SECOND:
-            return
-        for e in self.entries.values():
-            if e.dated_here:
-                e.since += epoch - self.high_epoch
-                self.changed[e.number] = e
-        self.high_epoch = epoch
-
     def should_wait(self, now: int, key: str) -> bool:
         """Whether an answer is on its way that would give a put its id. The driver asks again after each event, for up to PUT_WAIT."""
         self.now = now
@@ -85,7 +74,7 @@ class Machine(State):
             self.high = e.seq = self.next_seq()
             self.used += e.weight
         else:
-            e.since, e.dated_here = self.high_epoch + now, True
+            e.since = self.epoch + now
         self.enqueue(e)
         self.changed[number] = e
 

@@ -34,8 +34,6 @@ export class Entry implements Write {
   readonly weight: number;
   /** Its put is not yet known to be on disk. */
   isNew = false;
-  /** Its `since` is from this opening. */
-  datedHere = false;
   /** A claim for it is under way. */
   claimed = false;
   // The last id that its stream's record is known to have for it.

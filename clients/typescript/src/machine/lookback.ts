@@ -8,10 +8,9 @@ import type { Answer, Item } from "./messages.js";
 const minSeq = 1_577_836_800_000_000;
 
 /** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
-function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state, datedHere }: Entry): boolean {
+function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
   // Only its age is taken from the device's clock.
-  const epoch = datedHere ? m.highEpoch : m.lowEpoch;
-  const since = Math.max(state.floor, state.since ? m.earliest() - (epoch + m.now - state.since) : 0);
+  const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
   return since !== 0 && since < keptFrom && since < claimsLost;
 }
 

@@ -25,7 +25,7 @@ const firstLimit = 16;
 const noOutput = (): Output => ({ saves: [], calls: [], wakeAt: 0, troubled: 0 });
 const byFirstWrite = (a: Lane, b: Lane): number => byNumber(a.writes[0], b.writes[0]);
 
-/** One opening of an outbox. A driver uses token, clock, shouldWait, put, answered, step and unsaved. The rest is for the files beside this one. */
+/** One opening of an outbox. A driver uses token, shouldWait, put, answered, step and unsaved. The rest is for the files beside this one. */
 export class Machine extends Contact {
   // The unsettled writes, by number and by shard. No lane is empty after a step.
   readonly entries = new Map<number, Entry>();
@@ -37,9 +37,6 @@ export class Machine extends Contact {
   /** It bounds the weight of unanswered ids, and used is that weight. */
   limit: number;
   used = 0;
-  // The lowest and the highest of this opening. Nobody knows which is right, so each is used where it makes a write younger.
-  lowEpoch: number;
-  highEpoch: number;
 
   /** The stream of new writes. */
   #own: Stream;
@@ -52,7 +49,6 @@ export class Machine extends Contact {
   /** It starts from the file's unsettled writes, in the order of their numbers. */
   constructor(readonly config: Config, writes: readonly Write[]) {
     super();
-    this.lowEpoch = this.highEpoch = config.epoch;
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.#own = this.#newStream();
     const streams = new Map<string, Stream>();
@@ -74,21 +70,6 @@ export class Machine extends Contact {
     for (const l of this.lanes.values()) {
       l.retryAt = l.writes[0].stream.retryAt = 0;
     }
-  }
-
-  /** Gives the wall clock less `now`, before each step's puts. If that clock was set forward, this opening's writes are dated anew. */
-  clock(epoch: number): void {
-    this.lowEpoch = Math.min(this.lowEpoch, epoch);
-    if (epoch - this.highEpoch < second) {
-      return;
-    }
-    for (const e of this.entries.values()) {
-      if (e.datedHere && e.state.since) {
-        e.state.since += epoch - this.highEpoch;
-        this.changed.add(e);
-      }
-    }
-    this.highEpoch = epoch;
   }
 
   /** Whether an answer is on its way that would give a put its id. The driver asks again after each event, for up to putWait. */
@@ -123,7 +104,7 @@ export class Machine extends Contact {
       }
     }
     if (!e.hasID()) {
-      [e.state.since, e.datedHere] = [this.highEpoch + now, true];
+      e.state.since = this.config.epoch + now;
     }
     this.#enqueue(e);
     this.changed.add(e);

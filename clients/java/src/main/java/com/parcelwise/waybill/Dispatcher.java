@@ -35,11 +35,10 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         }
     }
 
-    /** Only the thread uses these four. The puts have left the inbox, and wait for their turn. */
+    /** Only the thread uses these three. The puts have left the inbox, and wait for their turn. */
     Machine machine;
     final Deque<P> waiting = new ArrayDeque<>();
     private String knownToken;
-    private long knownGuess;
 
     final String name;
     private final Transport transport;
@@ -87,13 +86,10 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
     }
 
     final void startMachine(List<Queued> writes) {
-        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch());
+        long epoch = 1000 * System.currentTimeMillis() - Moment.micros();
+        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch);
         knownToken = null;
         noteToken();
-    }
-
-    private static long epoch() {
-        return 1000 * System.currentTimeMillis() - Moment.micros();
     }
 
     /** Returns the next put that need not wait, or null. */
@@ -195,19 +191,6 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
             news.run();
         }
         noteToken();
-        if (machine != null) {
-            noteClock();
-        }
-    }
-
-    /** What may have been a step of the clock ages no write. */
-    private void noteClock() {
-        machine.clock(epoch());
-        long guess = Moment.guessedMicros();
-        if (guess > knownGuess) {
-            machine.redate(guess - knownGuess);
-            knownGuess = guess;
-        }
     }
 
     private void noteToken() {

@@ -40,11 +40,6 @@ final class Moment {
         return rawMicros() - START + 1000 * slept;
     }
 
-    /** How much of that was taken for sleep, and may have been steps of the wall clock. */
-    static synchronized long guessedMicros() {
-        return 1000 * slept;
-    }
-
     private static long rawMicros() {
         return ON_ANDROID ? 1000 * uptime() : System.nanoTime() / 1000;
     }

@@ -27,8 +27,7 @@ final class Lookback {
     /** Whether the write may have been sent with no claim to show for it, and too long ago for the search to find. */
     private boolean isOutOfSight(Search search, Pending write) {
         // Only its age is taken from the device's clock.
-        long epoch = write.datedHere ? machine.highEpoch : machine.lowEpoch;
-        long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (epoch + machine.now - write.since));
+        long since = Math.max(write.floor, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
         return since != 0 && since < search.keptFrom && since < search.claimsLost;
     }
 

@@ -36,13 +36,11 @@ public final class Machine {
     private final Answers answers = new Answers(this);
 
     final Tags tags;
-    final long maxInFlight, firstLimit;
+    final long maxInFlight, firstLimit, epoch;
     private final String name;
     private final long jitter;
 
     long now;
-    /** The lowest and the highest of this opening. Nobody knows which is right, so each is used where it makes a write younger. */
-    long lowEpoch, highEpoch;
     /** The unsettled writes by number, and the same by shard. No lane is empty after a step. */
     final Map<Long, Pending> pending = new HashMap<>();
     final Map<Long, Lane> lanes = new HashMap<>();
@@ -63,7 +61,7 @@ public final class Machine {
      * the device's wall clock read when "now" was 0.
      */
     public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch) {
-        lowEpoch = highEpoch = epoch;
+        this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
         this.jitter = jitter;
@@ -88,25 +86,6 @@ public final class Machine {
         contact.token(issued, expires);
         for (Lane lane : lanes.values()) {
             lane.retryAt = lane.first().record.retryAt = 0;
-        }
-    }
-
-    /** Gives the wall clock less "now", before each step's puts. If that clock was set forward, this opening's writes are dated anew. */
-    public void clock(long epoch) {
-        lowEpoch = Math.min(lowEpoch, epoch);
-        if (epoch - highEpoch >= SECOND) {
-            redate(epoch - highEpoch);
-            highEpoch = epoch;
-        }
-    }
-
-    /** Dates this opening's writes so much later. */
-    public void redate(long by) {
-        for (Pending write : pending.values()) {
-            if (write.datedHere) {
-                write.since += by;
-                save(write);
-            }
         }
     }
 
@@ -143,8 +122,7 @@ public final class Machine {
                 used += write.weight();
             }
         }
-        write.datedHere = !write.hasId();
-        write.since = write.datedHere ? highEpoch + now : 0;
+        write.since = write.hasId() ? 0 : epoch + now;
         enqueue(write);
         save(write);
     }

@@ -13,8 +13,6 @@ final class Pending extends Queued {
     final Stream record;
     /** Its put is not yet known to be on disk. */
     boolean isNew;
-    /** Its "since" is from this opening. */
-    boolean datedHere;
     /** A claim for it is under way. */
     boolean claimed;
     /** The last id that the record is known to have for it. */
