@@ -12,7 +12,7 @@
 
 **Not chosen.** A list of the shares that have begun would spare the search. But it would lie beside the cursors and go with them, and older destinations have none.
 
-**Cost.** A new prefix or part reads the whole table or topic before its first page. So that search has no time limit as a whole, and holds no lock that another consumer needs.
+**Cost.** A new prefix or part reads the whole table or topic before its first page. So [only the steps of that search](silent-search-hangs-the-verb.md) have a time limit, and it holds no lock that another consumer needs.
 
 **What it can't see.** A share whose changes are gone with its cursor looks new, and so does a `--cursor-file` that is removed.
 PostgreSQL's search is made at the start: it misses a second consumer that begins, commits and loses its cursor before the first has put a page.

@@ -183,7 +183,7 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 
 // findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one, and only if the topic has none of its changes.
 func (k *kafka) findCursor(ctx context.Context) error {
-	for found := (Share{}); ; {
+	for searched, found := (Share{}), false; ; {
 		values, err := k.claim(ctx)
 		if k.cursor = values[cursorKey{Share: k.share}]; err != nil || k.cursor != "" {
 			return err
@@ -211,14 +211,21 @@ func (k *kafka) findCursor(ctx context.Context) error {
 			}
 		case k.isNew:
 			return nil
-		case found == sought:
-			return k.share.refuseOrphans(k.topic, k.cursors)
-		default:
-			// Another consumer may just have committed its first page, so the cursors are then read again.
-			if hasChanges, err := k.hasChanges(ctx, sought); !hasChanges {
+		case searched != sought:
+			// Meanwhile another consumer may fence this one off, or commit its first page. So a new claim follows, whatever is found.
+			if found, err = k.hasChanges(ctx, sought); err != nil {
 				return err
 			}
-			found = sought
+			fresh, err := k.producer(k.share) // One that was fenced off stays so.
+			if err != nil {
+				return err
+			}
+			k.client.Close()
+			k.client, searched = fresh, sought
+		case found:
+			return k.share.refuseOrphans(k.topic, k.cursors)
+		default:
+			return nil
 		}
 	}
 }

@@ -127,17 +127,9 @@ func (p *postgres) prepare(ctx context.Context, table string) error {
 	})
 }
 
-// checkNew refuses a share that has rows and no cursor. It may have to read the whole table, so it has no time limit, and keeps no other consumer out.
+// checkNew refuses a share that has rows and no cursor.
 func (p *postgres) checkNew(ctx context.Context, table string) error {
-	var hasRows bool
-	s, garbled := p.share, p.garble(ctx, p.share.Prefix)
-	err := p.transact(ctx, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, fmt.Sprintf(`SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = %d`, p.pageTime.Milliseconds())); err != nil {
-			return err
-		}
-		return tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+p.changes+` WHERE shard % $1::bigint = $2 AND (starts_with(key COLLATE "C", $3) OR starts_with(key COLLATE "C", $4)))`,
-			s.Parts, s.Part%s.Parts, s.Prefix, garbled).Scan(&hasRows)
-	})
+	hasRows, err := p.hasRows(ctx)
 	if err != nil || !hasRows {
 		return err
 	}
@@ -145,7 +137,7 @@ func (p *postgres) checkNew(ctx context.Context, table string) error {
 	if err := p.prepare(ctx, table); err != nil || p.cursor != "" {
 		return err
 	}
-	return s.refuseOrphans(p.changes, p.cursors)
+	return p.share.refuseOrphans(p.changes, p.cursors)
 }
 
 // garble returns text as the program of format 5 stored it, which sent it in the session's encoding. If that fails here, it failed then, and nothing was stored.

@@ -33,7 +33,7 @@ var ErrOvertaken = errors.New("another consumer has taken over")
 var ErrUnfinished = errors.New("the cursor could not be read")
 
 // Open connects to the destination at a URL, and makes the tables or topics that it lacks. The destination gives up a page that takes longer than pageTime.
-// Each step of opening has as long, but for the search that a share without a cursor makes for changes of its own.
+// Each step of opening has as long. A share without a cursor searches for changes of its own, which may take many steps.
 //
 // The cluster may yet refuse the share. So until its first page has committed, it bars no other, and changes no cursor.
 func Open(ctx context.Context, address string, share Share, pageTime time.Duration) (Sink, error) {
