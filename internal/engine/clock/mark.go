@@ -1,9 +1,6 @@
 package clock
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// maxLeap is the longest gap that a mark crosses at once. Tokens allow as much for their issuer's clock.
@@ -16,13 +13,12 @@ const (
 //
 // It follows the time that both the floor and the vote on wall clocks have reached, and runs on if those clocks are set back.
 // The time that a node tells would not do: a small leap of its own clock puts that ahead, and all nodes would take the mark.
-// A start on fast clocks looks like an outage, and would end every token. So it crosses a long gap only after a wait, in which they can be mended: see gap.
+// A start on fast clocks looks like an outage, and would end every token. So it crosses a long gap only after a wait, in which they can be mended.
 type Mark struct {
 	// At is in µs since 1970, or 0 in a cluster that has never told the time.
-	At   uint64
-	Gaps Gaps
-	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood, and stood what At was at first.
-	own, stood  uint64
+	At uint64
+	// own and ran are At and the stopwatch as of the last Follow. Waited is how long the present gap has stood.
+	own         uint64
 	ran, waited time.Duration
 	// atStart is what the mark was as the process started, by the monotonic clocks of its machine alone.
 	atStart uint64
@@ -33,15 +29,6 @@ type Mark struct {
 // Raise takes a mark from a peer or from the log.
 func (m *Mark) Raise(at uint64) { m.At = max(m.At, at) }
 
-// merge takes a peer's gaps.
-func (m *Mark) merge(gaps Gaps) {
-	for _, g := range gaps {
-		if g.to > m.At {
-			m.Gaps.add(g)
-		}
-	}
-}
-
 // Follow moves the mark on, at a node that tells time. Walls is the vote on wall clocks, and ran the node's stopwatch.
 func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 	passed := ran - m.ran
@@ -51,21 +38,13 @@ func (m *Mark) Follow(now, walls uint64, ran time.Duration) {
 	m.waited += passed
 	if shown := min(now, walls); m.At == 0 || shown <= m.At+uint64(maxLeap.Microseconds()) || m.waited >= markWait {
 		m.Raise(shown)
-		m.waited, m.stood = 0, 0
-		m.Gaps.drop(m.At)
-	} else {
-		// At would not do, as a peer that has seen the clocks mended may have raised it to the present.
-		m.stood = cmp.Or(m.stood, m.At)
-		m.Gaps.add(gap{min(m.stood+uint64(m.waited.Microseconds()), m.At), shown})
+		m.waited = 0
 	}
 	m.own, m.ran = m.At, ran
 }
 
 // Reckoned returns how far the mark would have got if the node had kept the time. Only its own machine vouches for that.
 func (c *Clock) Reckoned() uint64 { return c.mark.atStart + uint64(c.own.uptime) }
-
-// Gaps returns those that the mark has not crossed.
-func (c *Clock) Gaps() Gaps { return c.mark.Gaps }
 
 // Rebooted reports whether only the node's own wall clock says how long it was stopped.
 func (c *Clock) Rebooted() bool { return c.mark.rebooted && c.now.Cluster == 0 }

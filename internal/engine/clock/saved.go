@@ -10,7 +10,6 @@ type Saved struct {
 	Ahead uint64
 	// Mark is Mark.At.
 	Mark uint64
-	Gaps Gaps
 	Legacy
 	// Shards is what the node adds of its shards, as varints.
 	Shards string
@@ -32,19 +31,19 @@ func (c *Clock) Inherit(logged uint64) { c.legacy.Reached = max(c.legacy.Reached
 
 // Save returns what to keep.
 func (c *Clock) Save() Saved {
-	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Gaps: c.mark.Gaps, Legacy: c.legacy}
+	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy}
 }
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	buf = s.Gaps.append(codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed))
+	buf = codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed, 0)
 	return append(buf, s.Shards...)
 }
 
 // Replay takes in a later note.
 func (s *Saved) Replay(data []byte) error {
 	r := codec.NewReader(data)
-	next := func() uint64 { // Format 4 left out the zeros at the end, and those below 8 have no gaps.
+	next := func() uint64 { // Format 4 left out the zeros at the end.
 		if !r.More() {
 			return 0
 		}
@@ -52,7 +51,10 @@ func (s *Saved) Replay(data []byte) error {
 	}
 	n := [18]uint64{next(), next()}
 	if n[0] == 0 && n[1] == 1 {
-		*s = Saved{Floor: next(), Ahead: next(), Mark: next(), Legacy: Legacy{Reached: next(), Owed: next()}, Gaps: readGaps(next)}
+		*s = Saved{Floor: next(), Ahead: next(), Mark: next(), Legacy: Legacy{Reached: next(), Owed: next()}}
+		for next() != 0 { // Some builds stored pairs here: journal/bugs/token-returns-after-a-long-outage.md.
+			next()
+		}
 		s.Shards = string(data[len(data)-r.Len():])
 		return r.Err()
 	}

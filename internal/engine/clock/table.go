@@ -177,7 +177,6 @@ func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
 	base := c.own.guess
 	short := func(time int64) uint64 { return protowire.EncodeZigZag(time - base) }
 	buf = codec.AppendUints(codec.AppendBool(buf, c.now.Sure()), uint64(base), uint64(c.own.revision), short(c.floor), short(int64(c.mark.At)))
-	buf = c.mark.Gaps.append(buf)
 	for _, r := range c.rows {
 		if r.node != to && c.counts(r) {
 			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime), uint64(r.steady),
@@ -193,7 +192,7 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 	tells, base, revision := in.Bool(), int64(in.Uint()), int64(in.Uint())
 	number := func() int64 { return int64(in.Uint()) }
 	moment := func() int64 { return base + protowire.DecodeZigZag(in.Uint()) }
-	floor, mark, gaps := moment(), moment(), readGaps(in.Uint)
+	floor, mark := moment(), moment()
 	for in.Err() == nil && in.More() {
 		r := row{node: cluster.NodeID(number())}
 		r.boot, r.mono = uint32(number()), number()
@@ -207,7 +206,6 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 	if in.Err() == nil {
 		c.floor, c.othersTell = max(c.floor, floor), c.othersTell || tells
 		c.mark.Raise(uint64(mark))
-		c.mark.merge(gaps)
 	}
 }
 

@@ -98,9 +98,6 @@ func (c *Core) Witnessed() uint64 { return c.clock.Witnessed() }
 // Reckoned is Witnessed, run on by this machine alone.
 func (c *Core) Reckoned() uint64 { return c.clock.Reckoned() }
 
-// Gaps has the ends of the tokens that are beyond Witnessed, and have been seen ended.
-func (c *Core) Gaps() clock.Gaps { return c.clock.Gaps() }
-
 // Rebooted reports whether Reckoned lacks the time for which the node was stopped, and no peers have made up for that.
 func (c *Core) Rebooted() bool { return c.clock.Rebooted() }
 
