@@ -53,6 +53,8 @@ type hello struct {
 	Charter  string
 	Revision uint64
 	Series   uint64
+	// Digest is true if that map has no series, and so Series is its digest.
+	Digest bool
 	// Displaced is true if that map has it at another address, and Vacated if nobody runs there.
 	Displaced, Vacated bool
 	// Started is true once it has its place in that map.
@@ -91,8 +93,8 @@ func (c *Catalog) hello() hello {
 		Used: c.used(), Displaced: c.Displaced(), Vacated: c.vacated.Load(), Started: c.started.Load(),
 	}
 	if s := c.State(); s != nil {
-		h.Cluster, h.Charter, h.Revision, h.Series = s.ID, s.Charter.ID, s.Revision, s.Series
-		h.Stranded = c.isStranded(s)
+		h.Cluster, h.Charter, h.Revision, h.Series = s.ID, s.Charter.ID, s.Revision, s.stamp().Series
+		h.Digest, h.Stranded = s.Series == 0, c.IsStranded(s)
 		if !c.seat.empty.Load() {
 			h.MemberHas, h.MemberRuns = c.seat.has.Load(), c.seat.runs.Load()
 			h.MemberRemembers = c.cfg.Disks != nil && (!c.startedUnproven() || c.seat.readAt.Load() != nil)

@@ -28,7 +28,7 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 	if (c.seated(ours) || !c.keepsPlace(ours, s) || s.retires(ours)) && c.Check(ctx) == nil && c.State().Revision < s.Revision {
 		return errors.New("the catalog has not made it")
 	}
-	if ours = c.State(); s.Revision > ours.Revision && s.mayLack(ours.stamp()) {
+	if ours = c.State(); s.Revision > ours.Revision && s.mayLack(ours.stamp(), ours.Series == 0) {
 		// Each may have edits that the other lacks. If the catalog has come as far as theirs, this takes its state.
 		conn, err := c.connect(ctx, s, 0)
 		if err != nil {

@@ -12,7 +12,8 @@ import (
 	"slices"
 )
 
-func (c *Catalog) isStranded(s *State) bool {
+// IsStranded reports whether this node began the charter of its map, and stopped before that had a member.
+func (c *Catalog) IsStranded(s *State) bool {
 	// In this order, since a rebuild ends by writing its claim.
 	return c.beganHere(s.Charter) && s.Revision == s.Charter.Revision && !c.seat.isRebuilding(s.Charter) && c.seat.readClaim().Charter != s.Charter.ID
 }
@@ -61,7 +62,7 @@ func (c *Catalog) resumeMove() {
 
 // tryResumingMove wants what the first attempt saw: all founders answer, none has gone further, and some wait at new addresses.
 func (c *Catalog) tryResumingMove(ctx context.Context) error {
-	if !c.isStranded(c.State()) {
+	if !c.IsStranded(c.State()) {
 		return nil
 	}
 	c.chartering.Lock()
@@ -74,7 +75,7 @@ func (c *Catalog) tryResumingMove(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("this node stopped as it began a new catalog: run `waybill catalog rebuild` (%w)", err)
 	}
-	if c.State() != s || !c.isStranded(s) {
+	if c.State() != s || !c.IsStranded(s) {
 		return errors.New("the map changed meanwhile")
 	}
 	return c.recharter(s, nil)

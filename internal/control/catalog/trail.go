@@ -60,7 +60,13 @@ func (s *State) continues(other Stamp) bool {
 }
 
 // mayLack is for another state of the same charter. A map from before there were trails is taken at its word.
-func (s *State) mayLack(other Stamp) bool { return len(s.Trail) > 0 && !s.continues(other) }
+// So is one whose uncut trail begins after the other, as it does at an upgrade, if the other goes by its digest, as all maps did until then.
+func (s *State) mayLack(other Stamp, byDigest bool) bool {
+	if len(s.Trail) == 0 || byDigest && len(s.Trail) < trailLength && other.Revision < s.Trail[0].Revision {
+		return false
+	}
+	return !s.continues(other)
+}
 
 // checkEarlierMaps is checkBasis for the nodes that offer no map, as theirs has no higher revision.
 func (c *Catalog) checkEarlierMaps(ctx context.Context, basis *State) error {
@@ -69,7 +75,7 @@ func (c *Catalog) checkEarlierMaps(ctx context.Context, basis *State) error {
 	for _, n := range basis.Nodes {
 		calls.Go(func() error {
 			h, err := c.greetAndVet(ctx, n.ClientAddr)
-			if err == nil && h.Charter == basis.Charter.ID && basis.mayLack(Stamp{h.Revision, h.Series}) {
+			if err == nil && h.Charter == basis.Charter.ID && basis.mayLack(Stamp{h.Revision, h.Series}, h.Digest) {
 				return errLacksEditsOf(n.ClientAddr)
 			}
 			return ctx.Err()

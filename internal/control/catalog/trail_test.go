@@ -115,3 +115,51 @@ func TestTrailOfDigestsIsStillRead(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(`{"revision": 9, "trail": [70, 80]}`), &s))
 	require.Equal(t, []Stamp{{7, 70}, {8, 80}}, s.Trail)
 }
+
+// ofFormat5 returns a later state, which has neither a series nor a trail.
+func ofFormat5(s *State, edits uint64) *State {
+	next := s.draft()
+	next.Revision += edits
+	return next.seal()
+}
+
+func TestMapsWithoutASeriesBlockNoRebuild(t *testing.T) {
+	t.Parallel()
+	// Each gives the map of the node that rebuilds, and that of another node.
+	for name, maps := range map[string]func(old *State) [2]*State{
+		"both are of format 7": func(old *State) [2]*State {
+			s := ofFormat5(old, 1)
+			s.Trail = []Stamp{old.stamp()}
+			return [2]*State{s.seal(), s}
+		},
+		"the other has the charter's first": func(old *State) [2]*State {
+			old.Charter.Revision = old.Revision
+			return [2]*State{editedElsewhere(old.seal(), 3), old}
+		},
+		"the other missed edits before the upgrade": func(old *State) [2]*State {
+			return [2]*State{editedElsewhere(ofFormat5(old, 3), 3), old}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := found(t, 3)
+			stop(nodes...)
+			states := maps(ofFormat5(nodes[0].State(), 10))
+			for _, n := range nodes[:2] {
+				require.NoError(t, sealed.Write(n.statePath(), states[1].encoded))
+				n.cfg.Trusted = make(chan struct{})
+			}
+			start(nodes[:2]...)
+			require.NoError(t, nodes[0].checkEarlierMaps(t.Context(), states[0]))
+			require.NoError(t, nodes[0].consider(t.Context(), states[0]))
+			require.NoError(t, nodes[0].Rebuild(t.Context()))
+		})
+	}
+}
+
+func TestEditSinceTheUpgradeIsMissedByATrailThatBeginsLater(t *testing.T) {
+	t.Parallel()
+	old := new(State).seal()
+	ours, stray := editedElsewhere(old, 1), editedElsewhere(ofFormat5(old, 10), 1)
+	require.True(t, stray.mayLack(ours.stamp(), false))
+}
