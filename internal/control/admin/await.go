@@ -239,11 +239,16 @@ func (c *Client) askedLast(ctx context.Context, names []string) []string {
 
 // RebuildCatalog starts a new catalog on the client's node, and returns when it works.
 func (c *Client) RebuildCatalog(ctx context.Context) error {
-	if err := c.call(ctx, "POST", "catalog/rebuild", nil, new(Edited)); err != nil {
+	i, err := c.callAny(ctx, c.addrs(), "POST", "catalog/rebuild", nil, new(Edited))
+	if err != nil {
 		return err
 	}
 	return c.await(ctx, func() (string, bool, error) {
-		status, err := c.Status(ctx)
+		var status Status
+		err := c.callNode(ctx, c.addrs()[i], "GET", "status", nil, &status)
+		if status.Catalog.Stranded {
+			err = final{errors.New("the node stopped as it began the new catalog, which must be rebuilt once more")}
+		}
 		return "starting the new catalog", status.Catalog.Up, err
 	})
 }

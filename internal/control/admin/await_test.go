@@ -90,3 +90,13 @@ func TestInitGivesUpOnlyOnAClusterThatGetsNoFurther(t *testing.T) {
 		s.NodesReady = s.ShardsOwned / 3 * 3
 	}))
 }
+
+func TestRebuildThatWasCutShortIsNotWaitedFor(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		admin.Respond(w, admin.Status{Catalog: admin.CatalogStatus{Stranded: true}}, nil)
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, (&admin.Client{Addr: server.URL}).RebuildCatalog(ctx), "once more")
+}

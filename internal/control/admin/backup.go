@@ -31,6 +31,8 @@ type Whereabouts struct {
 	// Moving names those of them that wait at new addresses. Only the catalog's Seats hear of that.
 	Moving []string         `json:"moving,omitempty"`
 	Seats  []cluster.NodeID `json:"seats,omitempty"`
+	// Stranded is true if the map is of a rebuild of the catalog that was cut short. No other node will take it.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // ShardWhereabouts has only Generation and Placement if that generation has no owner.
@@ -50,6 +52,7 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 	w := Whereabouts{
 		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Protocol: peer.Protocol, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
+		Stranded: h.catalog.IsStranded(state),
 	}
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {

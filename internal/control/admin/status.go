@@ -100,6 +100,8 @@ type CatalogStatus struct {
 	Balancer string   `json:"balancer,omitempty"`
 	// Lacking counts the seats that no node has.
 	Lacking int `json:"lacking,omitempty"`
+	// Stranded is true if the node that was asked stopped as it began a new catalog.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 func (h *handler) status(r *http.Request) (any, error) {
@@ -111,7 +113,9 @@ func (h *handler) status(r *http.Request) (any, error) {
 		state, seen = h.look()
 		seen = seen.FilledFrom(first)
 	}
-	return sumUp(state, seen, health), nil
+	status := sumUp(state, seen, health)
+	status.Catalog.Stranded = h.catalog.IsStranded(state)
+	return status, nil
 }
 
 func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Status {

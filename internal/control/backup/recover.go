@@ -84,7 +84,10 @@ const mapPatience = time.Minute
 // startPatience is for a node that runs, and has yet to open its data. A decision on a rival map restarts nodes just before a recovery.
 const startPatience = 2 * time.Minute
 
-var errOldMap = errors.New("does not have the latest map yet")
+var (
+	errOldMap  = errors.New("does not have the latest map yet")
+	errOldView = fmt.Errorf("the node that was asked %w", errOldMap)
+)
 
 // ErrMoving means that all nodes are accounted for, but some can't answer until the catalog has their new addresses.
 var ErrMoving = errors.New("are at new addresses, which no catalog has recorded. --accept-loss first rebuilds it, as does `waybill catalog rebuild`")
@@ -151,7 +154,7 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 	return losses, nil
 }
 
-// gatherRemains returns each shard's, from nodes that all act on the view's map.
+// gatherRemains returns each shard's, from nodes that all act on the view's map. A stranded map never spreads, so its losses are only good for listing.
 func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, *admin.Answers, error) {
 	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
 	remains := make([][]shard.Remains, len(view.Shards))
@@ -164,7 +167,7 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 			if err := r.stream(ctx, req, func(in io.Reader) error { return feed.NewReader(in).JSON(&held) }); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			if held.Revision < view.Revision || held.Lineage != view.Lineage {
+			if held.Revision < view.Revision && !view.Stranded || held.Lineage != view.Lineage {
 				return fmt.Errorf("%s %w", name, errOldMap)
 			}
 			mu.Lock()
@@ -250,6 +253,9 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 	if rebuilt, err := r.mendCatalog(ctx, say); rebuilt || err != nil {
 		return err // All nodes answer again, under the new catalog's map.
 	}
+	if r.view().Stranded {
+		return errOldView
+	}
 	req := admin.RecoverRequest{Answers: *losses[0].by, Generations: map[uint32]uint64{}}
 	for _, loss := range losses {
 		req.Generations[loss.Shard] = loss.generation
@@ -260,8 +266,8 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 	}
 	first := losses[0].Shard
 	err := r.persist(ctx, func() (err error) {
-		if r.view().Shards[first].Generation < issued.Generation {
-			return errors.New("the node that was asked does not have the latest map yet")
+		if view := r.view(); view.Stranded || view.Shards[first].Generation < issued.Generation {
+			return errOldView
 		}
 		losses, err = consent.losses(ctx, r)
 		return err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -141,4 +142,39 @@ func TestRecoveryRevivesAShardOnce(t *testing.T) {
 	require.True(t, consent.covers(Loss{Time: 5, generation: 1}), "given up, and not yet revived")
 	require.True(t, consent.covers(Loss{Time: 6, generation: 2, founded: 1}), "given up again by another operator")
 	require.False(t, consent.covers(Loss{Time: 6, generation: 1, founded: 1}), "revived, and lost again")
+}
+
+// strandedNode shows a map that no engine acts on, until the catalog is rebuilt once more.
+type strandedNode struct {
+	laggingNode
+	rebuilt atomic.Bool
+}
+
+func (n *strandedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch path, stranded := r.URL.Path[len(admin.Prefix):], !n.rebuilt.Load(); {
+	case stranded && path == "whereabouts":
+		admin.Respond(w, admin.Whereabouts{
+			Protocol: peer.Protocol, Revision: 1 << 20, Stranded: true, Names: map[cluster.NodeID]string{1: "n1"}, Addrs: map[cluster.NodeID]string{1: r.Host},
+			Shards: make([]admin.ShardWhereabouts, 1),
+		}, nil)
+	case stranded && path == "status":
+		admin.Respond(w, admin.Status{}, nil)
+	case path == "catalog/rebuild":
+		n.rebuilt.Store(true)
+		fallthrough
+	default:
+		n.laggingNode.ServeHTTP(w, r)
+	}
+}
+
+func TestRecoveryGoesOnAfterARebuildThatWasCutShort(t *testing.T) {
+	node := new(strandedNode)
+	server := httptest.NewServer(node)
+	defer server.Close()
+	client := &admin.Client{Addr: server.URL}
+	losses, err := Losses(t.Context(), client, Keep)
+	require.NoError(t, err)
+	require.False(t, node.rebuilt.Load())
+	require.NoError(t, Recover(t.Context(), client, losses, Keep, nil, func(string) {}))
+	require.True(t, node.rebuilt.Load() && node.revived)
 }
