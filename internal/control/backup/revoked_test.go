@@ -141,3 +141,16 @@ func TestARestoreCarriesOverWhatItsClustersSuccessorsHaveRevoked(t *testing.T) {
 	require.NoError(t, r.revokeAgain(t.Context()))
 	require.Equal(t, revocation.Entries{"latest": now.Unix()}, r.list.Entries())
 }
+
+func TestARestoreNamesABackupWhoseRevocationsAreUnderAnotherKey(t *testing.T) {
+	r := newRevoking(t, time.Now(), nil)
+	var err error
+	r.From, err = bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	successor := archive.Series{Bucket: r.From, Cluster: "new", Name: archive.Following, Key: newKey(t)}
+	_, err = successor.Commit(t.Context(), archive.Manifest{Cluster: "new", RestoredFrom: "old", Cut: 2}, 1)
+	require.NoError(t, err)
+	r.Key = newKey(t)
+	require.NoError(t, r.readSuccessors(t.Context(), "old"))
+	require.Contains(t, r.said.String(), fmt.Sprintf("passing over what %v may have revoked: the key does not fit", successor))
+}

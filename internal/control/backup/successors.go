@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -34,7 +33,7 @@ func (r *restorer) readSuccessors(ctx context.Context, cluster string) error {
 		if m, err := s.Latest(ctx); m != nil {
 			bySource[m.RestoredFrom] = append(bySource[m.RestoredFrom], m)
 			servedAt[m.Cluster] = max(servedAt[m.Cluster], m.ServedAt)
-		} else if err != nil && !errors.Is(err, archive.ErrKey) {
+		} else if err != nil {
 			r.Say(fmt.Sprintf("passing over what %v may have revoked: %v", s, err))
 		}
 	}
