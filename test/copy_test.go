@@ -106,6 +106,9 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 		c.verb(n1, "node", "do-without", "n1", "n2", "--accept-loss")
 		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss"), "Give --anyway only if")
 	}, patience, 100*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss", "--down"), "Give --anyway only if")
+	}, patience, 100*time.Millisecond)
 	begin(t, nil, "node", "do-without", "n1", "n2", "n3", "--accept-loss", "--anyway", "--addr", n1.Listen).succeeds()
 	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
 

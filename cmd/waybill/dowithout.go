@@ -18,8 +18,8 @@ func newDoWithoutCommand() *cobra.Command {
 			"If their disks are sound, nothing is lost. If one is an old copy,\n" +
 			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
 			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n" +
-			"Without --anyway it also refuses one that remembers more of a waiting disk than that does, or whose address gives no answer.\n" +
-			"So a machine that is down takes --anyway too, as it looks like one that is paused or cut off. Try without it first.\n\n" +
+			"Without --anyway it also refuses one that remembers more of a waiting disk than that does.\n" +
+			"A machine that gives no answer takes --down, as it looks like one that is paused or cut off.\n\n" +
 			"Without --accept-loss it only says who waits.",
 		Args: someArgs("node"),
 	}
@@ -29,16 +29,21 @@ func newDoWithoutCommand() *cobra.Command {
 	// Give it when the node will not be back soon enough, and no disk was put back: journal/old-disks.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up any write that only those nodes still have")
 	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
-	anyway := cmd.Flags().Bool("anyway", false, "also if a node may be paused or cut off, or is likely to have writes that the waiting ones lack")
+	down := cmd.Flags().Bool("down", false, "you know that the nodes are down, and not just paused or cut off")
+	_ = cmd.Flags().SetAnnotation("down", onlyTyped, nil)
+	anyway := cmd.Flags().Bool("anyway", false, "as --down, and also if a node is likely to have writes that the waiting ones lack")
 	_ = cmd.Flags().SetAnnotation("anyway", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		found, err := client.DoWithout(cmd.Context(), admin.DoWithoutRequest{Nodes: names, AcceptLoss: *accept, Anyway: *anyway})
+		found, err := client.DoWithout(cmd.Context(), admin.DoWithoutRequest{Nodes: names, AcceptLoss: *accept, Down: *down, Anyway: *anyway})
 		out, does := cmd.OutOrStdout(), "waits for"
 		if *accept {
 			does = "goes on without"
 		}
 		for _, w := range found {
 			fmt.Fprintf(out, "%s %s %s, in %d shards\n", w.Node, does, w.For, w.Shards)
+			if w.LikelyLoss {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s remembers more of the disk of %s than that does: unless it is from a copy of the cluster, acknowledged writes are likely to be lost\n", w.For, w.Node)
+			}
 		}
 		switch {
 		case err != nil:

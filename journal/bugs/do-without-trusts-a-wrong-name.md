@@ -8,9 +8,7 @@
 
 **Cause.** A refusal, or a stranger's answer, is a fact about an address. It says something of a node only if the address is surely that node's.
 
-**Fix.** Only what is found at an IP address counts (`catalog/dowithout.go`). To remember where the name last led would not do: after a reboot the node may be elsewhere, and the name out of date.
-
-**Cost.** Where nodes go by names, a dead one always takes `--anyway`, as a machine that is off already did.
+**Fix.** At first only what was found at an IP address counted. That [cost more than the bug](do-without-always-needs-anyway.md), and that page has today's rule.
 
 A displaced node also knocks at its old name (`catalog/move.go`). That was left, since there even silence counts as vacant: peers listen to one address only.
 

@@ -22,7 +22,9 @@ import (
 type DoWithoutRequest struct {
 	Nodes      []string `json:"nodes"`
 	AcceptLoss bool     `json:"accept_loss"`
-	// Anyway passes over the signs that a node may only be paused or cut off, or has writes that the waiting ones lack.
+	// Down is the operator's word that the nodes are not just paused or cut off.
+	Down bool `json:"down,omitempty"`
+	// Anyway says that too, and passes over the signs that a node has writes that the waiting ones lack.
 	Anyway bool `json:"anyway,omitempty"`
 }
 
@@ -31,6 +33,8 @@ type Waiting struct {
 	Node   string `json:"node"`
 	For    string `json:"for"`
 	Shards int    `json:"shards"`
+	// LikelyLoss is true if the absent node remembers more of this one's disk than that does.
+	LikelyLoss bool `json:"likely_loss,omitempty"`
 }
 
 func (h *handler) doWithout(r *http.Request) (any, error) {
@@ -52,11 +56,12 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if !req.Anyway {
+		witnesses := slices.DeleteFunc(slices.Clone(state.Nodes), func(n cluster.Node) bool { return !seen.Answered(n.ID) })
 		checkGone := func(node cluster.Node) error {
-			if !req.AcceptLoss {
-				return nil // To ask who waits for a dead machine must not take --anyway.
+			if req.Down || !req.AcceptLoss {
+				return nil // To ask who waits for a dead machine must not take --down.
 			}
-			return h.catalog.CheckGone(r.Context(), node)
+			return h.catalog.CheckGone(r.Context(), node, witnesses...)
 		}
 		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, checkGone); err != nil {
 			return nil, err
@@ -70,7 +75,7 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 			if !slices.Contains(req.Nodes, state.NameOf(w.For)) {
 				continue
 			}
-			found = append(found, Waiting{Node: node.Name, For: state.NameOf(w.For), Shards: len(w.Shards)})
+			found = append(found, Waiting{Node: node.Name, For: state.NameOf(w.For), Shards: len(w.Shards), LikelyLoss: w.Accuses})
 			if req.AcceptLoss {
 				calls.Go(func() error {
 					if err := h.catalog.DoWithout(r.Context(), node, w.For); err != nil {
@@ -127,7 +132,7 @@ func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent 
 		checks.Go(func() error {
 			if err := checkGone(node); err != nil {
 				return refuse(http.StatusConflict, "%s may be paused, starting or cut off (%v), so nothing was changed: it may have writes that no other node has. "+
-					"Bring it back if you can. If you know that its machine is down or its disk has failed, run this again with --anyway as well", node.Name, err)
+					"Bring it back if you can. If you know that its machine is down or its disk has failed, run this again with --down as well", node.Name, err)
 			}
 			return nil
 		})

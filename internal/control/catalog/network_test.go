@@ -62,9 +62,19 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	require.False(t, stranger.seat.suspended())
 }
 
+// deadByName returns a node whose name leads to loopback, where nothing listens.
+func deadByName(t *testing.T) cluster.Node {
+	addr := strings.Replace(freeAddr(t), "127.0.0.1", "localhost", 1)
+	return cluster.Node{ClientAddr: addr, PeerAddr: withPort(addr, peerPort)}
+}
+
 func TestRefusalWhereANameLeadsShowsNothing(t *testing.T) {
 	t.Parallel()
-	c, node := recoveredAlone(t), cluster.Node{ClientAddr: strings.Replace(freeAddr(t), "127.0.0.1", "localhost", 1)}
-	node.PeerAddr = withPort(node.ClientAddr, peerPort)
-	require.ErrorContains(t, c.CheckGone(t.Context(), node), "may lead to another machine")
+	offLoopback := &Catalog{cfg: Config{Advertise: "192.0.2.1:7400"}}
+	require.ErrorContains(t, offLoopback.CheckGone(t.Context(), deadByName(t)), "may lead to another machine")
+}
+
+func TestRefusalCountsInAClusterOnLoopback(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, recoveredAlone(t).CheckGone(t.Context(), deadByName(t)))
 }
