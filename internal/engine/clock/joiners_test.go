@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,4 +46,29 @@ func TestLiveJoinersOutvoteAFoundersClock(t *testing.T) {
 	f.start(2, 0)
 	f.run(5*time.Second, nil)
 	f.run(time.Second, f.tells(0, round))
+}
+
+// Two of three established nodes are cut off from the third and two joiners, who may have gone on to vote.
+func TestOnlyOneSideOfACutTellsTheTimeDuringAJoin(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		f := withDeadJoiners(t, 3, 2)
+		f.start(3, 0)
+		f.start(4, 0)
+		f.way = func(from, to int) time.Duration {
+			if (from < 2) != (to < 2) {
+				return -1
+			}
+			return 0
+		}
+		if joined {
+			later := *f.layout
+			later.Revision, later.Nodes = later.Revision+1, slices.Clone(later.Nodes)
+			later.Nodes[3].Joining, later.Nodes[4].Joining = false, false
+			for _, m := range f.nodes[2:] {
+				m.TakeMap(&later)
+			}
+		}
+		f.run(10*time.Second, nil)
+		require.False(t, f.nodes[0].Now().Sure() && f.nodes[2].Now().Sure(), "joined: %v", joined)
+	}
 }
