@@ -6,9 +6,11 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -64,7 +66,16 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 
 // deadByName returns a node whose name leads to loopback, where nothing listens.
 func deadByName(t *testing.T) cluster.Node {
-	addr := strings.Replace(freeAddr(t), "127.0.0.1", "localhost", 1)
+	addr := freeAddr(t)
+	// A child that another test has just forked may still hold the socket by which the port was found free.
+	eventually(t, func(c *assert.CollectT) {
+		conn, err := net.Dial("tcp", withPort(addr, peerPort))
+		if err == nil {
+			conn.Close()
+		}
+		require.ErrorIs(c, err, syscall.ECONNREFUSED)
+	})
+	addr = strings.Replace(addr, "127.0.0.1", "localhost", 1)
 	return cluster.Node{ClientAddr: addr, PeerAddr: withPort(addr, peerPort)}
 }
 
