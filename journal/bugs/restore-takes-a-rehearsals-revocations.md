@@ -1,16 +1,17 @@
 # restore-takes-a-rehearsals-revocations
 
-**State.** Fixed.
+**State.** Open.
 
 **Found by** an independent test of [the fix for successors](restore-ignores-a-successors-revocations.md), by reading.
 
 **How it showed.** A restore was rehearsed beside the live cluster. The copy revoked a name, and was backed up to the same place. A later real restore then refused that name's tokens.
 
-**Cause.** Every cluster that had been restored from another counted as its successor.
+**Cause.** Every cluster that was restored from another counts as its successor.
 
-**Fix.** One that was restored with `--beside-old` is a rehearsal if its source has a later cut at which it was not retired. The restore passes over its lists, and says so.
+**Tried, and undone** (de481711). One that was restored with `--beside-old` counted as a rehearsal if its source had a later cut at which it was not retired. The restore passed over its lists.
 The flag alone would not do, as a real restore needs it where a proxy answers for the old nodes. Nor would the later cut alone, as a lost cluster may come back with its backup running.
 
-**Cost.** If the source was never backed up after the rehearsal began, the place looks just as after a real restore with that flag. The lists are then taken, which is the safer error. So are those of backups below format 8.
+But one disaster can have both, and [a stolen token then worked again](real-successor-counts-as-a-rehearsal.md). That is worse than a sound one that is refused, which shows at once and can be issued anew.
+The rule also [missed a rehearsal's own copies](second-rehearsal-passes-revocations-on.md). A sound one needs the operator's word that a restore is a rehearsal, which `--beside-old` is not.
 
-**Test.** `TestARestoreTakesTheRevocationsOfASuccessorAndNotOfARehearsal` in `test`.
+**Test.** `test/known/restore-takes-a-rehearsals-revocations` is expected to fail.

@@ -48,8 +48,6 @@ type Restore struct {
 	// Source is the cluster that was backed up, and Cut the shard time that its data is restored to.
 	Source string `json:"source"`
 	Cut    uint64 `json:"cut"`
-	// Beside means that the source may still have run.
-	Beside bool `json:"beside,omitempty"`
 	// Skip is that of a backup of format 4.
 	Skip Skip `json:"skip,omitzero"`
 	// The generations from First to Last were issued for this cut. Both are 0 before any was.

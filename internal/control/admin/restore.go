@@ -43,8 +43,7 @@ type RestoreRequest struct {
 	Shards []uint32 `json:"shards,omitempty"`
 	// Fence is the one to open with.
 	Fence uint64 `json:"fence,omitempty"`
-	// Beside and Revokes are for the catalog's record.
-	Beside  bool             `json:"beside,omitempty"`
+	// Revokes is for the catalog's record.
 	Revokes map[string]int64 `json:"revokes,omitempty"`
 }
 
@@ -241,7 +240,7 @@ func (h *handler) open(r *http.Request, req *RestoreRequest) (any, error) {
 		if _, err := o.fence(s, seen); err != nil {
 			return err
 		}
-		restore.Fence, restore.Beside = req.Fence, req.Beside
+		restore.Fence = req.Fence
 		s.Restore, restore.Revokes = &restore, req.Revokes
 		// In an edit of their own, they would outlast a restore that is interrupted or taken over.
 		answer = o.configure(&s.Map, func(name string) bool { return name != "replicas" })

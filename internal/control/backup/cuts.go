@@ -93,8 +93,9 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	}
 	view := t.cluster.view()
 	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
-	m.Boot = dateByBoot(view)
-	noteDescent(&m, view)
+	if m.Boot = dateByBoot(view); view.Restore != nil {
+		m.RestoredFrom = view.Restore.Source
+	}
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading what is revoked: %w", err)
 	}
@@ -118,7 +119,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	t.stamp, t.dropping, t.last, t.next.Log, t.refused = m.Cut, max(t.dropping, m.KeptFrom), last, nil, false
 	stale, _ := slices.BinarySearch(t.stamps, needs)
 	t.stamps, t.latestCut, t.next.LogBytes = append(t.stamps[stale:], m.Cut), m.Cut, 0
-	t.next.Leaps, t.next.ServedAt = t.next.Leaps.Beyond(m.Cut), m.ServedAt
+	t.next.Leaps = t.next.Leaps.Beyond(m.Cut)
 	t.recap.Add(&m)
 	t.cuts++
 	t.renewImagesIfDue()

@@ -53,8 +53,7 @@ func (t *taker) resume(ctx context.Context) (err error) {
 	}
 	m := plan.Manifest
 	t.stamp, t.stamps, t.last, t.unchecked, t.dropping = last.Time, plan.Stamps(), last, true, m.KeptFrom
-	t.next.Format, t.next.KeptFrom, t.next.LogTotal = m.Format, m.KeptFrom, m.LogTotal
-	t.next.Leaps, t.next.ServedAt = m.Leaps, m.ServedAt
+	t.next.Format, t.next.KeptFrom, t.next.LogTotal, t.next.Leaps = m.Format, m.KeptFrom, m.LogTotal, m.Leaps
 	logged := make([]int64, len(t.shards))
 	copy(logged, m.Logged)
 	for i, image := range plan.Images {

@@ -124,7 +124,7 @@ func (r *restorer) show(line func() string) { r.stage.Store(&line) }
 func (r *restorer) step(ctx context.Context, name string, shards []uint32, answer any) error {
 	shownAt := time.Now()
 	return r.cluster.persist(ctx, func() error {
-		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Beside: !r.Replaces, Revokes: r.owed}, answer)
+		err := r.cluster.call(ctx, "restore/"+name, admin.RestoreRequest{Origin: r.origin, Shards: shards, Fence: r.fence, Revokes: r.owed}, answer)
 		if err != nil && !isFinal(err) && time.Since(shownAt) > progressEvery {
 			shownAt = time.Now()
 			r.Say("trying again: " + err.Error())

@@ -60,10 +60,6 @@ type Manifest struct {
 	Settings cluster.Settings `json:"settings"`
 	// RestoredFrom is the cluster whose backup this one was filled from, if any. Backups below format 7 don't say.
 	RestoredFrom string `json:"restored_from,omitempty"`
-	// BesideSince is when that restore opened it, if the other may still have run.
-	BesideSince uint64 `json:"beside_since,omitempty"`
-	// ServedAt is the series' last cut at which the cluster was not retired. Backups below format 8 have neither.
-	ServedAt uint64 `json:"served_at,omitempty"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
 	Addrs []string `json:"addrs,omitempty"`
 	// Cut is a shard time. The cut holds the entries with a time up to it.

@@ -7,8 +7,8 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// Both restores are given --beside-old, and only the second is of a cluster that has ended.
-func TestARestoreTakesTheRevocationsOfASuccessorAndNotOfARehearsal(t *testing.T) {
+// The restores are given --beside-old, so the place looks as after a rehearsal.
+func TestARestoreTakesTheRevocationsOfASuccessorWhoseSourceCameBack(t *testing.T) {
 	old, dir := start(t, devcluster.Config{Secure: true, Nodes: 1, Shards: 1, Window: shortWindow}), t.TempDir()
 	run := func(c cluster, args ...string) string { return c.asAdmin("operator", args...).succeeds() }
 	run(old, "backup", "--to", dir)
@@ -18,17 +18,9 @@ func TestARestoreTakesTheRevocationsOfASuccessorAndNotOfARehearsal(t *testing.T)
 		run(c, "restore", "--from", dir, "--cluster", id)
 		return c
 	}
-	revokeInACopy := func(name string) {
-		c := restored()
-		run(c, "token", "revoke", name)
-		run(c, "backup", "--to", dir)
-	}
-	revokeInACopy("rehearsed")
+	successor := restored()
+	run(successor, "token", "revoke", "stolen")
+	run(successor, "backup", "--to", dir)
 	run(old, "backup", "--to", dir)
-	old.destroy()
-	revokeInACopy("stolen")
-
-	last := restored()
-	last.asAdmin("stolen", "export").fails("revoked")
-	last.asAdmin("rehearsed", "export").succeeds()
+	restored().asAdmin("stolen", "export").fails("revoked")
 }
