@@ -18,7 +18,7 @@ func Open(config Config, shards int, replicas []Replica) (*Log, error) {
 		k.shards, k.active.chains, k.frozen.chains = make([]shardLog, slots), make([]chain, slots), make([]chain, slots)
 	}
 	m, err := l.readManifest()
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errGarbled) || durable.BadSector(err) {
+	if manifestIsLost(err) {
 		l.note(l.join(manifestName), err)
 		m, err = manifest{own: newSeries(0)}, l.startAfresh()
 	}
@@ -34,6 +34,10 @@ func Open(config Config, shards int, replicas []Replica) (*Log, error) {
 	}
 	l.measure()
 	return l, l.removeLitter()
+}
+
+func manifestIsLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errGarbled) || durable.BadSector(err)
 }
 
 func (l *Log) startAfresh() error {
@@ -94,14 +98,24 @@ func (l *Log) removeLitter() error {
 	if err := l.config.FS.MkdirAll(l.join(copiesName), 0o755); err != nil {
 		return err
 	}
-	names, err := l.config.FS.List(l.join(copiesName))
-	slices.Sort(names)
-	for _, name := range names {
-		var id volumeID
-		if _, bad := fmt.Sscanf(name, volumeName, &id.series, &id.number); bad == nil && !used[id.series] {
+	copies, err := l.volumesIn(l.join(copiesName))
+	for _, id := range copies {
+		if !used[id.series] {
 			l.lastSeries.Store(max(l.lastSeries.Load(), id.series)) // Its name may stay taken.
-			err = errors.Join(err, l.remove(l.join(copiesName, name)))
+			err = errors.Join(err, l.remove(l.path(id)))
 		}
 	}
 	return errors.Join(err, l.freeName(l.path(volumeID{number: l.own.next})))
+}
+
+func (l *Log) volumesIn(folder string) (ids []volumeID, _ error) {
+	names, err := l.config.FS.List(folder)
+	slices.Sort(names)
+	for _, name := range names {
+		var id volumeID
+		if _, bad := fmt.Sscanf(name, volumeName, &id.series, &id.number); bad == nil && l.path(id) == l.config.FS.PathJoin(folder, name) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
 }

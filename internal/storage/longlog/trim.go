@@ -99,7 +99,9 @@ func GiveWay(config Config) error {
 		return nil
 	}
 	m, err := l.readManifest()
-	if err != nil {
+	if manifestIsLost(err) {
+		m = manifest{}
+	} else if err != nil {
 		return nil // Open deals with that.
 	}
 	all := []*series{&m.own}
@@ -108,7 +110,8 @@ func GiveWay(config Config) error {
 			all = append(all, p.series)
 		}
 	}
-	if all = slices.DeleteFunc(all, (*series).empty); len(all) == 0 {
+	room += l.removeUnlisted(all)
+	if all = slices.DeleteFunc(all, (*series).empty); room >= 0 || len(all) == 0 {
 		return nil
 	}
 	for ; room < 0 && len(all) > 0; all = slices.DeleteFunc(all, (*series).empty) {
@@ -122,6 +125,26 @@ func GiveWay(config Config) error {
 		}
 	}
 	return l.writeManifest(&m)
+}
+
+// removeUnlisted deletes volumes that Open would, and returns their size. It leaves any error for Open to meet.
+func (l *Log) removeUnlisted(listed []*series) (freed int64) {
+	next := map[uint64]uint64{}
+	for _, s := range listed {
+		next[s.id] = max(next[s.id], s.next)
+	}
+	for _, folder := range Folders(l.config.FS, l.config.Dir) {
+		ids, _ := l.volumesIn(folder)
+		for _, id := range ids {
+			if id.number < next[id.series] {
+				continue
+			}
+			if info, err := l.config.FS.Stat(l.path(id)); err == nil && l.freeName(l.path(id)) == nil {
+				freed += info.Size()
+			}
+		}
+	}
+	return freed
 }
 
 func byAge(a, b *series) int { return cmp.Compare(a.made, b.made) }
