@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,10 +22,15 @@ const (
 )
 
 // ballast is a file that holds room for the node, as any program may take what is only free.
-// It gives up no more than a write needs, so that such a program gains nothing: journal/ballast.md.
+// It gives up no more than a write needs, so that such a program gains little at a time: journal/ballast.md.
 type ballast struct {
 	root string
-	mu   sync.Mutex
+	// wasWhole is set once this run has had all the room that a starved start waits for.
+	wasWhole atomic.Bool
+
+	mu sync.Mutex
+	// zerosAreFree is set if written zeros took no room either, as where they are compressed.
+	zerosAreFree bool
 }
 
 func ballastFor(disk uint64) uint64 {
@@ -55,13 +61,28 @@ func (b *ballast) fill() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Truncate(int64(min(size, held))), fileutil.Preallocate(file, int64(size), true), file.Close()); err != nil {
+		if err := errors.Join(file.Truncate(int64(min(size, held))), b.grow(file, held, size), file.Close()); err != nil {
 			return err
 		}
 	}
 	if size < whole {
 		return syscall.ENOSPC
 	}
+	b.wasWhole.Store(true)
+	return nil
+}
+
+// grow gives the file blocks up to size. Without fallocate, as on ext3, only a write does that.
+func (b *ballast) grow(file *os.File, from, size uint64) error {
+	if err := fileutil.Preallocate(file, int64(size), true); err != nil || b.held() == size || b.zerosAreFree {
+		return err
+	}
+	for zeros := make([]byte, ballastStep); from < size; from += ballastStep {
+		if _, err := file.WriteAt(zeros[:min(ballastStep, size-from)], int64(from)); err != nil {
+			return err
+		}
+	}
+	b.zerosAreFree = b.held() < size
 	return nil
 }
 

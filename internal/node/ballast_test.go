@@ -2,11 +2,14 @@ package node
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/storage/directory"
+	"github.com/parcelwise/waybill/internal/storage/rundir"
 )
 
 func TestASparseCopyOfTheBallastHoldsNoRoom(t *testing.T) {
@@ -20,4 +23,15 @@ func TestASparseCopyOfTheBallastHoldsNoRoom(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, info.Size(), int64(maxBallast))
 	require.Positive(t, info.Size())
+}
+
+func TestANodeWhoseDiskFillsSoonAfterItsStartTriesAnother(t *testing.T) {
+	n := &Node{ballast: &ballast{root: t.TempDir()}, directory: openDirectory(t, newDisk(vfs.NewMem(), "root"))}
+	n.clocks.start(rundir.RawClock)
+	n.running.Store(true)
+	require.ErrorIs(t, n.makeRoom(t.Context(), syscall.ENOSPC), ErrStarved, "it has never had room")
+	require.NoError(t, n.ballast.fill())
+	require.Equal(t, syscall.ENOSPC, n.makeRoom(t.Context(), syscall.ENOSPC))
+	n.running.Store(false)
+	require.ErrorIs(t, n.makeRoom(t.Context(), syscall.ENOSPC), ErrStarved, "the start itself has failed")
 }

@@ -53,7 +53,9 @@ func (n *Node) makeRoom(ctx context.Context, failure error) error {
 	if !isFull(failure) {
 		return failure
 	}
-	if paths, _ := n.directory.Droppable(); len(paths) == 0 && (!n.running.Load() || n.mono() < shortRun) {
+	// If the disk filled under a running node, no start has tried it yet, and one may need far less than what failed.
+	startFailed := !n.running.Load() || n.mono() < shortRun && !n.ballast.wasWhole.Load()
+	if paths, _ := n.directory.Droppable(); len(paths) == 0 && startFailed {
 		return fmt.Errorf("%w: %w", ErrStarved, failure)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout.Behind+3*surveyPeriod)
