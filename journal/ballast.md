@@ -12,9 +12,12 @@ Four rules keep it from being wasted:
 - A node that is 256 KiB into its reserve renews its log. That frees the spare files, and bounds what its notes take.
 - A merge on a tight disk looks at it every 32 KiB of work, and one that meets the last byte is put off (`store/room.go`).
 - After a start that failed for lack of room, the next waits until it has its whole ballast. Meanwhile both ports say why.
+  A run that has held all of it [is no such start](bugs/starved-node-waits-though-it-could-run.md).
 
 Three nodes with 2,000 shards then stayed full for 100 s, on ext4 disks of 200 MB. One also lost its last byte, and was killed. None failed, and that one drew 320 kB of its 2.7 MB.
 A first version went by the file's length, and so took a sparse copy of it for room.
+
+**What it does not hold against.** Room must be freed before a write can have it. It may then go to [root's reserve](bugs/root-takes-the-ballast.md), or bit by bit to [a program that keeps writing](bugs/idle-node-feeds-its-ballast-to-a-writer.md).
 
 **Not built.**
 

@@ -94,6 +94,7 @@ func TestExpectedFailures(t *testing.T) {
 			}
 			if kind == "answer" {
 				requireMendedFolders(t, programs)
+				requirePass(t, "ballast-without-fallocate", "root-takes-the-ballast", programs, "FS=ext3", "AS=0")
 			}
 		})
 	}
@@ -109,12 +110,16 @@ func build(t *testing.T, folder string, verb ...string) (program string) {
 // requireMendedFolders has the cases of an open bug's script that are fixed, and must pass.
 func requireMendedFolders(t *testing.T, programs []string) {
 	for _, folder := range []string{"long-log", "long-log/copies", "catalog", "catalog/etcd"} {
-		t.Run("bad-sector-in-"+filepath.Base(folder), func(t *testing.T) {
-			t.Parallel()
-			status, verdict := runScript(t, "unreadable-data-folder", append([]string{"WHERE=" + folder}, programs...))
-			require.Equal(t, passed, status, verdict)
-		})
+		requirePass(t, "bad-sector-in-"+filepath.Base(folder), "unreadable-data-folder", programs, "WHERE="+folder)
 	}
+}
+
+func requirePass(t *testing.T, name, script string, programs []string, settings ...string) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		status, verdict := runScript(t, script, append(settings, programs...))
+		require.Equal(t, passed, status, verdict)
+	})
 }
 
 func expectFailure(t *testing.T, name string, programs []string) {
