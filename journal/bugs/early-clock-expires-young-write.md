@@ -1,6 +1,6 @@
 # early-clock-expires-young-write
 
-**State.** Open. A fix was built and undone.
+**State.** Open. A fix was built and undone, as it doubled writes.
 
 **Found by** an independent test of the clients.
 
@@ -17,3 +17,17 @@ At a step forward, this opening's writes were saved with new dates. That mended 
 
 It also still lost the write if the outbox was closed just after the step, if the program had restarted before it, or if a JVM's clock went ahead over an earlier opening's write.
 A write that is given up says so, and one that applies twice does not, so the old bug is the lesser.
+
+**Built, and left out: this opening's writes age by elapsed time.** [This patch](../runs/outbox-ages-by-elapsed-time.patch) has it for all four libraries, and changes nothing.
+A write's date is the opening's epoch plus the elapsed time, so within one opening the epoch already cancels out. It is the next opening that gives the write up, and that has only the date. The write still ended as `EXPIRED`.
+
+**Two histories.** Outcomes are kept for a day. In both, the device opens by a clock that says day 0, which then steps to day 30. It queues a write offline, and is switched off.
+The claims' shard is recovered on day 10. On day 30 the file is opened by a right clock.
+
+1. The clock was behind, and the step put it right. The put was on day 30, and the write was never sent. It should apply.
+2. The clock was right, and the step was wrong. The put was on day 0, and the file is a backup. The original sent the write on day 9, and the recovery lost its claim. It must not apply.
+
+The files and all readings of the device's clocks are the same. The cluster has neither a claim nor an outcome in either, and a counter does not say who added to it.
+So any rule that sends the first doubles the second. That goes for reading the wall clock at each put too.
+
+**Test.** `test/known/early-clock-expires-young-write` is expected to fail. It runs Python's library.
