@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
@@ -37,17 +37,17 @@ func TestAQuickConsumerCatchesUpWithAHotShard(t *testing.T) {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stop()
-	// The consumer is that much faster only while it and the writers keep to their times.
-	var starved atomic.Bool
 	waitUntil := func(at time.Time) bool {
 		_ = sleep.For(ctx, time.Until(at))
-		starved.CompareAndSwap(false, time.Since(at) > 2*time.Second)
 		return ctx.Err() == nil
 	}
 	for n, key := range keys {
 		writers.Go(func() {
 			for at := time.Now().Add(time.Duration(n) * writeEach); waitUntil(at); at = at.Add(time.Duration(len(keys)) * writeEach) {
-				_, _ = library.Write(ctx, key, client.Add("n", 1), client.Append("history", strings.Repeat("x", 1000))) // The totals show which have applied.
+				_, err := library.Write(ctx, key, client.Add("n", 1), client.Append("history", strings.Repeat("x", 1000)))
+				if ctx.Err() != nil || !assert.NoError(t, err) {
+					return
+				}
 			}
 		})
 	}
@@ -55,8 +55,10 @@ func TestAQuickConsumerCatchesUpWithAHotShard(t *testing.T) {
 
 	began, count, totals := time.Now(), time.Duration(0), map[string]int64{}
 	for page, err := range library.Changes(ctx, client.ChangeOptions{Follow: true, PageSize: func() int { return 256 << 10 }}) {
-		if waitUntil(began.Add(count * readEach)); starved.Load() && errors.Is(err, client.ErrLostPlace) {
-			t.Log("the machine was too slow for a quick consumer")
+		if errors.Is(err, client.ErrLostPlace) {
+			speed := float64(count*writeEach) / float64(time.Since(began))
+			require.LessOrEqual(t, speed, 2.0, "a consumer that is over twice as fast as the writers was overtaken: %v", err)
+			t.Logf("the machine let the consumer be only %.1f times as fast as the writers", speed)
 			return
 		}
 		require.NoError(t, err)
@@ -66,6 +68,8 @@ func TestAQuickConsumerCatchesUpWithAHotShard(t *testing.T) {
 			totals[change.Key], count = total, count+1
 		}
 		if !page.More {
+			require.Len(t, totals, shards)
+			require.Greater(t, count*writeEach, keepLog/2, "the consumer got too little of the log")
 			return
 		}
 		waitUntil(began.Add(count * readEach))

@@ -18,3 +18,4 @@ An older cursor, or one that is split into parts, has no goals, and so begins it
 **Cost.** Only during the short rounds: a byte more in the cursor for each shard, and 8 for each that is under way. A pass may read up to twice as much, to check the shards that rest.
 
 **Tests.** `TestAHotShardOvertakesNoConsumerThatIsTwiceAsFast`, `TestACursorGoesOnFromTheMiddleOfARound`, and on real nodes `TestAQuickConsumerCatchesUpWithAHotShard`.
+That one [was at first too lenient](hot-shard-test-excuses-a-stall.md).
