@@ -34,4 +34,4 @@ In `TestASlowConsumerGetsAwayFromTheTrimming`, with only 8 shards, a consumer 4 
 
 **Not chosen.** A longer head start for more shards leaves out changes that a quick consumer could have had. To list the shard as `lost` unasked moves a consumer that does not look there.
 
-**Cost.** A start in a trimmed log makes up to 13 short rounds. A consumer that is overtaken in its first round now ends, where it used to skip. The cursor has a version 2, for the length of a round, and 3 for how far each shard has got in it.
+**Cost.** A start in a trimmed log makes up to 13 short rounds. A consumer that is overtaken in its first round now ends, where it used to skip. The cursor has a version 2, for the length of a round, 3 for how far each shard has got in it, and 4 for [how far it may go](bugs/moving-load-overtakes-a-quick-consumer.md).

@@ -53,9 +53,13 @@ func (p *place) append(buf []byte, neighbour uint64) []byte {
 	return buf
 }
 
-func readPlace(r *codec.Reader, neighbour uint64) (p place) {
+func readVarint(r *codec.Reader) int64 {
 	zigzag := r.Uint()
-	code := int64(zigzag>>1) ^ -int64(zigzag&1)
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+func readPlace(r *codec.Reader, neighbour uint64) (p place) {
+	code := readVarint(r)
 	p.next, p.mode = neighbour+uint64(code>>3), mode(code>>1&3)
 	if code&1 != 0 {
 		p.follows = uint32(r.Uint())
@@ -87,15 +91,15 @@ type cursor struct {
 	span int
 	// began is when the consumer started in this lineage, and no entry before any place has a time after latest.
 	began, latest uint64
-	// stride, unless 0, is how much of each log's time this round covers, and goals has one for each place. See rounds.go.
-	stride uint64
-	goals  []uint64
+	// stride, unless 0, is how much of each log's time this round covers, and goals and fronts have one for each place. See rounds.go.
+	stride        uint64
+	goals, fronts []uint64
 	// atEnd is set if the last pass found no more.
 	atEnd bool
 }
 
-// Version 1 had no stride, and version 2 no goals.
-const cursorVersion = 3
+// Version 1 had no stride, version 2 no goals, and version 3 no fronts.
+const cursorVersion = 4
 
 var cursorEncoding = base64.RawURLEncoding
 
@@ -111,6 +115,10 @@ func (c *cursor) text() string {
 	}
 	if buf = codec.AppendUint(buf, c.stride); c.stride != 0 {
 		buf = codec.AppendUints(buf, c.goals...)
+		neighbour = 0
+		for _, front := range c.fronts {
+			buf, neighbour = binary.AppendVarint(buf, int64(front-neighbour)), front
+		}
 	}
 	return cursorEncoding.EncodeToString(binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(buf)))
 }
@@ -138,6 +146,13 @@ func parseCursor(text string) (c cursor, ok bool) {
 	if data[0] > 2 && c.stride != 0 {
 		for range c.places {
 			c.goals = append(c.goals, r.Uint())
+		}
+	}
+	if data[0] > 3 && c.stride != 0 {
+		neighbour = 0
+		for range c.places {
+			neighbour += uint64(readVarint(&r))
+			c.fronts = append(c.fronts, neighbour)
 		}
 	}
 	return c, r.Err() == nil && !r.More() && c.first < c.step && c.step <= math.MaxUint32 && c.turn < len(c.places)

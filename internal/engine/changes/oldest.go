@@ -40,7 +40,7 @@ func (s *serving) settle() {
 			r.status = elsewhere
 			continue
 		}
-		r.first = min(log.First, r.next)
+		r.first, r.lasts = min(log.First, r.next), uint64(log.Lasts.Microseconds())
 		if tip := &s.tips[chosen[n]]; !tip.Owned {
 			r.last, r.lastAt = tip.Index+uint64(tip.Unapplied), max(tip.Time, tip.Through)
 		}

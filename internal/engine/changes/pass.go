@@ -131,7 +131,7 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest, stride: c.stride}}
 			byNode[node], exchanges = e, append(exchanges, e)
 		}
-		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles, c.goals[i]}), append(e.places, i)
+		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles, c.goals[i], c.limit(i, p.layout.KeepLog)}), append(e.places, i)
 	}
 	for _, e := range exchanges {
 		e.Query.Room = max(room/len(exchanges), 1)
@@ -191,6 +191,7 @@ func (r *Reader) putBack() *api.Answer {
 	}
 	c.latest, c.through, c.swept, c.span, c.atEnd = 0, 0, 0, 0, false
 	clear(c.goals)
+	clear(c.fronts)
 	r.runs, r.size, r.count = nil, 0, 0
 	return nil
 }
@@ -242,6 +243,9 @@ func (p *pass) take(i int, now uint64) (through uint64) {
 	if advances {
 		p.moved[i], p.advanced = true, true
 	}
+	if found.lasts != 0 && found.lasts < now {
+		c.fronts[i] = (now-found.lasts)/frontUnit + 1
+	}
 	c.places[i], c.atEnd = found.place, c.atEnd && found.status == whole
 	if len(found.changes) > 0 {
 		p.runs, p.size, p.count = append(p.runs, found.changes), p.size+len(found.changes), p.count+found.count
@@ -285,7 +289,7 @@ func (p *pass) miss(i int) *api.Answer {
 	default:
 		*at = place{next: at.next, mode: copying}
 	}
-	p.lost, c.atEnd = append(p.lost, shard), false
+	p.lost, c.atEnd, c.fronts[i] = append(p.lost, shard), false, 0
 	return nil
 }
 

@@ -22,8 +22,8 @@ type ask struct {
 	shard uint32
 	// copies lets a place that is copying have its next piece, and settles makes one that is oldest exact.
 	copies, settles bool
-	// goal is the cursor's.
-	goal uint64
+	// goal and limit are the cursor's.
+	goal, limit uint64
 }
 
 // A Reply has a run for each shard of a query.
@@ -54,8 +54,8 @@ type run struct {
 	status status
 	owned  bool
 	leader cluster.NodeID
-	// first is where the replica has settled a place that was oldest.
-	first uint64
+	// first is where the replica has settled a place that was oldest, and lasts the age up to which its log would have given entries.
+	first, lasts uint64
 	// A follower that does so also tells of the last entry that it has received, and until when it is known to have had all.
 	last, lastAt uint64
 	// goal is the place's, after the run.
@@ -79,7 +79,7 @@ func (q *Query) Encode() []byte {
 	buf = codec.AppendUint(codec.AppendBytes(buf, q.prefix), len(q.asks))
 	for i := range q.asks {
 		a := &q.asks[i]
-		buf = codec.AppendBool(codec.AppendBool(codec.AppendUints(a.append(buf, 0), uint64(a.shard), a.goal), a.copies), a.settles)
+		buf = codec.AppendBool(codec.AppendBool(codec.AppendUints(a.append(buf, 0), uint64(a.shard), a.goal, a.limit), a.copies), a.settles)
 	}
 	return buf
 }
@@ -92,7 +92,7 @@ func DecodeQuery(data []byte) (*Query, error) {
 		stride: r.Uint(), prefix: string(r.Bytes()), asks: make([]ask, r.Count()),
 	}
 	for i := range q.asks {
-		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), goal: r.Uint(), copies: r.Bool(), settles: r.Bool()}
+		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), goal: r.Uint(), limit: r.Uint(), copies: r.Bool(), settles: r.Bool()}
 	}
 	return q, r.Err()
 }
@@ -107,7 +107,7 @@ func (reply *Reply) Encode() []byte {
 	for i := range reply.runs {
 		r := &reply.runs[i]
 		buf = codec.AppendUints(codec.AppendBool(codec.AppendBool(r.append(buf, 0), r.unreceived), r.owned), uint64(r.status), uint64(r.leader), r.time, r.through, uint64(r.count))
-		buf = codec.AppendUint(codec.AppendBytes(codec.AppendUints(buf, r.first, r.last, r.lastAt, r.goal), r.changes), len(r.keepers))
+		buf = codec.AppendUint(codec.AppendBytes(codec.AppendUints(buf, r.first, r.lasts, r.last, r.lastAt, r.goal), r.changes), len(r.keepers))
 		for _, node := range r.keepers {
 			buf = codec.AppendUint(buf, uint64(node))
 		}
@@ -122,7 +122,7 @@ func (q *Query) DecodeReply(data []byte) (*Reply, error) {
 	for i := range runs {
 		runs[i] = run{
 			place: readPlace(&r, 0), unreceived: r.Bool(), owned: r.Bool(), status: status(r.Uint()), leader: cluster.NodeID(r.Uint()),
-			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), last: r.Uint(), lastAt: r.Uint(), goal: r.Uint(),
+			time: r.Uint(), through: r.Uint(), count: int(r.Uint()), first: r.Uint(), lasts: r.Uint(), last: r.Uint(), lastAt: r.Uint(), goal: r.Uint(),
 			changes: r.Bytes(), keepers: make([]cluster.NodeID, r.Count()),
 		}
 		for n := range runs[i].keepers {

@@ -47,7 +47,7 @@ func Open(request *api.ChangesRequest, layout *cluster.Map, now uint64) (*Reader
 		c.generation = slices.Max(layout.Generations)
 	}
 	c.places = slices.Repeat([]place{startOf(request.From)}, c.placesAmong(shards))
-	r.moved, c.goals = make([]bool, len(c.places)), make([]uint64, len(c.places))
+	r.moved, c.goals, c.fronts = make([]bool, len(c.places)), make([]uint64, len(c.places)), make([]uint64, len(c.places))
 	if request.Cursor == "" {
 		return r, nil
 	}
@@ -90,7 +90,10 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 	c := &r.cursor
 	for i := range c.places {
 		if shard := c.shard(i); descends && layout.Generation(shard) <= old.generation {
-			c.places[i] = old.places[uint64(shard)/old.step]
+			at := uint64(shard) / old.step
+			if c.places[i] = old.places[at]; old.fronts != nil {
+				c.fronts[i] = old.fronts[at]
+			}
 		} else {
 			r.lost = append(r.lost, shard)
 		}

@@ -15,13 +15,18 @@ import (
 
 // uneven has so many entries in each second of each shard. Its first seconds are trimmed, and it starts a reader a minute after those.
 type uneven struct {
-	rates   []uint64
-	logs    []expiries
-	trimmed uint64
+	logs             []expiries
+	seconds, trimmed uint64
+}
+
+// upTo counts the entries of so many seconds.
+func (log expiries) upTo(seconds uint64) uint64 {
+	count, _ := slices.BinarySearch(log, seconds*second+1)
+	return uint64(count)
 }
 
 func unevenShards(nodes int, seconds uint64, rates []uint64) (*uneven, *cluster.Map) {
-	u, layout := &uneven{rates: rates, logs: make([]expiries, len(rates))}, &cluster.Map{}
+	u, layout := &uneven{seconds: seconds, logs: make([]expiries, len(rates))}, &cluster.Map{}
 	layout.Shards, layout.KeepLog = len(rates), time.Duration(seconds)*time.Second
 	for n := range nodes {
 		layout.Nodes = append(layout.Nodes, cluster.Node{ID: cluster.NodeID(n + 1)})
@@ -46,10 +51,10 @@ func (u *uneven) Tips(shards, _ []uint32, _ uint64) (tips []Tip, _ error) {
 // Read shares the room out evenly, as the long log does.
 func (u *uneven) Read(cursors []longlog.Cursor, size int) (runs []longlog.Run) {
 	for _, at := range cursors {
-		log, rate := u.logs[at.Shard], u.rates[at.Shard]
-		run := longlog.Run{First: firstEntry + u.trimmed*rate, Last: log.last()}
+		log := u.logs[at.Shard]
+		run := longlog.Run{First: firstEntry + log.upTo(u.trimmed), Last: log.last()}
 		if at.Lasting {
-			run.First += 60 * rate
+			run.First, run.Lasts = firstEntry+log.upTo(u.trimmed+60), time.Duration(u.seconds-u.trimmed-60)*time.Second
 		}
 		if at.Next < run.First {
 			run.Status = longlog.Gone
@@ -85,6 +90,38 @@ func (u *uneven) page(t *testing.T, layout *cluster.Map, size int, request *api.
 	return page
 }
 
+// drain reads so many changes for each second that is trimmed, and must get them all.
+func (u *uneven) drain(t *testing.T, layout *cluster.Map, size, rate int) {
+	var owed []expiries
+	for _, log := range u.logs {
+		owed = append(owed, log[log.upTo(60):])
+	}
+	got := 0
+	for page := (&api.ChangePage{More: true}); page.More; u.trimmed = uint64(got / rate) {
+		page = u.page(t, layout, size, &api.ChangesRequest{Cursor: page.Cursor})
+		for _, change := range page.Changes {
+			require.Equal(t, owed[change.Shard][0], change.Time)
+			owed[change.Shard], got = owed[change.Shard][1:], got+1
+		}
+		require.False(t, slices.ContainsFunc(owed, func(log expiries) bool { return len(log) > 0 && log[0] <= page.Through }))
+	}
+	require.Empty(t, slices.Concat(owed...))
+}
+
+func TestAMovingLoadOvertakesNoConsumerThatIsTwiceAsFast(t *testing.T) {
+	const seconds, rate = 1000, 20
+	for _, c := range []struct{ nodes, shards, stay int }{{1, 64, 15}, {3, 64, 5}, {3, 16, 40}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			u, layout := unevenShards(c.nodes, seconds, make([]uint64, c.shards))
+			for n := range seconds * rate {
+				shard := n / rate / c.stay * 27 % c.shards
+				u.logs[shard] = append(u.logs[shard], uint64(n+1)*second/rate)
+			}
+			u.drain(t, layout, 4<<10, 2*rate)
+		})
+	}
+}
+
 func TestAHotShardOvertakesNoConsumerThatIsTwiceAsFast(t *testing.T) {
 	const shards, seconds, timesAsFast = 32, 1000, 2
 	for _, c := range []struct{ nodes, hot, rate, size int }{{1, 0, 10, 4 << 10}, {3, 7, 10, 2 << 10}, {3, shards - 1, 60, 16 << 10}} {
@@ -92,20 +129,7 @@ func TestAHotShardOvertakesNoConsumerThatIsTwiceAsFast(t *testing.T) {
 			rates := slices.Repeat([]uint64{1}, shards)
 			rates[c.hot] = uint64(c.rate)
 			u, layout := unevenShards(c.nodes, seconds, rates)
-			var owed []expiries
-			for shard, log := range u.logs {
-				owed = append(owed, log[60*rates[shard]:])
-			}
-			got := 0
-			for page := (&api.ChangePage{More: true}); page.More; u.trimmed = uint64(got / (timesAsFast * (shards - 1 + c.rate))) {
-				page = u.page(t, layout, c.size, &api.ChangesRequest{Cursor: page.Cursor})
-				for _, change := range page.Changes {
-					require.Equal(t, owed[change.Shard][0], change.Time)
-					owed[change.Shard], got = owed[change.Shard][1:], got+1
-				}
-				require.False(t, slices.ContainsFunc(owed, func(log expiries) bool { return len(log) > 0 && log[0] <= page.Through }))
-			}
-			require.Empty(t, slices.Concat(owed...))
+			u.drain(t, layout, c.size, timesAsFast*(shards-1+c.rate))
 		})
 	}
 }
@@ -118,7 +142,8 @@ func TestACursorGoesOnFromTheMiddleOfARound(t *testing.T) {
 		given += len(page.Changes)
 	}
 	const ofVersion2 = "ApnT44715raj7wEAAJnT44715raj7wEAAYC_ix____________8BgJTr3AOAlOvcAwAAAASiowGTubCZAr2OAf2brUAC_ZutQAL9m61AgJycOWFqBpc"
-	for cursor, before := range map[string]int{page.Cursor: given, ofVersion2: 416} {
+	const ofVersion3 = "A5nT44715raj7wEAAJnT44715raj7wEAAcDm7B3AmbIrgJTr3AOAlOvcAwAAAATiqQHa79yuB42eAem-87MCAum-87MCAum-87MCgIenDtCb-CoBAQEypGM2"
+	for cursor, before := range map[string]int{page.Cursor: given, ofVersion2: 416, ofVersion3: 249} {
 		for _, parts := range []uint32{1, 2} {
 			got := before
 			for part := range parts {

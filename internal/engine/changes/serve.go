@@ -198,7 +198,7 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 				break
 			}
 			r.count, r.time = r.count+count, time
-			r.approach(s.stride)
+			r.approach(s.stride, s.asks[i].limit)
 		}
 		taken = &log.Entries[n]
 		r.next, s.read = r.next+1, s.read+len(taken.Stored)

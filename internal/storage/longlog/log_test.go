@@ -342,6 +342,8 @@ func TestAReaderOfTheOldestStartsAheadOfTheTrimming(t *testing.T) {
 		r.EqualValues(2, oldest(true), "a young log is read whole")
 		run(30 * time.Minute)
 		start := oldest(true)
+		found := r.Read([]Cursor{{Next: 1, Lasting: true}}, 1)[0]
+		r.InDelta(10*(found.Last-start), found.Lasts.Seconds(), 10, "the age of that start")
 		run(40 * time.Second)
 		r.Empty(r.missing(0, start, 100))
 		run(40 * time.Second)

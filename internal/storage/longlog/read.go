@@ -94,6 +94,9 @@ func (r *reader) extend(run *Run, at Cursor, room int) (size int) {
 		case ok && b.before.Index >= index:
 			run.Status, run.First = Gone, b.before.Index+1
 			run.Aging = r.log.now()-b.made > time.Duration(r.log.keep.Load())-ageSlack-headStart
+			if at.Lasting {
+				run.Lasts = r.log.now() - r.log.lastingFrom()
+			}
 			r.log.suspect(b.gapBefore(index))
 		case ok:
 			run.Before = b.markOf(index - 1)

@@ -2,6 +2,7 @@ package longlog
 
 import (
 	"hash/crc32"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -69,6 +70,8 @@ type Run struct {
 	First uint64
 	// Aging, with Gone, is set if that entry will itself soon be too old. So no replica owes an earlier one.
 	Aging bool
+	// Lasts, for a cursor that is Lasting, is the age from which entries are taken for Gone.
+	Lasts time.Duration
 	// Before is the entry before the cursor. It is zero if the cursor is beyond Last+1, or if it would take the disk and the read had no room left.
 	Before Mark
 	// Entries have no gaps, and belong to the reader.
