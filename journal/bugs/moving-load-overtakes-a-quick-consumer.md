@@ -16,4 +16,6 @@ Goals by the front alone: a gap in the logs would make empty rounds, and the str
 
 **Cost.** During the short rounds, one to three bytes more in the cursor for each shard.
 
+**Left.** [The limit is late by the time that a node was stopped](moving-load-overtakes-after-an-outage.md).
+
 **Test.** `TestAMovingLoadOvertakesNoConsumerThatIsTwiceAsFast`.
