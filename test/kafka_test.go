@@ -2,7 +2,9 @@ package test
 
 import (
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,12 +113,65 @@ func TestALateCommitCannotEndALaterPage(t *testing.T) {
 	require.Contains(t, []int16{kerr.ProducerFenced.Code, kerr.InvalidProducerEpoch.Code}, answer.ErrorCode)
 }
 
+// openings returns the time that each opening so far has asked for its transactions, in milliseconds.
+func openings(brokers *kfake.Cluster) func() []int32 {
+	var mu sync.Mutex
+	var times []int32
+	brokers.ControlKey(int16(kmsg.InitProducerID), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		times = append(times, request.(*kmsg.InitProducerIDRequest).TransactionTimeoutMillis)
+		return nil, nil, false
+	})
+	return func() []int32 {
+		mu.Lock()
+		defer mu.Unlock()
+		return times
+	}
+}
+
 func TestAConsumerOutlastsALostCommitAtItsStart(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
 	brokers, d, _ := startKafkaWith(t)
-	held := holdCommit(brokers)
+	held, opened := holdCommit(brokers), openings(brokers)
 	begin(t, nil, "changes", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
 	require.Len(t, held, 1)
+	require.Greater(t, len(opened()), 1, "it went on under the epoch of the lost commit")
+}
+
+func TestAnOpeningOfKafkaThatRunsOutOfTimeGetsLonger(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	brokers, d, _ := startKafkaWith(t)
+	opened := openings(brokers)
+	brokers.ControlKey(int16(kmsg.Produce), func(kmsg.Request) (kmsg.Response, error, bool) {
+		brokers.KeepControl()
+		return nil, nil, len(opened()) == 1 // The first opening gets no answer.
+	})
+	begin(t, nil, "changes", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
+	require.Greater(t, slices.Max(opened()), opened()[0])
+}
+
+func TestAConsumerOutlastsACutGreetingAtItsStart(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	for spared := range 3 {
+		brokers, d, _ := startKafkaWith(t)
+		var greetings atomic.Int64
+		brokers.ControlKey(int16(kmsg.ApiVersions), func(kmsg.Request) (kmsg.Response, error, bool) {
+			return nil, os.ErrClosed, int(greetings.Add(1)) > spared
+		})
+		begin(t, nil, "changes", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
+		require.Greater(t, int(greetings.Load()), spared)
+	}
+}
+
+func TestAConsumerEndsIfKafkaCutsEveryGreeting(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	brokers, d, _ := startKafkaWith(t)
+	brokers.ControlKey(int16(kmsg.ApiVersions), func(kmsg.Request) (kmsg.Response, error, bool) {
+		brokers.KeepControl()
+		return nil, os.ErrClosed, true
+	})
+	begin(t, nil, "changes", "--follow", "--to", d.url, "--timeout", patience.String(), c.addr()).fails("is TLS missing?")
 }
 
 func TestATopicOfChangesIsNeverCompacted(t *testing.T) {

@@ -13,4 +13,4 @@ An opening commits too, and the first one's failure used to end the verb. Once t
 
 **Cost.** A commit that fails harmlessly, as when its coordinator moves, costs a second, an opening and its page.
 
-**Test.** `TestALateCommitCannotEndALaterPage` and `TestAConsumerOutlastsALostCommitAtItsStart` in `test`. Neither has a real broker.
+**Test.** `TestALateCommitCannotEndALaterPage`, `TestAConsumerOutlastsALostCommitAtItsStart` and `TestAnOpeningOfKafkaThatRunsOutOfTimeGetsLonger` in `test`. None has a real broker.

@@ -111,7 +111,8 @@ func parseKafka(address string) (topic string, options []kgo.Opt, _ error) {
 	if err != nil {
 		return "", nil, errForm
 	}
-	options = []kgo.Opt{kgo.SeedBrokers(strings.Split(parts[2], ",")...), kgo.ClientID("waybill")}
+	// franz-go otherwise takes one new connection that is cut for a wrong setting of TLS or SASL.
+	options = []kgo.Opt{kgo.SeedBrokers(strings.Split(parts[2], ",")...), kgo.ClientID("waybill"), kgo.AlwaysRetryEOF()}
 	user, query := u.User.Username(), u.Query()
 	password, _ := u.User.Password()
 	for name := range query {
