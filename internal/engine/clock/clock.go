@@ -68,7 +68,6 @@ func (n Now) Told() uint64 {
 type Clock struct {
 	table
 	stopwatch stopwatch
-	absence   absence
 	fence     fence
 	mark      Mark
 	legacy    Legacy
@@ -99,7 +98,6 @@ func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *C
 	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
 	c.mark.rebooted = saved.Mark != 0 && saved.Age == 0
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
-	c.absence = absence{from: int64(saved.Floor), stopped: int64(saved.Age)}
 	c.fence.ahead = int64(saved.Ahead)
 	c.random = rand.New(rand.NewPCG(nonce, 0))
 	c.TakeMap(layout)
@@ -137,7 +135,7 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 		c.vote()
 	}
 	own, now := c.own, &c.now
-	if own.steady = now.steadyFor(); !now.Sure() {
+	if !now.Sure() {
 		return
 	}
 	now.Cluster = max(now.Cluster, uint64(own.mono+c.offset))
@@ -170,9 +168,6 @@ func (c *Clock) vote() {
 	best := c.borneOut()
 	if !away && lag > c.patience {
 		best = max(best, c.carriedOn())
-	}
-	if now.Cluster == 0 {
-		c.weighAbsence(best)
 	}
 	offset := best - own.mono
 	// Late rows may have held the time back by their age.

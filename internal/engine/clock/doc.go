@@ -34,6 +34,5 @@
 // the nodes' uptimes have risen, but never runs faster than its own. No wall clock has a part in it. What befalls a minority must not slow it:
 // a node that was paused or cut off counts as much of that as the vote has risen, and its tally is then set level with the others'.
 //
-// absence.go has the time for which the process was stopped, which counts if half of the nodes ran on.
 // latest.go has the time that a fence needs, mark.go that by which tokens end, and saved.go what a node logs of all this.
 package clock

@@ -11,8 +11,6 @@ type Saved struct {
 	// Mark is Mark.At.
 	Mark uint64
 	Legacy
-	// Shards is what the node adds of its shards, as varints.
-	Shards string
 	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
 	Age uint64
 }
@@ -36,30 +34,19 @@ func (c *Clock) Save() Saved {
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	buf = codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed, 0)
-	return append(buf, s.Shards...)
+	return codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed)
 }
 
 // Replay takes in a later note.
 func (s *Saved) Replay(data []byte) error {
+	var n [18]uint64 // Format 4 left out the zeros at the end.
 	r := codec.NewReader(data)
-	next := func() uint64 { // Format 4 left out the zeros at the end.
-		if !r.More() {
-			return 0
-		}
-		return r.Uint()
+	for i := 0; i < len(n) && r.More(); i++ {
+		n[i] = r.Uint()
 	}
-	n := [18]uint64{next(), next()}
 	if n[0] == 0 && n[1] == 1 {
-		*s = Saved{Floor: next(), Ahead: next(), Mark: next(), Legacy: Legacy{Reached: next(), Owed: next()}}
-		for next() != 0 { // Some builds stored pairs here: journal/bugs/token-returns-after-a-long-outage.md.
-			next()
-		}
-		s.Shards = string(data[len(data)-r.Len():])
+		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}}
 		return r.Err()
-	}
-	for i := 2; i < len(n); i++ {
-		n[i] = next()
 	}
 	// Of format 4's numbers, these still matter. The last two are the lengths of the jumps that deadlines were put off by.
 	reached, unwitnessed, ahead, believed, skip, earlier := n[0], n[1], n[2], n[3], n[5], n[14]

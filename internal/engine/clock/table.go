@@ -29,8 +29,6 @@ type row struct {
 	mono, uptime, wall, guess int64
 	// logged is the latest time that the node has told, or has in a log.
 	logged int64
-	// steady is for how many seconds it has kept the time, with no jump, leap or pause.
-	steady int64
 	// Its map had so many nodes, at that revision.
 	nodes, revision int64
 	// It has been in tables since heldSince, by our monotonic clock. Travel bounds its time on the way.
@@ -179,7 +177,7 @@ func (c *Clock) appendTable(buf []byte, to cluster.NodeID) []byte {
 	buf = codec.AppendUints(codec.AppendBool(buf, c.now.Sure()), uint64(base), uint64(c.own.revision), short(c.floor), short(int64(c.mark.At)))
 	for _, r := range c.rows {
 		if r.node != to && c.counts(r) {
-			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime), uint64(r.steady),
+			buf = codec.AppendUints(buf, uint64(r.node), uint64(r.boot), uint64(r.mono), uint64(r.mono-r.uptime),
 				short(r.wall), short(r.guess), short(r.logged), uint64(c.held(r)), uint64(r.travel), uint64(r.nodes), protowire.EncodeZigZag(r.revision-c.own.revision))
 		}
 	}
@@ -196,7 +194,7 @@ func (c *Clock) merge(data []byte, trip time.Duration) {
 	for in.Err() == nil && in.More() {
 		r := row{node: cluster.NodeID(number())}
 		r.boot, r.mono = uint32(number()), number()
-		r.uptime, r.steady, r.wall, r.guess, r.logged = r.mono-number(), number(), moment(), moment(), moment()
+		r.uptime, r.wall, r.guess, r.logged = r.mono-number(), moment(), moment(), moment()
 		r.heldSince, r.travel = c.own.mono-number(), number()+trip.Microseconds()
 		r.nodes, r.revision = number(), revision+protowire.DecodeZigZag(in.Uint())
 		if in.Err() == nil {

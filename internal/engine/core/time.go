@@ -24,10 +24,6 @@ func (c *Core) settleTime() {
 	}
 	c.clock.Settle(c.round.beat, c.peers.Patience())
 	c.now = c.clock.Now()
-	if c.lastEntries != nil && c.now.Sure() {
-		c.tellAges()
-		c.lastEntries = nil
-	}
 }
 
 // legacy returns what shards whose times are from below format 5 start their odometers from.
@@ -71,9 +67,7 @@ func (c *Core) noteTime() {
 	if c.timeIsDue() {
 		c.saveTimeAt = c.now.Mono + saveTimeInterval
 	}
-	saved := c.clock.Save()
-	saved.Shards = c.encodeAges()
-	c.batch.Note(saved.Append([]byte{timeNote}))
+	c.batch.Note(c.clock.Save().Append([]byte{timeNote}))
 }
 
 // replayNotes gives the notes of the time to saved, and all others to rest.

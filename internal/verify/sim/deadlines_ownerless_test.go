@@ -7,40 +7,6 @@ import (
 
 // In these stories all three replicas of a shard restart, while the other four nodes run on.
 
-func TestAStopOfAllReplicasPutsOffNoDeadline(t *testing.T) {
-	tell(t, 7, func(s script) {
-		owner, first, second := s.cast()
-		wr := s.applyFor(owner, 2*time.Minute)
-		for _, m := range []*machine{owner, first, second} {
-			m.stop(killed)
-		}
-		s.runFor(time.Minute)
-		s.startAll()
-		s.rest()
-		s.hasLostNoTime()
-		s.lives(first, wr, 2*time.Minute, 0)
-	})
-}
-
-// It loses what it had counted since its last note, which is under a second.
-func TestTheLastReplicaRemembersItsTimeWithoutAnOwner(t *testing.T) {
-	tell(t, 7, func(s script) {
-		owner, first, second := s.cast()
-		wr := s.applyFor(owner, 2*time.Minute)
-		owner.stop(killed)
-		first.stop(killed)
-		s.runFor(40 * time.Second)
-		second.stop(killed)
-		s.runFor(20 * time.Second)
-		s.startAll()
-		s.rest()
-		if lost := s.lostTime(); lost > 1100*time.Millisecond {
-			s.violate(OnTime, "the odometer has lost %v", lost)
-		}
-		s.lives(first, wr, 2*time.Minute, time.Second)
-	})
-}
-
 // The entry's time and the replicas' notes are all too early by the suspension.
 func TestReplicasThatStoodStillBeforeTheirStopShortenNoLife(t *testing.T) {
 	tell(t, 7, func(s script) {

@@ -12,9 +12,9 @@ func TestKnownOwnerlessShardPutsOffDeadlines(t *testing.T) {
 	tell(t, 7, func(s script) {
 		owner, first, second := s.cast()
 		s.applyFor(owner, time.Hour)
-		owner.stop(powerCut)
-		if first.stop(powerCut); os.Getenv("CONTROL") == "" {
-			second.stop(powerCut)
+		owner.stop(killed)
+		if first.stop(killed); os.Getenv("CONTROL") == "" {
+			second.stop(killed)
 		}
 		s.runFor(time.Minute)
 		s.startAll()
