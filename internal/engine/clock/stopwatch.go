@@ -65,14 +65,5 @@ func (n Now) SentAt(told uint64) Moment {
 	return n.Moment - Moment(way)
 }
 
-// MadeBy is SentAt for a new entry. If its maker has just stood still unawares, its date is too early, and that looks like a slow link.
-// So no more counts than the second that an odometer would count anyway, and of a longer way nothing, or the two would add up.
-func (n Now) MadeBy(told uint64) Moment {
-	if told+slack < n.Cluster {
-		return n.Moment
-	}
-	return n.SentAt(told)
-}
-
 // Since returns how many µs have surely passed.
 func (n Now) Since(m Moment) uint64 { return uint64(max(Moment(n.Stopwatch)-m, 0)) }

@@ -38,9 +38,6 @@ func (o *Owner) times() *entry.Times {
 // Counted returns the moment of the last entry.
 func (o *Owner) Counted() clock.Moment { return o.counted }
 
-// Expiring reports whether any record has had a deadline, if only in an entry that is still pending.
-func (o *Owner) Expiring() bool { return o.applied.Expiring }
-
 // LogTime makes sure that an entry is proposed, if only to carry the time.
 func (o *Owner) LogTime() { o.open() }
 

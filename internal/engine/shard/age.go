@@ -1,8 +1,6 @@
 package shard
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -10,21 +8,19 @@ import (
 
 // A new owner's odometer counts the time since the shard's last entry. A replica that got the entry late, or has been away
 // or restarted since, can't vouch for all of that. So votes and heartbeats say how old their sender's last entry surely is,
-// and a replica with the same one keeps the greatest age. Votes and appends also say when they were sent, so that their time on a slow link is not lost.
+// and a replica with the same one keeps the greatest age. A vote also says when that was, so that its time on a slow link is not lost.
 
 // tellAge leaves out an entry from below format 5, as each node adds its own word on the time before the upgrade.
 func (r *Replica) tellAge(m *wire.RaftMessage) {
 	if !r.state.Times.Unmetered {
 		m.Age, m.Last = r.roster.env.Owners.Now.Since(r.leader.ownership.lastEntry()), r.raft.Last()
-		if m.Type != pb.MsgHeartbeat { // Those are many.
-			m.Date = r.roster.env.Owners.Now.Told()
-		}
+		m.AgeAt = r.roster.env.Owners.Now.Told()
 	}
 }
 
 func (r *Replica) hearAge(m *wire.RaftMessage) {
 	if m.Age != 0 && r.endsWith(m.Last) {
-		r.got = min(r.got, r.roster.env.Owners.Now.SentAt(m.Date)-clock.Moment(m.Age))
+		r.got = min(r.got, r.roster.env.Owners.Now.SentAt(m.AgeAt)-clock.Moment(m.Age))
 	}
 }
 
@@ -33,15 +29,8 @@ func (r *Replica) endsWith(last raftlog.EntryID) bool { return last == r.raft.La
 
 // stepWrites gives Raft an append that has writes.
 func (r *Replica) stepWrites(m *wire.RaftMessage) (flush bool) {
-	r.got = max(r.got, r.roster.env.Owners.Now.MadeBy(m.Date))
+	r.got = r.roster.env.Owners.Now.Moment
 	flush = r.raft.Step(m)
 	r.appending = !r.raft.OnFastPath()
 	return flush
-}
-
-// dateAppend spares shards without deadlines the bytes.
-func (r *Replica) dateAppend(m *wire.RaftMessage) {
-	if owner := r.leader.ownership.owner; r.state.Expiring || owner != nil && owner.Expiring() {
-		m.Date = r.roster.env.Owners.Now.Told()
-	}
 }

@@ -34,9 +34,7 @@ func (h host) Send(m *wire.RaftMessage) {
 	case pb.MsgHeartbeatResp:
 		m.Unwilling = !h.election.mayTakeOver()
 	}
-	if len(m.Entries) > 0 {
-		h.dateAppend(m)
-	} else if m.TellsAge() && (m.Type != pb.MsgHeartbeat || h.state.Expiring) {
+	if m.TellsAge() && (m.Type != pb.MsgHeartbeat || h.state.Expiring) {
 		h.tellAge(m)
 	}
 	h.roster.env.SendRaft(h.raft.Log().Shard, m)

@@ -35,15 +35,9 @@ type RaftMessage struct {
 	// Age, unless it is 0, is for how many µs the sender's log has surely had no new writes. That log ends with Last.
 	Age  uint64
 	Last raftlog.EntryID
-	// Date is the cluster time at which a vote or an append was sent, or 0.
-	Date uint64
+	// AgeAt is the cluster time of that word, or 0. Heartbeats leave it out, as they are many.
+	AgeAt uint64
 }
-
-// These flags say which of a message's rarer fields follow.
-const (
-	rejects = 1 << iota
-	dated
-)
 
 // TellsAge reports whether a message of its kind has an Age.
 func (m *RaftMessage) TellsAge() bool {
@@ -73,15 +67,9 @@ func (m *RaftMessage) ToLibrary() *pb.Message {
 
 func appendRaft(buf []byte, m *RaftMessage) []byte {
 	buf = codec.AppendUints(buf, uint64(m.Type), m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit)
-	flags := len(buf)
-	buf = append(buf, 0)
+	buf = codec.AppendBool(buf, m.Reject)
 	if m.Reject {
-		buf[flags] |= rejects
 		buf = codec.AppendUint(buf, m.RejectHint)
-	}
-	if m.Date != 0 {
-		buf[flags] |= dated
-		buf = codec.AppendUint(buf, m.Date)
 	}
 	buf = codec.AppendBytes(buf, m.Context)
 	buf = codec.AppendUint(buf, len(m.Entries))
@@ -101,6 +89,9 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 	if m.TellsAge() {
 		if buf = codec.AppendUint(buf, m.Age); m.Age != 0 {
 			buf = codec.AppendUints(buf, m.Last.Index, m.Last.Term)
+			if m.Type != pb.MsgHeartbeat {
+				buf = codec.AppendUint(buf, m.AgeAt)
+			}
 		}
 	}
 	return buf
@@ -111,12 +102,9 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 	var n [7]uint64
 	r.Uints(n[:])
 	m.Type, m.To, m.From, m.Term, m.LogTerm, m.Index, m.Commit = pb.MessageType(n[0]), n[1], n[2], n[3], n[4], n[5], n[6]
-	flags := r.Uint()
-	if m.Reject = flags&rejects != 0; m.Reject {
+	m.Reject = r.Bool()
+	if m.Reject {
 		m.RejectHint = r.Uint()
-	}
-	if flags&dated != 0 {
-		m.Date = r.Uint()
 	}
 	if context := r.Bytes(); len(context) > 0 {
 		m.Context = context
@@ -135,9 +123,12 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 	if m.TellsAge() {
 		if m.Age = r.Uint(); m.Age != 0 {
 			m.Last.Index, m.Last.Term = r.Uint(), r.Uint()
+			if m.Type != pb.MsgHeartbeat {
+				m.AgeAt = r.Uint()
+			}
 		}
 	}
-	if !travels(m.Type) || m.Term == 0 || flags > rejects|dated {
+	if !travels(m.Type) || m.Term == 0 {
 		r.Fail()
 	}
 }

@@ -98,20 +98,6 @@ func TestTheAgeOfAnEarlierEntryShortensNoLife(t *testing.T) {
 	})
 }
 
-func TestALastEntryOnSlowLinksPutsOffNoDeadline(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, first, second := s.cast()
-		s.runFor(2 * time.Second)
-		delay := func(d time.Duration) { s.network[owner.id][first.id].late, s.network[owner.id][second.id].late = d, d }
-		delay(300 * time.Millisecond)
-		wr := s.applyFor(owner, time.Minute)
-		owner.stop(killed)
-		s.hasLostNoTime()
-		delay(0)
-		s.lives(first, wr, time.Minute, 0)
-	})
-}
-
 // Off the fast path, the log shows a new entry only at the round's end. Until then it seems to end with the one whose age is told.
 func TestAnAgeThatComesJustAfterANewEntryShortensNoLife(t *testing.T) {
 	tell(t, 3, func(s script) {

@@ -12,22 +12,14 @@ func TestKnownSlowLinkPutsOffDeadlines(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, second := s.cast()
 		s.runFor(2 * time.Second)
-		delay := func(d time.Duration) {
-			for _, from := range s.machines {
-				s.network[from.id][first.id].late, s.network[from.id][second.id].late = d, d
-			}
+		delay := func(d time.Duration) { s.network[owner.id][first.id].late, s.network[owner.id][second.id].late = d, d }
+		if os.Getenv("CONTROL") == "" {
+			delay(300 * time.Millisecond)
 		}
-		for d := time.Duration(0); d <= 1200*time.Millisecond && os.Getenv("CONTROL") == ""; d += 50 * time.Millisecond {
-			delay(d)
-			s.runFor(300 * time.Millisecond)
-		}
-		s.applyFor(owner, time.Hour)
-		before := s.lostTime()
+		wr := s.applyFor(owner, time.Minute)
 		owner.stop(killed)
+		s.hasLostNoTime()
 		delay(0)
-		if lost := s.lostTime() - before; lost > 50*time.Millisecond {
-			s.violate(OnTime, "the odometer has lost %v", lost)
-		}
-		s.clearDeadline(first)
+		s.lives(first, wr, time.Minute, 0)
 	})
 }
