@@ -166,9 +166,6 @@ func (c *Clock) vote() {
 	c.stopwatch.vote(&c.table, away)
 
 	best := c.borneOut()
-	if !away && lag > c.patience {
-		best = max(best, c.carriedOn())
-	}
 	offset := best - own.mono
 	// Late rows may have held the time back by their age.
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
@@ -222,13 +219,6 @@ func (c *Clock) borneOut() int64 {
 		return near
 	}
 	return after(1)
-}
-
-// carriedOn returns the last vote's time, run on by our own clock, as far as late rows allow for that within the lead.
-// It never rises by a step, so a wrong wall clock gains nothing by it.
-func (c *Clock) carriedOn() int64 {
-	lead := Lead(len(c.rows)).Microseconds()
-	return min(c.own.mono+c.offset, c.own.guess, c.reached(func(r *row) int64 { return r.guess + min(c.age(r), lead) }))
 }
 
 // split reports whether the rows that count disagree, so that more of them could raise the vote.

@@ -26,7 +26,6 @@
 //   - It tells its guess if the vote on guesses, with the rows' ages, bears that out. Otherwise it tells the time of that vote.
 //     So late rows don't hold the time back, and a wrong wall clock gains nothing. An age counts for the patience at most,
 //     which is therefore all that a wrong monotonic clock can gain. If half of the rows are no older than that, they alone can bear the guess out.
-//     If they are older, a node that has kept the time carries it on, up to the longest patience past their vote.
 //
 // # The stopwatch (stopwatch.go)
 //

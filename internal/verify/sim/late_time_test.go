@@ -57,16 +57,6 @@ func TestAnOwnerThatHasStoodStillShortensNoLife(t *testing.T) {
 	})
 }
 
-func TestAnOwnerThatHearsMostNodesLateTellsNoOldTime(t *testing.T) {
-	tellOfALateOwner(t, 3600*time.Millisecond, func(s script, owner *machine, heal func()) {
-		told := s.read(owner).Now
-		if age := -s.ahead(told); age > time.Second {
-			s.violate(OnTime, "a read has a time that is %v old", age)
-		}
-		heal()
-	})
-}
-
 // stampedBeforeSuspending returns a write with a deadline, to be sent as the machines wake. With a later seq it would wait for their time.
 func (s script) stampedBeforeSuspending(d, life time.Duration, machines ...*machine) *write {
 	wr := s.stamped(machines[0])

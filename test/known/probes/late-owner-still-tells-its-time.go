@@ -9,7 +9,7 @@ import (
 )
 
 func TestKnownLateOwnerStillTellsItsTime(t *testing.T) {
-	late := 6600 * time.Millisecond
+	late := 3600 * time.Millisecond
 	if os.Getenv("CONTROL") != "" {
 		late = 0
 	}
