@@ -66,12 +66,11 @@ The odometer is meant to count what half of the nodes have run through. It count
 | The tally of a node that had been paused stayed behind, and held the vote back once another node failed. | 1 s | It is set level when the node returns. |
 | A new stopwatch stalled at each late row, until the stalls had built a reserve. | Up to 1 s a start | It starts with that reserve. Its own clock still bounds it. |
 
-That replaced two kinds of entry, which owners had logged for members that came back or caught up. A vote's or an append's own time on the way [counts too](bugs/slow-link-puts-off-deadlines.md), at a node that has kept the time meanwhile.
+That replaced two kinds of entry, which owners had logged for members that came back or caught up. A vote's own time on the way [counts too](bugs/slow-link-puts-off-deadlines.md), at a node that has kept the time meanwhile.
 In the simulator, six pauses, cuts or restarts in turn now cost under 50 ms in all (`TestFaultsOfEachNodeInTurnPutOffNoDeadline`).
 
 We weighed two ways to lose nothing: one stopwatch for the cluster, with its reading in each entry, and trust in cluster time while that has been steady. Both date an entry by its maker's clock.
 A machine that stood still unawares dates it too early, and the next owner would erase its records early by the whole pause. An age that counts from the entry's arrival has no such flaw.
-So an append's date counts for a second at most, and [the time for which all replicas were stopped](bugs/ownerless-shard-puts-off-deadlines.md) only as far as a boot clock bears it out.
 
 ## Wrong guesses
 

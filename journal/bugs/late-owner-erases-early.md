@@ -10,6 +10,6 @@
 
 **Fix.** That is undone: an entry's age counts from its arrival. Votes keep their dates, since a node whose time is late gives none.
 
-**Cost.** That half of the older bug was open again, until appends got dates of their own.
+**Cost.** That half of the older bug is open again.
 
 **Test.** `TestAnOwnerWhoseTimeIsLateShortensNoLife` in `internal/verify/sim`. It is the first story with links that are over a second late, and the checkers now count those as bad, like thin ones.

@@ -267,6 +267,20 @@ func TestAFastClockBehindASlowLinkStaysWithinTheLead(t *testing.T) {
 	f.run(2*time.Minute, func(m *machine) { require.LessOrEqual(t, f.ahead(m), Lead(3)) })
 }
 
+// An owner waits only 2 s for an id that was made from such a time.
+func TestAFastClockBehindASlowLinkGainsOnlyThePatience(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(5*time.Second, nil)
+	fast := f.nodes[0]
+	fast.gain, fast.wallOff = round/12, 3*time.Second
+	f.run(time.Minute, func(m *machine) {
+		for i := range fast.inbox {
+			fast.inbox[i].trip = 3600 * time.Millisecond // Only the way out is slow.
+		}
+		require.LessOrEqual(t, f.ahead(m), time.Second+round)
+	})
+}
+
 func TestBothHalvesTellTheTimeBesideASlowLink(t *testing.T) {
 	for _, size := range []int{4, 6} {
 		f := newFleet(t, size)
