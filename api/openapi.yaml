@@ -527,9 +527,8 @@ components:
         CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL,
         MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, TRIMMED, REPLACED, REWOUND, LOST]
     Result:
-      description: What one operation left behind.
+      description: What one operation left behind. After a restore it may be empty, if it was a state of a record that had been erased.
       type: object
-      minProperties: 1
       maxProperties: 1
       properties:
         total: {$ref: "#/components/schemas/Int64"}

@@ -3,10 +3,13 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
@@ -48,7 +51,7 @@ func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
 	}
 	texts := []string{rand.Text(), rand.Text(), rand.Text()}
 	erased := []client.Receipt{
-		apply("deleted", client.Set("note", texts[0])),
+		apply("deleted", client.Set("note", texts[0]), client.Add("cents", 7), client.Delete("cents")),
 		apply("written again", client.Set("note", texts[1])),
 		apply("expired", client.Set("note", texts[2]), client.ExpireAfter(time.Second)),
 	}
@@ -77,11 +80,42 @@ func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
 		found, err := hub.Outcome(t.Context(), original.ID)
 		require.NoError(t, err)
 		if i < len(erased) {
-			original.Results = nil
+			original.Results[0] = new(api.Result)
 		}
 		require.True(t, slices.EqualFunc(original.Results, found.Results, (*api.Result).EqualVT), "%v: %v", original, found)
 	}
 	_, err = hub.Outcome(t.Context(), refused.ID)
 	require.ErrorIs(t, err, client.ErrNotApplied)
 	require.ErrorContains(t, err, "since been erased")
+}
+
+func TestAnErasedRecordsTextLeavesTheFolderOfABackupThatFollows(t *testing.T) {
+	c, dir, text := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second}), t.TempDir(), rand.Text()
+	unpacker, err := zstd.NewReader(nil)
+	require.NoError(t, err)
+	defer unpacker.Close()
+	has := func(text string) bool {
+		objects, err := filepath.Glob(filepath.Join(dir, "*", "follow", "data", "*"))
+		require.NoError(t, err)
+		return slices.ContainsFunc(objects, func(path string) bool {
+			// One may be dropped meanwhile, or be half written.
+			packed, _ := os.ReadFile(path)
+			object, _ := unpacker.DecodeAll(packed, nil)
+			return bytes.Contains(object, []byte(text))
+		})
+	}
+	await := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(time.Second) {
+			require.Less(t, time.Since(began), 2*patience, what)
+		}
+	}
+	begin(t, nil, "set", "parcel", "note", text, c.addr()).succeeds()
+	follower := begin(t, nil, "backup", "--follow", "--to", dir, "--keep", "2s", "--images-every", "2s", "--interval", "500ms", c.addr())
+	await("the text is not backed up", func() bool { return has(text) })
+	begin(t, nil, "delete", "parcel", "note", c.addr()).succeeds()
+	await("the text stays", func() bool { return !has(text) })
+	follower.kill()
+	images := latestImages(t, dir)
+	require.NotEmpty(t, images)
+	require.NotContains(t, string(images), text)
 }

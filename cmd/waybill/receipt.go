@@ -191,6 +191,8 @@ func describeResults(results []*api.Result) string {
 			parts = append(parts, fmt.Sprint("position ", r.Position))
 		case *api.Result_State:
 			parts = append(parts, fmt.Sprintf("state %q", r.State))
+		case nil:
+			parts = append(parts, "a state that has since been erased")
 		case *api.Result_First:
 			parts = append(parts, fmt.Sprint("first position ", r.First))
 		case *api.Result_Existed:

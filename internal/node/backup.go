@@ -81,12 +81,17 @@ func (t *transfer) sendImage() error {
 		if err != nil {
 			return err
 		}
-		if _, err := store.Censored(snapshot, once.NewCensor(&summary.Times)).WriteTo(out); err != nil {
+		censor := once.NewCensor(&summary.Times, censorSize(t.node.config.Memory))
+		pulse := func() error { return errors.Join(out.Pulse(), t.control.Flush()) }
+		if _, err := store.Censored(snapshot, censor, pulse).WriteTo(out); err != nil {
 			return err
 		}
 		return out.End()
 	})
 }
+
+// censorSize is for each image that is being sent.
+func censorSize(memory int64) int { return int(min(memory/64, 16<<20)) }
 
 // dataFormat bounds the format of all that the node has. Every node knows that one is required before any uses it.
 func (n *Node) dataFormat() cluster.Format { return n.catalog.Map().Formats.AtLeastBase().Required }

@@ -11,8 +11,8 @@
 **Fix.** An image has an erased record's outcomes without that text (`once/erased.go`).
 
 - An outcome that has text ends with a digest of its key, as all did already under tokens.
-- Each erasure leaves a note with that digest, above the seqs of the record's writes. So a later record under the same key is told from it.
-- A node that sends an image reads those notes first. It spares an outcome while that is in its window, but for half an hour at most. Old objects are now dropped every 40 minutes and not every hour, so both fit in the manual's two hours.
+- Each erasure leaves a note with that digest, above the seqs of the record's writes. A later record under the same key [is told from it](restore-drops-a-live-records-results.md).
+- A node that sends an image reads those notes, [in turns](image-of-many-erasures-passes-the-budget.md). It spares an outcome while that is in its window, but for half an hour at most. Old objects are now dropped every 40 minutes and not every hour, so both fit in the manual's two hours.
 
 No outcome is dropped, so a restored shard judges every id as before. A retry carries its states, and gets its results whole. Snapshots between nodes are not revised.
 
@@ -20,9 +20,8 @@ We had planned to store outcomes in parts by age, and drop those before their im
 To take the states out of all old outcomes needs no digest, but costs the look-ups of records that live.
 
 **Cost.** Without tokens, a write that sets a state or fails a condition takes 9 more bytes and a SHA-256 of its key. An erasure logs about 40 more bytes.
-While it sends an image, a node holds up to 40 bytes for each key that the shard has erased within `keep-outcomes`.
 
-After a restore, a look-up or a cancel of such a write gets `APPLIED` without results, and a failed condition no longer names the state. That also befalls a write that was first sent before an erasure of its key, and applied after it.
+After a restore, a look-up or a cancel of such a write gets [an empty result for each state](outbox-gets-no-results-after-a-restore.md), and a failed condition no longer names the state.
 Numbers stay in the outcomes. Erasures from before the upgrade left no note, and writes without a token no digest, so their text goes as late as before.
 
-**Test.** `TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes` in `test`, and `TestARetryGetsTheResultsThatAnImageLacks` in `once`.
+**Test.** `TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes` and `TestAnErasedRecordsTextLeavesTheFolderOfABackupThatFollows` in `test`, and `TestARetryGetsTheResultsThatAnImageLacks` in `once`.

@@ -62,15 +62,17 @@ func (t *taker) resume(ctx context.Context) (err error) {
 	return nil
 }
 
-// pruneEvery is at most this. Two turns, and the time for which outcomes keep an erased record's text, are within the manual's two hours.
-const pruneEvery = 40 * time.Minute
+// prunePeriod is such that two turns, and the time for which outcomes keep an erased record's text, are within the manual's two hours.
+func prunePeriod(keep, interval time.Duration) time.Duration {
+	return min(max(keep/10, interval), 40*time.Minute)
+}
 
 // keepPruning drops what is older than Keep. It deletes what a manifest has already given up, so each turn prepares the next.
 func (t *taker) keepPruning(ctx context.Context) error {
 	var prunedAt time.Time
 	for {
 		t.mu.Lock()
-		due := time.Since(prunedAt) >= min(max(t.Keep/10, t.Interval), pruneEvery)
+		due := time.Since(prunedAt) >= prunePeriod(t.Keep, t.Interval)
 		// A destination that is full takes no manifest until something has gone.
 		if t.refused {
 			due = due || t.next.KeptFrom > t.dropping

@@ -1,7 +1,7 @@
 package once
 
 import (
-	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // An outcome repeats its record's text: the states that the write set, or the one that failed its condition.
@@ -23,29 +24,61 @@ func ErasureOf(key []byte) entry.Completion {
 	return entry.Completion{Fingerprint: digestOf(key), Answer: Noted.Answer}
 }
 
-// spared is the longest that an outcome in its window keeps the text all the same. The manual's bound allows for it.
-const spared = 30 * time.Minute
+// Spared is the longest that an outcome in its window keeps the text all the same. The manual's bound allows for it.
+const Spared = 30 * time.Minute
 
-// A Censor takes erased records' text out of the outcomes in one image. It holds a digest of each such record.
+// A Censor takes erased records' text out of the outcomes in one image. It implements store.Censor.
 type Censor struct {
 	sparesFrom uint64
-	erasedAt   map[uint64]uint64
+	// erasedAt has the digests of the keys that were previewed, up to room, each with the seq of its last erasure.
+	erasedAt map[uint64]uint64
+	room     int
+	// No erasure up to oldest concerns them.
+	oldest uint64
 }
 
-// NewCensor is given the image's times.
-func NewCensor(t *entry.Times) *Censor {
-	return &Censor{max(t.Horizon, minus(t.Time, uint64(spared.Microseconds()))), map[uint64]uint64{}}
+// NewCensor is given the image's times, and the bytes that it may hold.
+func NewCensor(t *entry.Times, memory int) *Censor {
+	const keySize = 40
+	return &Censor{sparesFrom: max(t.Horizon, minus(t.Time, uint64(Spared.Microseconds()))), erasedAt: map[uint64]uint64{}, room: memory / keySize}
 }
 
-// Informant returns the client whose completion records it must first learn, in order.
-func (*Censor) Informant() []byte { return Erasures[:] }
+// Forget makes room for more outcomes.
+func (c *Censor) Forget() {
+	clear(c.erasedAt)
+	c.oldest = math.MaxUint64
+}
+
+func (c *Censor) mayRevise(seq uint64, recorded []byte) bool {
+	return seq < c.sparesFrom && mayEndInDigest(recorded) && record.HasText(recorded)
+}
+
+// Preview takes an outcome that it will be asked to revise.
+func (c *Censor) Preview(seq uint64, recorded []byte) (hasRoom bool) {
+	if c.mayRevise(seq, recorded) {
+		c.erasedAt[digestIn(recorded)], c.oldest = 0, min(c.oldest, seq)
+	}
+	return len(c.erasedAt) < c.room
+}
+
+// Informant names the notes that it must then learn, in order.
+func (c *Censor) Informant() (client []byte, from uint64) {
+	if len(c.erasedAt) == 0 {
+		return nil, 0
+	}
+	return Erasures[:], c.oldest
+}
 
 // Learn takes one of those.
-func (c *Censor) Learn(seq uint64, note entry.Completion) { c.erasedAt[note.Fingerprint] = seq }
+func (c *Censor) Learn(seq uint64, note entry.Completion) {
+	if _, previewed := c.erasedAt[note.Fingerprint]; previewed {
+		c.erasedAt[note.Fingerprint] = seq
+	}
+}
 
 // Revise returns a client's recorded answer as the image is to have it.
 func (c *Censor) Revise(seq uint64, recorded []byte) []byte {
-	if seq >= c.sparesFrom || !mayEndInDigest(recorded) || seq >= c.erasedAt[binary.LittleEndian.Uint64(recorded[len(recorded)-digestSize:])] {
+	if !c.mayRevise(seq, recorded) || seq+lagIn(recorded) >= c.erasedAt[digestIn(recorded)] {
 		return recorded
 	}
 	answer := call.DecodeAnswer(recorded)
@@ -63,14 +96,12 @@ func (c *Censor) Revise(seq uint64, recorded []byte) []byte {
 	return api.AppendMessage(nil, answer)
 }
 
-func isCensored(result *api.Result) bool { return result.Result == nil }
-
 // Refill puts back into an answer, which may be nil, the states that a censor took. A retry's packed operations have them.
 func Refill(answer *api.Answer, ops []byte) {
 	var op operation.Op
 	results := answer.GetResults()
 	for r := codec.NewReader(ops); r.More() && len(results) > 0; results = results[1:] {
-		if op.Read(&r); isCensored(results[0]) {
+		if op.Read(&r); results[0].Result == nil {
 			results[0].Result = &api.Result_State{State: string(op.To)}
 		}
 	}

@@ -1,6 +1,7 @@
 package once
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -21,29 +22,38 @@ func TestARetryGetsTheResultsThatAnImageLacks(t *testing.T) {
 		&api.Op{Op: &api.Op_Move{Move: &api.Move{Field: "note", From: "secret", To: "top secret"}}})
 	effect, err := new(record.Evaluator).Evaluate(nil, ops, &entry.Times{Time: 1}, 1)
 	require.NoError(t, err)
-	original, fate := slices.Clip(effect.Answer), api.AppendMessage(nil, &api.Answer{Outcome: api.Outcome_APPLIED})
+	original := slices.Clip(effect.Answer)
+	bare := &api.Answer{Outcome: api.Outcome_APPLIED, Results: []*api.Result{{Result: &api.Result_Total{Total: 7}}, {}, {}}}
 
-	for _, recordFor := range []func(answer, key []byte) []byte{Label, AppendKey} {
+	revise := func(seq, erasedAt uint64, recorded []byte) []byte {
 		// The window is longer than an image may wait.
-		censor := NewCensor(&entry.Times{Time: 9 * hour, Horizon: hour})
-		censor.Learn(3*hour, ErasureOf(key))
-		recorded, another := recordFor(original, key), recordFor(original, []byte("another"))
-		revised := censor.Revise(2*hour, recorded)
-		require.NotContains(t, string(revised), "secret")
-		require.Equal(t, revised, censor.Revise(2*hour, revised))
-		require.Equal(t, original, EncodedFor(revised, key, ops))
-		require.Equal(t, fate, EncodedFor(revised, key, nil), "a cancel is told no wrong state")
-
-		require.Equal(t, another, censor.Revise(2*hour, another))
-		require.Equal(t, recorded, censor.Revise(4*hour, recorded), "it is of a later record")
-		censor.Learn(9*hour, ErasureOf(key))
-		require.Equal(t, recorded, censor.Revise(9*hour-1, recorded), "it is young")
+		censor := NewCensor(&entry.Times{Time: 9 * hour, Horizon: hour}, 1<<10)
+		censor.Forget()
+		censor.Preview(seq, recorded)
+		censor.Learn(erasedAt, ErasureOf(key))
+		return censor.Revise(seq, recorded)
 	}
-	require.Equal(t, original, EncodedFor(Label(original, key), []byte("another"), nil), "without tokens, any key of the shard shows it")
+	for _, underToken := range []bool{false, true} {
+		for _, lag := range []uint64{0, hour - 1} {
+			recorded := Label(original, key, lag, underToken)
+			revised := revise(2*hour, 3*hour, recorded)
+			require.NotContains(t, string(revised), "secret")
+			require.Equal(t, revised, revise(2*hour, 3*hour, revised))
+			require.Equal(t, original, EncodedFor(revised, key, ops))
+			require.Equal(t, api.AppendMessage(nil, bare), EncodedFor(revised, key, nil), "a cancel gets the total, and no wrong state")
+			require.Equal(t, recorded, revise(4*hour, 3*hour, recorded), "it is of a later record")
+			require.Equal(t, !underToken, bytes.Equal(original, EncodedFor(recorded, []byte("another"), nil)), "without tokens, any key of the shard shows it")
+		}
+		another, late, young := Label(original, []byte("another"), 0, underToken), Label(original, key, hour, underToken), Label(original, key, 0, underToken)
+		require.Equal(t, another, revise(2*hour, 3*hour, another))
+		require.Equal(t, late, revise(2*hour, 3*hour, late), "it was logged after the erasure")
+		require.Equal(t, young, revise(9*hour-1, 9*hour, young))
+	}
 }
 
 func TestTheSchemaLacksTheFieldsOfDigests(t *testing.T) {
 	fields := new(api.Answer).ProtoReflect().Descriptor().Fields()
 	require.Nil(t, fields.ByNumber(guardField))
 	require.Nil(t, fields.ByNumber(labelField))
+	require.Nil(t, fields.ByNumber(lagField))
 }

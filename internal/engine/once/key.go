@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -18,8 +17,9 @@ import (
 // The digest is a field that the schema must never have, and never leaves the owner.
 //
 // Without a token, an answer that has text ends with the digest too, in a field that hides nothing: see erased.go.
+// A write may be logged after an erasure whose note has a higher seq. Its lag, in a field before the digest, tells it from that record's writes.
 
-const guardField, labelField, digestSize = 15, 14, 8
+const guardField, labelField, lagField, digestSize = 15, 14, 2047, 8
 
 func digestOf(key []byte) uint64 {
 	sum := sha256.Sum256(key)
@@ -34,15 +34,36 @@ func tagOf(field protowire.Number) byte {
 	return byte(protowire.EncodeTag(field, protowire.Fixed64Type))
 }
 
-// AppendKey appends the digest to an encoded answer.
-func AppendKey(answer, key []byte) []byte { return appendDigest(answer, guardField, key) }
-
-// Label is AppendKey for a write without a token.
-func Label(answer, key []byte) []byte {
-	if !record.HasText(answer) {
-		return answer
+// Label returns the answer to a write as it is recorded. By seq, the shard's latest erasure may be so far ahead of the write.
+func Label(answer, key []byte, lag uint64, underToken bool) []byte {
+	hasText := record.HasText(answer)
+	if hasText && lag > 0 {
+		answer = protowire.AppendVarint(protowire.AppendTag(answer, lagField, protowire.VarintType), lag)
 	}
-	return appendDigest(answer, labelField, key)
+	switch {
+	case underToken:
+		return appendDigest(answer, guardField, key)
+	case hasText:
+		return appendDigest(answer, labelField, key)
+	}
+	return answer
+}
+
+func lagIn(recorded []byte) uint64 {
+	for {
+		field, _, size := protowire.ConsumeField(recorded)
+		if size < 0 {
+			return 0
+		} else if field == lagField {
+			lag, _ := protowire.ConsumeVarint(recorded[protowire.SizeTag(lagField):])
+			return lag
+		}
+		recorded = recorded[size:]
+	}
+}
+
+func digestIn(recorded []byte) uint64 {
+	return binary.LittleEndian.Uint64(recorded[len(recorded)-digestSize:])
 }
 
 func mayEndInDigest(recorded []byte) bool {
@@ -64,9 +85,10 @@ func EncodedFor(recorded, key, ops []byte) []byte {
 // ShowFor leaves in an answer, which may be nil, what a request for a key may see.
 func ShowFor(answer *api.Answer, key []byte) {
 	for ; answer != nil; answer = answer.Original {
-		if digest := answer.ProtoReflect().GetUnknown(); len(digest) > 0 {
+		if label := answer.ProtoReflect().GetUnknown(); len(label) > 0 {
 			answer.ProtoReflect().SetUnknown(nil)
-			if digest[0] == tagOf(guardField) && !bytes.Equal(digest, AppendKey(nil, key)) || slices.ContainsFunc(answer.Results, isCensored) {
+			digest := label[max(0, len(label)-1-digestSize):]
+			if digest[0] == tagOf(guardField) && !bytes.Equal(digest, appendDigest(nil, guardField, key)) {
 				call.LeaveOnlyFate(answer)
 			}
 		}

@@ -38,10 +38,8 @@ func (o *Owner) evaluate(t *task) {
 	}
 
 	o.answerOnCommit(t, decided.Answer)
-	if written != nil && underToken {
-		decided.Answer = once.AppendKey(decided.Answer, brief.Key())
-	} else if written != nil {
-		decided.Answer = once.Label(decided.Answer, brief.Key())
+	if written != nil {
+		decided.Answer = once.Label(decided.Answer, brief.Key(), max(o.erasedAt, brief.Seq)-brief.Seq, underToken)
 	}
 	var number uint64
 	if then == nil && emptied == nil || !applies {

@@ -41,7 +41,7 @@ func (o *Owner) eraseIfExpired(h *head) {
 func (o *Owner) erase(h *head, effect *record.Effect, change []byte) {
 	var w entry.Write
 	o.change(h, effect, &w)
-	o.noteWith(once.Erasures, 0, once.ErasureOf(h.key))
+	o.erasedAt, _ = o.noteWith(once.Erasures, 0, once.ErasureOf(h.key))
 	o.add(&entry.Write{Key: h.key, Change: change})
 }
 

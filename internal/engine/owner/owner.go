@@ -64,6 +64,8 @@ type Owner struct {
 	tasks   tasks
 	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
 	notBefore uint64
+	// erasedAt is at or above the seq of every erasure's note so far, and below those to come.
+	erasedAt uint64
 	// unconfirmed has the reads that no entry will confirm.
 	unconfirmed batches
 
@@ -103,6 +105,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		jumped:    env.Now.Jumped,
 		recent:    once.NewRecent(applied.Highest),
 		pending:   pending{highest: applied.Highest},
+		erasedAt:  applied.Highest,
 		ownership: env.ownerships,
 		loading:   make(map[call.KeyID][]*task),
 		held:      make(map[once.ClientKey][]*task),

@@ -60,8 +60,8 @@ func HasText(encoded []byte) bool {
 	if encoded[outcomeSize-1] != byte(api.Outcome_APPLIED) {
 		return true
 	}
-	for r := codec.NewReader(encoded[outcomeSize:]); r.More(); {
-		if r.Uint(); r.Bytes()[0] == tag(resultState, protowire.BytesType) {
+	for r := codec.NewReader(encoded[outcomeSize:]); r.More() && r.Uint() == uint64(tag(answerResult, protowire.BytesType)); {
+		if result := r.Bytes(); len(result) > 0 && result[0] == tag(resultState, protowire.BytesType) {
 			return true
 		}
 	}

@@ -19,7 +19,7 @@ type snapshot struct {
 	buffered []byte
 	err      error
 	// censor may be nil.
-	censor Censor
+	censor *censorship
 }
 
 // Export implements state.Store.
@@ -57,17 +57,14 @@ func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 }
 
 func (s *snapshot) writeRecords(out *frameWriter) error {
-	if s.censor != nil {
-		if err := s.informCensor(); err != nil {
-			return err
-		}
-	}
 	var last record
 	return s.store.eachRecord(s.records(), s.slot, s.slot, func(r *record) error {
-		if r.seq >= s.keptFrom {
-			if s.censor != nil && !entry.IsPrivate(r.client) {
-				r.Answer = s.censor.Revise(r.seq, r.Answer)
+		if s.censors(r) {
+			if err := s.revise(r); err != nil {
+				return err
 			}
+		}
+		if r.seq >= s.keptFrom {
 			first := out.begin(partRecords)
 			out.frame = r.appendAfter(out.frame, &last, !first && bytes.Equal(r.client, last.client))
 		}

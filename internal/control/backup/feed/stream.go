@@ -14,6 +14,8 @@ import (
 const (
 	headerSize = 8
 	chunkSize  = 256 << 10
+	// pulseMark stands for the size in a header that has no chunk.
+	pulseMark = 1<<31 - 1
 	// maxMessage is above the largest entry, and the largest answer about the log.
 	maxMessage = 256 << 20
 )
@@ -83,6 +85,14 @@ func (w *Writer) Flush() error {
 	return w.err
 }
 
+// Pulse shows that the writer is at work. It adds nothing to the stream's data.
+func (w *Writer) Pulse() error {
+	if w.Flush() == nil {
+		_, w.err = w.w.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, pulseMark), w.checksum))
+	}
+	return w.err
+}
+
 // End marks the stream as whole.
 func (w *Writer) End() error {
 	_ = w.Flush() // The error is kept.
@@ -126,7 +136,7 @@ type chunks struct {
 }
 
 func (c *chunks) Read(p []byte) (int, error) {
-	if len(c.rest) == 0 && c.err == nil {
+	for len(c.rest) == 0 && c.err == nil {
 		c.err = c.next()
 	}
 	if c.err != nil {
@@ -143,7 +153,9 @@ func (c *chunks) next() error {
 		return err
 	}
 	size := int(binary.LittleEndian.Uint32(header[:]))
-	if size > chunkSize {
+	if size == pulseMark && c.checksum == binary.LittleEndian.Uint32(header[4:]) {
+		return nil
+	} else if size > chunkSize {
 		return errDamaged
 	}
 	if size > len(c.buffer) {

@@ -15,6 +15,7 @@ func TestOnlyAWholeStreamEnds(t *testing.T) {
 	for _, message := range []string{"first", "", "last"} {
 		require.NoError(t, w.Message([]byte(message)))
 		require.NoError(t, w.Flush())
+		require.NoError(t, w.Pulse())
 	}
 	require.NoError(t, w.End())
 	read := func(stream []byte) (messages []string, err error) {

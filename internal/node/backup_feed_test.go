@@ -1,0 +1,31 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+)
+
+func TestANodeTellsABackupOfTheLeapsInItsLog(t *testing.T) {
+	var at feed.Cursor
+	send := func(logged ...entry.Times) feed.Leaps {
+		var found longlog.Run
+		for _, times := range logged {
+			found.Entries = append(found.Entries, longlog.Entry{Stored: entry.AppendTimes([]byte{0}, times)})
+		}
+		_, progress := appendRun(nil, at, found, true, 3)
+		at.Outran = progress.Outran
+		return progress.Leaps
+	}
+	send(entry.Times{Time: 10e6})
+	require.Empty(t, send(entry.Times{Time: 20e6}))
+	leaps := send(entry.Times{Time: 33e6, Skipped: 3e6}, entry.Times{Time: 50e6, Skipped: 3e6})
+	require.Len(t, leaps, 1)
+	_, inDoubt := leaps.Around(33e6)
+	require.True(t, inDoubt)
+	require.Empty(t, send(entry.Times{Time: 60e6, Skipped: 3e6}))
+}
