@@ -10,7 +10,7 @@ Half of all shards then answered nothing there, as a forwarded call takes two ro
 **Cause.** Lateness was judged by [most of a node's links](slow-link.md). Here most of every node's are late, so nobody was to blame, and leases grew.
 They used to lapse at about this delay, which hid the gap until [jams stopped costing leases](full-links-cost-leases.md).
 
-**Fix.** Each shard goes by its own members' links. A link is *clogged* once its round trips have been 1 s late for 1.5 s, and until they are not late at all.
+**Fix.** Each shard goes by its own members' links. A link is *clogged* once its round trips have been 1 s late for 1.5 s, and until they are [under 0.25 s late](slightly-late-majority-is-not-sound.md).
 A node that has one lists its clogged and its sound links in each heartbeat (`liveness/reach.go`). A member is *stranded* if it has a majority only by clogged links, while another has one by sound links (`shard/preference.go`).
 It then counts as slow in that shard: it steps down, campaigns last, and gets the shard back when the link heals.
 In a jam of all links no node lists any as sound, however old its word, so no owner changes.

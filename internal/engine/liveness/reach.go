@@ -15,6 +15,9 @@ import (
 // cloggedBy is the lateness from which the two round trips of a forwarded call take half of its time.
 const cloggedBy = timeout.Call / 4
 
+// soundBelow is the lateness under which a link is so much better than a clogged one that it is worth an election.
+const soundBelow = cloggedBy / 4
+
 // Reach lists the watched peers whose links to a node have been clogged, or sound, for timeout.Lag. It is empty
 // while none is clogged, so word from before a jam of all links calls none sound. It is never changed in place.
 type Reach struct{ Clogged, Sound []cluster.NodeID }
@@ -53,7 +56,7 @@ func (t *Table) setReach(p *peer, r Reach) {
 // grade is what a link has lately been like.
 type grade struct {
 	clogging evidence
-	// clogged lasts until the link is not late at all.
+	// clogged lasts until the link is late by less than soundBelow.
 	clogged  bool
 	soundFor time.Duration
 }
@@ -63,8 +66,8 @@ func (t *Table) reviewReach(span time.Duration) {
 	someClogged := false
 	for _, p := range t.peers {
 		g, by, counts := &p.grade, p.lateness.by, p.watched && p.inContact
-		g.clogged = (g.clogging.weigh(by >= cloggedBy, span, timeout.Lag) || g.clogged && by > 0) && counts
-		if g.soundFor += span; by > 0 || !counts || !t.Recent(p.id) {
+		g.clogged = (g.clogging.weigh(by >= cloggedBy, span, timeout.Lag) || g.clogged && by >= soundBelow) && counts
+		if g.soundFor += span; by >= soundBelow || !counts || !t.Recent(p.id) {
 			g.soundFor = 0
 		}
 		someClogged = someClogged || g.clogged

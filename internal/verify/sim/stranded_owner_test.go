@@ -64,6 +64,20 @@ func TestAnOwnerBehindCloggedLinksGivesWayToASoundMajority(t *testing.T) {
 	}
 }
 
+func TestAnOwnerBehindCloggedLinksGivesWayToASlightlyLateMajority(t *testing.T) {
+	tellOfFourNodes(t, [][]cluster.NodeID{{3, 1, 2}, {4, 1, 2}}, func(s script) {
+		s.clog(s.machines[:1], s.machines[1:2], 75*time.Millisecond)
+		s.clog(s.machines[:2], s.machines[2:], 1200*time.Millisecond)
+		for range 30 {
+			s.runFor(time.Second)
+			for shard := range uint32(2) {
+				s.NotNil(s.owner(shard))
+				s.Contains([]cluster.NodeID{1, 2}, s.owner(shard).id)
+			}
+		}
+	})
+}
+
 func TestAnOwnerBehindCloggedLinksStaysIfNoneWouldDoBetter(t *testing.T) {
 	for name, among := range map[string]int{"one link": 2, "all links": 4} {
 		t.Run(name, func(t *testing.T) {
