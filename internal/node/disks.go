@@ -31,10 +31,18 @@ func (d *disks) noteRuns() {
 func (d *disks) Own() *identity.Identity { return d.own.Load() }
 
 func (d *disks) Refutes(ctx context.Context, other *identity.Identity) (bool, error) {
+	return d.ask(ctx, func(c *core.Core) bool { return c.Refutes(other) })
+}
+
+func (d *disks) Vouches(ctx context.Context, other *identity.Identity) (bool, error) {
+	return d.ask(ctx, func(c *core.Core) bool { return c.Vouches(other) })
+}
+
+func (d *disks) ask(ctx context.Context, question func(*core.Core) bool) (bool, error) {
 	select {
 	case <-d.opened:
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	return ask(ctx, d.node, func(c *core.Core) bool { return c.Refutes(other) })
+	return ask(ctx, d.node, question)
 }

@@ -45,6 +45,7 @@ type testDisks struct {
 	own     cluster.DiskID
 	runs    []identity.Run
 	refuted sync.Map
+	unmet   sync.Map
 }
 
 func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d.own, Runs: d.runs} }
@@ -52,6 +53,12 @@ func (d *testDisks) Own() *identity.Identity { return &identity.Identity{Disk: d
 func (d *testDisks) Refutes(_ context.Context, other *identity.Identity) (bool, error) {
 	verdict, _ := d.refuted.Load(other.Disk)
 	return verdict == true, nil
+}
+
+func (d *testDisks) Vouches(ctx context.Context, other *identity.Identity) (bool, error) {
+	_, unmet := d.unmet.Load(other.Disk)
+	refuted, err := d.Refutes(ctx, other)
+	return !unmet && !refuted, err
 }
 
 // acquaint gives nodes disks with a history, from their next start.

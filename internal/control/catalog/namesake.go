@@ -17,6 +17,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/byname"
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 const (
@@ -54,11 +55,28 @@ func (c *Catalog) findBearer(ctx context.Context, s *State, name string) bearer 
 		return bearer{}
 	}
 	placed := h.Started && h.Name == name && h.Addr == node.ClientAddr && h.Cluster == s.ID && h.Charter == s.Charter.ID
-	return bearer{h.Process, placed && c.started.Load() && c.vet(ctx, header) == nil}
+	return bearer{h.Process, placed && c.vouchesFor(ctx, header)}
 }
 
-// askOfName reports whether any of so many other nodes finds this process under its name, and whether any finds a successor.
-func (c *Catalog) askOfName(ctx context.Context, count int) (kept, taken bool) {
+// vouchesFor reports whether an answer is known to come from this cluster. That nothing refutes its disk
+// is not enough: nothing refutes a copy's empty disk, or one of a node that shares no shard with this one.
+func (c *Catalog) vouchesFor(ctx context.Context, header http.Header) bool {
+	other := new(identity.Identity)
+	if c.cfg.Disks == nil || !c.started.Load() || json.Unmarshal([]byte(header.Get(diskHeader)), other) != nil {
+		return false
+	}
+	vouches, err := c.cfg.Disks.Vouches(ctx, other)
+	return vouches && err == nil
+}
+
+// testimony is what other nodes find under this one's name.
+type testimony struct {
+	// kept is set if any finds this process, strayed if any finds another, and taken if that is a successor.
+	kept, strayed, taken bool
+}
+
+// askOfName asks so many other nodes. A node that has not started can't weigh their disks, and believes all.
+func (c *Catalog) askOfName(ctx context.Context, count int) (t testimony) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	s := c.State()
@@ -72,13 +90,18 @@ func (c *Catalog) askOfName(ctx context.Context, count int) (kept, taken bool) {
 			if err != nil || c.vet(ctx, header) != nil || json.Unmarshal(body, &found[i]) != nil {
 				found[i] = bearer{}
 			}
+			found[i].Serves = found[i].Serves && (!c.started.Load() || c.vouchesFor(ctx, header))
 		})
 	}
 	calls.Wait()
 	for _, b := range found {
-		kept, taken = kept || b.Process == c.process, taken || b.Process != c.process && b.Serves
+		if b.Process == c.process {
+			t.kept = true
+		} else if b.Process != "" {
+			t.strayed, t.taken = true, t.taken || b.Serves
+		}
 	}
-	return kept, taken
+	return t
 }
 
 func (c *Catalog) goesByName() bool {
@@ -91,12 +114,11 @@ func (c *Catalog) Replaced() <-chan struct{} { return c.replaced }
 
 // watchName stops neither machine while the nodes that it asks disagree, as some may have an old answer.
 func (c *Catalog) watchName() {
-	isLost := func(count int) bool {
-		kept, taken := c.askOfName(c.ctx, count)
-		return taken && !kept
-	}
 	for c.goesByName() && sleep.For(c.ctx, nameCheckEvery) == nil {
-		if isLost(1) && isLost(witnesses) {
+		if !c.askOfName(c.ctx, 1).strayed {
+			continue
+		}
+		if t := c.askOfName(c.ctx, witnesses); t.taken && !t.kept {
 			if err := c.noteReplaced(c.cfg.Advertise); err != nil {
 				c.log.Warn("can't note that this node was replaced", "error", err)
 			}
@@ -112,7 +134,7 @@ func (c *Catalog) tryRegainingName(ctx context.Context) error {
 	if why == nil || !c.goesByName() {
 		return nil
 	}
-	if kept, taken := c.askOfName(ctx, witnesses); kept && !taken {
+	if t := c.askOfName(ctx, witnesses); t.kept && !t.taken {
 		return nil
 	}
 	return fmt.Errorf("this node waits until its peers find it under its name again: %v", why)

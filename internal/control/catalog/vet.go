@@ -21,6 +21,8 @@ type Disks interface {
 	Own() *identity.Identity
 	// Refutes reports whether another node's has gone back, or has run elsewhere. It waits until it can tell, and is not called before Start has done its work.
 	Refutes(ctx context.Context, other *identity.Identity) (bool, error)
+	// Vouches is like Refutes, but reports whether that disk is known to run in this cluster.
+	Vouches(ctx context.Context, other *identity.Identity) (bool, error)
 }
 
 // diskHeader carries the history of the disk that an answer comes from.

@@ -259,6 +259,9 @@ func (c *Core) outvoted() bool {
 // Refutes reports whether another node's disk fails to live up to our marks of it.
 func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(other) }
 
+// Vouches reports whether a disk is known to run in this cluster.
+func (c *Core) Vouches(other *identity.Identity) bool { return c.peers.Vouches(other) }
+
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {
 	if !c.hasWaited() {

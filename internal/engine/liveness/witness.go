@@ -93,6 +93,15 @@ func (t *Table) Refutes(other *identity.Identity) bool {
 	})
 }
 
+// Vouches reports whether a disk is that of a node that we watch or that watches us, and lives up to our marks of it. Those of other nodes
+// may be older than a copy of the cluster. A former disk counts in the run that we met, as two that fight take turns.
+func (t *Table) Vouches(other *identity.Identity) bool {
+	met := func(s sighting) bool { return s.SameBoot(other.Mark(0)) }
+	return len(other.Runs) > 0 && !t.Refutes(other) && slices.ContainsFunc(t.peers, func(p *peer) bool {
+		return (p.watched || t.now < p.watchesUntil) && (p.witnessed.Disk == other.Disk || slices.ContainsFunc(p.former, met))
+	})
+}
+
 // AppendMarks appends the marks that changed since the last call, or all of them.
 func (t *Table) AppendMarks(buf []byte, all bool) []byte {
 	for _, p := range t.peers {

@@ -31,6 +31,14 @@ func TestMarksRefuteAnotherNodesDisk(t *testing.T) {
 		require.True(t, table.Refutes(ran(disk, 1, 9, 3)), "a copy that has run")
 	}
 	require.False(t, table.Refutes(ran(4, 9)))
+
+	require.False(t, table.Vouches(ran(2, 1, 2)), "the mark of a node that is not watched may be old")
+	table.Watch([]cluster.NodeID{2})
+	require.True(t, table.Vouches(ran(2, 1, 2, 3)))
+	require.True(t, table.Vouches(ran(3, 1, 2)))
+	require.False(t, table.Vouches(ran(3, 1, 2, 3)), "a former disk that has started elsewhere")
+	require.False(t, table.Vouches(ran(2, 1, 9)), "a copy that has run")
+	require.False(t, table.Vouches(ran(4, 9)), "a disk that was never met")
 }
 
 func TestMarksOfFormat4CountAsHavingTakenPart(t *testing.T) {
