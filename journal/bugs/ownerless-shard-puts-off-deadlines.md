@@ -8,7 +8,7 @@
 
 **Cause.** Only the replicas' processes know how old the shard's last entry is.
 
-**Tried, and undone** ([the patch](../runs/absence-ages-entries.patch)). With its note of the time, a node logged that age for each shard without an owner. Its next run added the time for which it was stopped.
+**Tried, and undone** ([the patch](../runs/absence-ages-entries.patch), on top of `carry-the-time-on.patch` and `dated-appends.patch`). With its note of the time, a node logged that age for each shard without an owner. Its next run added the time for which it was stopped.
 That was the least of its boot clock's word, the cluster time since the note, and how long half of the nodes had kept the time steadily.
 On seven real nodes, a kill of all three replicas for 10 s then put nothing off, where it had cost 11.8 s. But with one wrong boot clock, [records went early by a whole pause](absence-counts-a-pause.md), which is worse.
 
