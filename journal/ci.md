@@ -90,3 +90,4 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | | `TestALossyLinkTakesTheConnectionsThatItNeeds` | [One silent strand ended its link](bugs/one-strand-ends-a-link.md) |
 | 2d900a7e | the stage `race-nodes` | Its log is lost, so the test is not known. |
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
+| 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
@@ -35,7 +36,7 @@ func (t *taker) resume(ctx context.Context) (err error) {
 	}
 	if len(cuts) > 0 {
 		last = cuts[len(cuts)-1]
-		plan, err = t.series.Plan(ctx, cuts, last.Time)
+		plan, err = t.series.PlanOf(ctx, last)
 	}
 	if errors.Is(err, archive.ErrBroken) {
 		t.Say(fmt.Sprintf("starting again with new images, because %v", err))
@@ -53,6 +54,12 @@ func (t *taker) resume(ctx context.Context) (err error) {
 	}
 	m := plan.Manifest
 	t.stamp, t.stamps, t.last, t.unchecked, t.dropping = last.Time, plan.Stamps(), last, true, m.KeptFrom
+	// Two leaders may each have made a cut of one time. That stamp does not say which of them an image was begun after.
+	for i := 1; i < len(cuts); i++ {
+		if twice := cuts[i].Time; twice == cuts[i-1].Time {
+			t.stamps = slices.DeleteFunc(t.stamps, func(stamp uint64) bool { return stamp == twice })
+		}
+	}
 	t.next.Format, t.next.KeptFrom, t.next.LogTotal, t.next.Leaps = m.Format, m.KeptFrom, m.LogTotal, m.Leaps
 	logged := make([]int64, len(t.shards))
 	copy(logged, m.Logged)
