@@ -8,18 +8,29 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
+- [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
+- [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
+- [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
+- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
+- [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
 - [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
+- [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
+- [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
+- [root-takes-the-ballast](root-takes-the-ballast.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
+- [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
+- [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -40,7 +51,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
-- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
@@ -53,11 +63,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
-- [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
-- [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
@@ -68,6 +76,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed
 
+- [absence-counts-a-pause](absence-counts-a-pause.md)
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
 - [accepted-loss-goes-unlisted](accepted-loss-goes-unlisted.md)
 - [accepted-loss-starts-later](accepted-loss-starts-later.md)
@@ -92,10 +101,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
+- [brief-fast-clocks-end-all-tokens](brief-fast-clocks-end-all-tokens.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
+- [carried-time-swaps-a-cut](carried-time-swaps-a-cut.md)
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
@@ -131,11 +142,15 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-test-counts-on-one-owner](copy-test-counts-on-one-owner.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
+- [cut-greeting-ends-kafka-consumer](cut-greeting-ends-kafka-consumer.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
+- [dated-append-erases-early](dated-append-erases-early.md)
+- [dated-vote-erases-early](dated-vote-erases-early.md)
+- [day-token-cannot-recover](day-token-cannot-recover.md)
 - [dead-connections-lock-a-name-out](dead-connections-lock-a-name-out.md)
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
@@ -152,6 +167,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
+- [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
 - [do-without-trusts-a-wrong-name](do-without-trusts-a-wrong-name.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
@@ -161,7 +177,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drill-misses-a-leap-of-the-clock](drill-misses-a-leap-of-the-clock.md)
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
-- [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [election-says-trimmed](election-says-trimmed.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)
@@ -245,8 +260,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
+- [hot-shard-test-excuses-a-stall](hot-shard-test-excuses-a-stall.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
+- [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-waits-for-ever](init-waits-for-ever.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)
@@ -268,6 +285,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [killed-export-leaves-plain-text](killed-export-leaves-plain-text.md)
 - [killed-restore-keeps-its-token](killed-restore-keeps-its-token.md)
 - [kinds-of-write-pass-each-other](kinds-of-write-pass-each-other.md)
+- [laggard-blocks-a-rebuild](laggard-blocks-a-rebuild.md)
 - [laggard-ends-second-copy](laggard-ends-second-copy.md)
 - [laggard-puts-off-deadlines](laggard-puts-off-deadlines.md)
 - [lanes-overfill-the-queue](lanes-overfill-the-queue.md)
@@ -334,6 +352,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-read-loses-its-turn](moved-read-loses-its-turn.md)
 - [moved-reads-hold-their-places](moved-reads-hold-their-places.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
+- [moving-load-overtakes-a-quick-consumer](moving-load-overtakes-a-quick-consumer.md)
 - [named-link-hides-backups](named-link-hides-backups.md)
 - [narrow-token-cannot-follow-to-a-sink](narrow-token-cannot-follow-to-a-sink.md)
 - [narrow-token-hides-a-dead-consumer](narrow-token-hides-a-dead-consumer.md)
@@ -344,6 +363,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [next-build-refuses-todays-data](next-build-refuses-todays-data.md)
 - [ninth-part-cannot-start](ninth-part-cannot-start.md)
+- [no-ballast-without-fallocate](no-ballast-without-fallocate.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
@@ -399,6 +419,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-counter-unchecked](outbox-counter-unchecked.md)
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
 - [outbox-drops-a-write-it-cancelled](outbox-drops-a-write-it-cancelled.md)
+- [outbox-gets-no-results-after-a-restore](outbox-gets-no-results-after-a-restore.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)
@@ -432,6 +453,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [pong-overtakes-refusals](pong-overtakes-refusals.md)
 - [postgres-garbles-text](postgres-garbles-text.md)
 - [postgres-ignores-revoked-certificate](postgres-ignores-revoked-certificate.md)
+- [power-cut-ends-all-tokens](power-cut-ends-all-tokens.md)
 - [python-callback-ends-all-futures](python-callback-ends-all-futures.md)
 - [python-enum-reads-another-name](python-enum-reads-another-name.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)
@@ -449,13 +471,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ready-while-far-behind](ready-while-far-behind.md)
 - [ready-while-its-shard-moves-away](ready-while-its-shard-moves-away.md)
 - [ready-with-a-store-unchecked](ready-with-a-store-unchecked.md)
+- [real-successor-counts-as-a-rehearsal](real-successor-counts-as-a-rehearsal.md)
 - [reboot-in-a-move-elects-nobody](reboot-in-a-move-elects-nobody.md)
 - [rebuild-and-retirement-undone](rebuild-and-retirement-undone.md)
 - [rebuild-followed-late](rebuild-followed-late.md)
 - [rebuild-on-a-successor-blocks-recovery](rebuild-on-a-successor-blocks-recovery.md)
 - [rebuild-on-an-unasked-node](rebuild-on-an-unasked-node.md)
+- [rebuild-refused-on-an-older-map](rebuild-refused-on-an-older-map.md)
 - [rebuilt-catalog-never-followed](rebuilt-catalog-never-followed.md)
 - [records-mix-two-histories](records-mix-two-histories.md)
+- [recover-cannot-resume-its-rebuild](recover-cannot-resume-its-rebuild.md)
 - [recover-fails-through-a-new-machine](recover-fails-through-a-new-machine.md)
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
@@ -520,6 +545,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-across-an-upgrade-forgets-the-skip](restore-across-an-upgrade-forgets-the-skip.md)
 - [restore-before-fast-clocks-waits-for-weeks](restore-before-fast-clocks-waits-for-weeks.md)
 - [restore-doubles-a-renewed-write](restore-doubles-a-renewed-write.md)
+- [restore-drops-a-live-records-results](restore-drops-a-live-records-results.md)
 - [restore-fails-after-a-revocation](restore-fails-after-a-revocation.md)
 - [restore-forgets-a-tie](restore-forgets-a-tie.md)
 - [restore-forgets-outcomes](restore-forgets-outcomes.md)
@@ -529,7 +555,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
-- [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
@@ -583,12 +608,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sidelining-splits-the-map](sidelining-splits-the-map.md)
 - [signal-handler-damages-python-outbox](signal-handler-damages-python-outbox.md)
 - [signal-handler-stops-python-outbox](signal-handler-stops-python-outbox.md)
+- [silent-search-hangs-the-verb](silent-search-hangs-the-verb.md)
 - [simulator-gives-a-recovery-no-calm](simulator-gives-a-recovery-no-calm.md)
 - [skip-rule-drops-new-changes](skip-rule-drops-new-changes.md)
 - [sleep-case-stops-too-late](sleep-case-stops-too-late.md)
 - [sleep-shortens-look-back](sleep-shortens-look-back.md)
 - [sleep-stamps-stale-id](sleep-stamps-stale-id.md)
 - [slewing-owner-refutes-an-outage](slewing-owner-refutes-an-outage.md)
+- [slightly-late-majority-is-not-sound](slightly-late-majority-is-not-sound.md)
 - [slightly-slow-clocks-erase-records](slightly-slow-clocks-erase-records.md)
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
@@ -621,6 +648,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [start-forgets-a-jump](start-forgets-a-jump.md)
 - [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md)
+- [starved-node-waits-though-it-could-run](starved-node-waits-though-it-could-run.md)
 - [status-advises-no-rebuild](status-advises-no-rebuild.md)
 - [status-says-being-restored](status-says-being-restored.md)
 - [steering-drops-outcomes-early](steering-drops-outcomes-early.md)
@@ -634,6 +662,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
 - [stuck-write-drags-client-to-silent-nodes](stuck-write-drags-client-to-silent-nodes.md)
+- [successor-under-another-key](successor-under-another-key.md)
 - [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
 - [tables-and-clients-overdraw-files](tables-and-clients-overdraw-files.md)
@@ -650,8 +679,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [topic-without-a-cursor-repeats](topic-without-a-cursor-repeats.md)
 - [trimmed-events-outlive-conversion](trimmed-events-outlive-conversion.md)
 - [ttl-stops-cold-writes](ttl-stops-cold-writes.md)
+- [twin-consumers-never-begin](twin-consumers-never-begin.md)
 - [two-catalogs-for-good](two-catalogs-for-good.md)
 - [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
+- [two-cuts-of-one-time](two-cuts-of-one-time.md)
 - [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
@@ -668,6 +699,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unchecked-input](unchecked-input.md)
 - [unconfirmed-refusal-called-invalid](unconfirmed-refusal-called-invalid.md)
 - [undated-jump-spreads](undated-jump-spreads.md)
+- [unlisted-long-log-keeps-its-room](unlisted-long-log-keeps-its-room.md)
 - [unread-answers](unread-answers.md)
 - [unreadable-block-never-mended](unreadable-block-never-mended.md)
 - [unreadable-folder-never-mended](unreadable-folder-never-mended.md)
@@ -703,5 +735,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [write-passes-a-future-id](write-passes-a-future-id.md)
 - [writes-wait-for-the-fastest-clock](writes-wait-for-the-fastest-clock.md)
 - [wrong-names-stop-forwarding](wrong-names-stop-forwarding.md)
+- [wrong-names-to-a-copy-stop-real-nodes](wrong-names-to-a-copy-stop-real-nodes.md)
 - [young-requests-refused-as-overdue](young-requests-refused-as-overdue.md)
 - [zone-piles-onto-first-back](zone-piles-onto-first-back.md)

@@ -47,8 +47,6 @@ type Now struct {
 	Moment Moment
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
 	Covered time.Duration
-	// SteadyFrom is the cluster time since which the node has kept the time, with no jump, leap or pause.
-	SteadyFrom uint64
 	// Leapt is the Mono after the last step that may have been a leap. A wait that began before it may have been shorter than it seems.
 	Leapt time.Duration
 }
@@ -170,9 +168,6 @@ func (c *Clock) vote() {
 	// Late rows may have held the time back by their age.
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
 		now.Jumped += uint64(rise)
-	}
-	if away || offset-c.offset > tolerance {
-		now.SteadyFrom = max(now.Cluster, uint64(best))
 	}
 	c.offset, c.lag, c.doubtful = offset, lag, doubtful
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))

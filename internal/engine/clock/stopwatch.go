@@ -56,14 +56,5 @@ func (s *stopwatch) most() int64 { return s.ran + s.step + (s.ran+s.step)/drift 
 // A Moment is a reading of a node's stopwatch. It is below 0 if it lies before the process started.
 type Moment int64
 
-// SentAt returns a moment after a peer told a cluster time. It is the present, unless we have ourselves run steadily through that time, just now.
-func (n Now) SentAt(told uint64) Moment {
-	way := int64(n.Cluster - told)
-	if !n.Sure() || told < n.SteadyFrom || way < 0 || way > min(timeout.Longest, n.Mono-n.Leapt).Microseconds() {
-		return n.Moment
-	}
-	return n.Moment - Moment(way)
-}
-
 // Since returns how many µs have surely passed.
 func (n Now) Since(m Moment) uint64 { return uint64(max(Moment(n.Stopwatch)-m, 0)) }

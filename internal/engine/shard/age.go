@@ -8,19 +8,18 @@ import (
 
 // A new owner's odometer counts the time since the shard's last entry. A replica that got the entry late, or has been away
 // or restarted since, can't vouch for all of that. So votes and heartbeats say how old their sender's last entry surely is,
-// and a replica with the same one keeps the greatest age. A vote also says when that was, so that its time on a slow link is not lost.
+// and a replica with the same one keeps the greatest age.
 
 // tellAge leaves out an entry from below format 5, as each node adds its own word on the time before the upgrade.
 func (r *Replica) tellAge(m *wire.RaftMessage) {
 	if !r.state.Times.Unmetered {
 		m.Age, m.Last = r.roster.env.Owners.Now.Since(r.leader.ownership.lastEntry()), r.raft.Last()
-		m.AgeAt = r.roster.env.Owners.Now.Told()
 	}
 }
 
 func (r *Replica) hearAge(m *wire.RaftMessage) {
 	if m.Age != 0 && r.endsWith(m.Last) {
-		r.got = min(r.got, r.roster.env.Owners.Now.SentAt(m.AgeAt)-clock.Moment(m.Age))
+		r.got = min(r.got, r.roster.env.Owners.Now.Moment-clock.Moment(m.Age))
 	}
 }
 

@@ -35,8 +35,6 @@ type RaftMessage struct {
 	// Age, unless it is 0, is for how many µs the sender's log has surely had no new writes. That log ends with Last.
 	Age  uint64
 	Last raftlog.EntryID
-	// AgeAt is the cluster time of that word, or 0. Heartbeats leave it out, as they are many.
-	AgeAt uint64
 }
 
 // TellsAge reports whether a message of its kind has an Age.
@@ -89,9 +87,6 @@ func appendRaft(buf []byte, m *RaftMessage) []byte {
 	if m.TellsAge() {
 		if buf = codec.AppendUint(buf, m.Age); m.Age != 0 {
 			buf = codec.AppendUints(buf, m.Last.Index, m.Last.Term)
-			if m.Type != pb.MsgHeartbeat {
-				buf = codec.AppendUint(buf, m.AgeAt)
-			}
 		}
 	}
 	return buf
@@ -123,9 +118,6 @@ func readRaft(r *codec.Reader, m *RaftMessage) {
 	if m.TellsAge() {
 		if m.Age = r.Uint(); m.Age != 0 {
 			m.Last.Index, m.Last.Term = r.Uint(), r.Uint()
-			if m.Type != pb.MsgHeartbeat {
-				m.AgeAt = r.Uint()
-			}
 		}
 	}
 	if !travels(m.Type) || m.Term == 0 {

@@ -45,6 +45,42 @@ func TestAnOwnerWithASlowWallClockShortensNoLife(t *testing.T) {
 	})
 }
 
+// The heir must not take the lag of a voter's time for its vote's time on the way.
+func TestAVoterWithASlowWallClockShortensNoLife(t *testing.T) {
+	tell(t, 5, func(s script) {
+		const slow = 2600 * time.Millisecond
+		owner, heir, third := s.cast()
+		s.stopAll()
+		s.runFor(4 * time.Second)
+		owner.setClock(-slow)
+		for _, m := range []*machine{owner, heir, s.others()[0]} {
+			m.start()
+		}
+		s.until("the slowest owns the shard", func() bool { return s.owner(0) == owner })
+		s.runFor(4 * time.Second)
+		delay := func(d time.Duration) {
+			for _, from := range s.machines {
+				s.network[from.id][owner.id].late = d
+			}
+		}
+		for d := time.Duration(0); d <= slow; d += 50 * time.Millisecond {
+			delay(d)
+			s.runFor(300 * time.Millisecond)
+		}
+		s.others()[1].start()
+		s.runFor(8 * time.Second)
+		s.applyFor(owner, time.Hour)
+		s.Greater(-s.ahead(owner.process.clusterTime()), 1500*time.Millisecond)
+		wr := s.applyFor(owner, 20*time.Second)
+		s.cut(heir, owner, 6*time.Second)
+		s.runFor(10 * time.Second)
+		owner.stop(killed)
+		delay(0)
+		third.start()
+		s.lives(heir, wr, 20*time.Second, putOffBy(0))
+	})
+}
+
 func TestAPauseAndAWrongBootClockShortenNoLife(t *testing.T) {
 	tell(t, 5, func(s script) {
 		const pause = 5 * time.Second
