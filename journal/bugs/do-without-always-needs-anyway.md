@@ -9,7 +9,7 @@
 **Cause.** No refusal counted under a name, and one flag stood for two different promises of the operator's.
 
 **Fix.** All running nodes are asked where their links last proved the absent one. It is gone if it is at none of those addresses, nor where its name leads (`catalog/dowithout.go`).
-If none has met it, a refusal counts when both its name and the asking node's lead to loopback. Its own alone would not do, as wrong names often lead there.
+If none has met it, a refusal counts when its name leads to loopback and the asking node listens there. Names alone [would not do](do-without-trusts-names-on-loopback.md), as wrong ones often lead there.
 
 Otherwise the operator vouches with `--down`, which leaves the other guard standing. `--anyway` means what it did, so that scripts go on working, and the verb now names each likely loss that it passes over.
 

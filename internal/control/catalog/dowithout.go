@@ -27,7 +27,7 @@ func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node, witnesses ..
 		return err
 	}
 	proved := c.askWhereProved(ctx, node, witnesses)
-	if len(proved) == 0 && !(leadsToLoopback(ctx, node.ClientAddr) && leadsToLoopback(ctx, c.cfg.Advertise)) {
+	if len(proved) == 0 && !(c.onLoopback.Load() && leadsToLoopback(ctx, node.ClientAddr)) {
 		return fmt.Errorf("it is not at %s, but that name may lead to another machine, and no running node has met it", node.PeerAddr)
 	}
 	for _, addr := range proved {
@@ -38,6 +38,12 @@ func (c *Catalog) CheckGone(ctx context.Context, node cluster.Node, witnesses ..
 		}
 	}
 	return nil
+}
+
+// ListensOn tells CheckGone where this node's port for peers is bound. Its name can't show that, as all names may be wrong together.
+func (c *Catalog) ListensOn(bound net.Addr) {
+	tcp, is := bound.(*net.TCPAddr)
+	c.onLoopback.Store(is && tcp.IP.IsLoopback())
 }
 
 func leadsToLoopback(ctx context.Context, address string) bool {

@@ -81,11 +81,20 @@ func deadByName(t *testing.T) cluster.Node {
 
 func TestRefusalWhereANameLeadsShowsNothing(t *testing.T) {
 	t.Parallel()
-	offLoopback := &Catalog{cfg: Config{Advertise: "192.0.2.1:7400"}}
-	require.ErrorContains(t, offLoopback.CheckGone(t.Context(), deadByName(t)), "may lead to another machine")
+	c, node := &Catalog{cfg: Config{Listen: "localhost:7400", Advertise: "localhost:7400"}}, deadByName(t)
+	for _, bound := range []string{"192.0.2.1", "0.0.0.0", "::"} {
+		c.ListensOn(&net.TCPAddr{IP: net.ParseIP(bound)})
+		require.ErrorContains(t, c.CheckGone(t.Context(), node), "may lead to another machine", "all names lead to loopback, but this node listens on %s", bound)
+	}
+
+	c.ListensOn(&net.TCPAddr{IP: net.IPv6loopback})
+	node.ClientAddr = "leads..nowhere:7400" // It is malformed, so no name server is asked.
+	require.ErrorContains(t, c.CheckGone(t.Context(), node), "may lead to another machine", "only this node is on loopback")
 }
 
 func TestRefusalCountsInAClusterOnLoopback(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, recoveredAlone(t).CheckGone(t.Context(), deadByName(t)))
+	c := recoveredAlone(t)
+	c.ListensOn(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, c.CheckGone(t.Context(), deadByName(t)))
 }
