@@ -91,3 +91,6 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 2d900a7e | the stage `race-nodes` | Its log is lost, so the test is not known. |
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
+| 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |
+
+The last three are all that failed in 20 runs of `./test`, thorough and eight at once, on the commits from a7a3e9dc to 7647a85c. In 18 of those runs the load was over 100 on 32 cores. None was raced.

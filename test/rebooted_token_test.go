@@ -22,10 +22,13 @@ func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 	short := c.operator(node)
 	long, err := c.Token("operator", token.Admin, 1)
 	require.NoError(t, err)
-	for _, each := range c.Nodes() {
-		each.Kill()
+	cutPower := func() {
+		for _, each := range c.Nodes() {
+			each.Kill()
+		}
+		require.NoError(t, os.RemoveAll(memory(node)))
 	}
-	require.NoError(t, os.RemoveAll(memory(node)))
+	cutPower()
 
 	// A second start after the reboot knows no more.
 	for range 2 {
@@ -41,8 +44,12 @@ func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	require.Equal(t, http.StatusOK, c.ask(node, long, rebuild, struct{}{}).Status)
-
 	c.restart(c.Node("n2"), c.Node("n3"))
 	require.NotEqual(t, http.StatusForbidden, c.ask(node, short.Token, rebuild, struct{}{}).Status)
+
+	// This comes last, as the others' catalog would overrule the rebuilt one, and the node start again.
+	cutPower()
+	require.NoError(t, node.Restart())
+	require.Equal(t, http.StatusForbidden, c.ask(node, short.Token, rebuild, struct{}{}).Status)
+	require.Equal(t, http.StatusOK, c.ask(node, long, rebuild, struct{}{}).Status)
 }
