@@ -12,6 +12,9 @@ Each find has its page in [the bugs](../bugs). One lost an acknowledged write in
 | The record of requests, at 1f5343d6 | Ten of 11 runs, among them 34 minutes with 321 faults, and 100 nodes. Only two judged the 10 s. The other had late deadlines and waits of 11 s on a starved machine, and was not repeated. |
 | Clients, at 1f5343d6 | 36,000 mixed plain and asynchronous writes under faults. Programs and outboxes of 50b458a6 and 11942f21 in four languages. |
 | The operator's tools, at 1f5343d6 | Restores of restored clusters under kills, an encrypted backup of 0.75 GB, and the console in a browser. |
+| The record of requests, at 7f31f5b0 | Five of seven runs. The two with jams of seconds had late answers, two superseded writes and an old `now`, which were not traced. Five more passed under DNS names, up to 6c42ca58. |
+| Clients, at 7f31f5b0 | About 55,000 writes of outboxes in four languages, through lapsing tokens, recoveries and restores. After those last two, the checker excused any missing write. |
+| The operator's tools, at e2d4d130 | Upgrades from formats 5 and 7 with TLS, expiring records and `--follow`, and then settings, joins, a removal and a retirement. |
 
 Outside scripts that could no longer set themselves up [are ported](findings-ported.patch), and passed at 1f5343d6. Those with wrong clocks need the `preload.c` of `test/known`.
 
@@ -23,9 +26,20 @@ Outside scripts that could no longer set themselves up [are ported](findings-por
 - With three replicas, the test of a paused copy excuses its counts at any change of owner. With one it keeps them.
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 - The simulator excuses any `TRIMMED` on small logs, and has no revocations. The newest rules on which disks to trust have no planted bugs.
+- The simulator has no joining nodes, and no test of real processes has joiners that were given shards.
+- The test of a burst on a full disk passes without the ballast too.
+- The scripts that had the gaps of tokens and the re-dating of outboxes undone have no successor among the tests.
 
 ## Leads
 
 All are from reading, unless they say otherwise.
 
 - A second recovery, after one under format 5, can make a search overstate how far back it could see.
+- In one run of 21, records were absent after an upgrade from format 6 during a drain. Another cluster had probably taken its ports, and its data was not kept. All 18 runs in network namespaces were clean.
+- `status` once said `healthy` just after an upgrade, while a catalog that could not come up was `starting`.
+- Writes waited 10.4 to 11.2 s after all nodes had changed addresses, on a crowded machine.
+- A node that had regained its DNS name had its catalog member out for 45 s, with no control.
+- Shards follow every flap of a very late link, with no backoff.
+- `shard recover` may retry a rebuild's final 403 without end.
+- A node that has not yet held its whole ballast, and meets a full disk in its first minute, waits for all of it.
+- A restore names a successor's backup that is under another key, but leaves out its revocations.
