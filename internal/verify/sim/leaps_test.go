@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	backup "github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
@@ -32,6 +34,7 @@ type swapByALeap struct {
 func (story swapByALeap) tell(t *testing.T) {
 	shape := calmShape(10)
 	shape.shards, shape.window = 2, 5*time.Minute
+	var swaps uint64
 	tellOn(t, shape, func(s script) {
 		s.place(0, 1, 2, 3)
 		s.place(1, 3, 4, 5)
@@ -51,11 +54,15 @@ func (story swapByALeap) tell(t *testing.T) {
 		second.request.Lineage = ""
 		s.response(s.submitWrite(s.machine(3), second))
 		from, to := second.recorded.entry.times.Time, first.recorded.entry.times.Time
-		s.Less(from, to)
+		if from > to {
+			return // The leap has reached the second shard too, so the order holds.
+		}
+		swaps++
 		if leap, inside := s.leapsAfter(began).Around(from); !inside || leap.Before < to {
 			s.violate(WholeCuts, "a cut can have %v without %v, whose answer it followed", second, first)
 		}
 	})
+	require.Greater(t, swaps, timings*3/4)
 }
 
 func TestNoCutFallsBetweenWritesThatALeapHasSwapped(t *testing.T) {
