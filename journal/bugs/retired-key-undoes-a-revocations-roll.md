@@ -10,6 +10,6 @@
 
 **Fix.** They are told both (`revocation/cutoff.go`). And a retired key does not cut off a token that is revoked already, as that would replace the moment of a revocation that was dated back.
 
-**Cost.** A name may get two rolls where it got one. It still has one moment of each kind, so a second revocation can replace a first whose roll is not made yet.
+**Cost.** A name may get two rolls where it got one. Two moments of one kind were [mended later](second-revocation-undoes-a-roll.md).
 
 **Test.** `TestALaterCutOffHidesNoRevocation` in `internal/control/revocation`, and `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`.

@@ -45,6 +45,8 @@ A key that is retired under a whole fleet costs as much as revoking each of its 
 
 - A write that was decided, and whose answer was lost. It is not lost itself.
 - A key that is retired while a node is stopped. That node has forgotten its writers.
+- A key that is retired [while the device is offline](retired-key-expires-an-absent-write.md).
+- A moment that [later ones replace](second-revocation-undoes-a-roll.md) before its roll is made, if the owner's node has missed or forgotten it.
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 
 **Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.

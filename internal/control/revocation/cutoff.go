@@ -87,3 +87,23 @@ func (e Entries) madeAt(name string) time.Time {
 	}
 	return time.Unix(e[name], 0).Add(-token.MaxAhead)
 }
+
+// maxReplaced is for one name. It is well under the rolls that a name keeps, so that one burst can't push out all older ones.
+const maxReplaced = 4
+
+// withReplaced adds to the list's moments the latest of those that they have replaced, whose rolls may not be made yet. Both are in order.
+func withReplaced(listed, before []once.Revoked) []once.Revoked {
+	room := map[string]int{}
+	for _, moment := range listed {
+		room[moment.Name] = maxReplaced
+	}
+	all := slices.Clone(listed)
+	for _, moment := range slices.Backward(before) {
+		if _, still := slices.BinarySearchFunc(listed, moment, once.Revoked.Compare); !still && room[moment.Name] > 0 {
+			room[moment.Name]--
+			all = append(all, moment)
+		}
+	}
+	slices.SortFunc(all, once.Revoked.Compare)
+	return all
+}

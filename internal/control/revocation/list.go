@@ -49,6 +49,8 @@ type List struct {
 	current atomic.Pointer[version]
 	known   atomic.Bool
 	cutOffs cutOffs
+	// moments has those of current, and some that they replaced. Unlike a version, it depends on the order of the news.
+	moments atomic.Pointer[[]once.Revoked]
 
 	mu    sync.Mutex // held to change current, and to save it
 	saved *version
@@ -62,6 +64,7 @@ func Open(path string, logger *slog.Logger) *List {
 	}
 	l := &List{path: path, logger: logger, saved: newVersion(entries)}
 	l.current.Store(l.saved)
+	l.moments.Store(&l.saved.byTime)
 	return l
 }
 
@@ -89,7 +92,7 @@ func (l *List) Revoked(c token.Claims) bool {
 func (l *List) Entries() Entries { return l.current.Load().entries }
 
 // ByTime returns the names in the order in which they were cut off. The caller must not change that either.
-func (l *List) ByTime() []once.Revoked { return l.current.Load().byTime }
+func (l *List) ByTime() []once.Revoked { return *l.moments.Load() }
 
 // merge adds news, drops the entries whose tokens have all expired, and saves the result. If only the saving fails, the news holds all the same.
 // One of any date stays, as nobody knows how far ahead its tokens are dated. But it then gives up its place under the limit.
@@ -128,7 +131,10 @@ func (l *List) merge(news Entries, limit int, now time.Time) error {
 	}
 	entries.takeCutOffs(news, oldest, limit)
 	if !maps.Equal(entries, l.Entries()) {
-		l.current.Store(newVersion(entries))
+		next := newVersion(entries)
+		moments := withReplaced(next.byTime, l.ByTime())
+		l.moments.Store(&moments)
+		l.current.Store(next)
 	}
 	return errors.Join(full, l.saveLocked())
 }

@@ -150,3 +150,22 @@ func TestALaterCutOffHidesNoRevocation(t *testing.T) {
 	require.NoError(t, l.merge(l.cutOffs.take(), MaxNames, later))
 	require.Equal(t, []once.Revoked{{At: uint64(now.UnixMicro()), Name: "van"}, {At: uint64(later.UnixMicro()), Name: "van"}}, l.ByTime())
 }
+
+func TestOwnersAreStillToldAMomentThatALaterHasReplaced(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for _, news := range []func(time.Time) Entries{
+		func(at time.Time) Entries { return Revocation{Name: "van", Until: at, Made: at}.Entries() },
+		func(at time.Time) Entries { return Entries{"van" + cutOff: at.Unix()} },
+	} {
+		l := newList(t)
+		var all []once.Revoked
+		for i := range 10 {
+			at := now.Add(time.Duration(i) * time.Second)
+			require.NoError(t, l.merge(news(at), MaxNames, at))
+			all = append(all, once.Revoked{At: uint64(at.UnixMicro()), Name: "van"})
+			require.Equal(t, all[max(i-4, 0):], l.ByTime())
+		}
+		require.NoError(t, l.merge(nil, MaxNames, now.Add(2*token.MaxLifetime)))
+		require.Empty(t, l.ByTime())
+	}
+}

@@ -59,7 +59,7 @@ func (o *Owner) loadRolling() {
 
 func (o *Owner) roll(names []once.Revoked) {
 	o.rolling.reading = true
-	earlier, made := make([]once.Rolls, len(names)), make([]once.Roll, len(names))
+	earlier, made := map[string]once.Rolls{}, make([]once.Roll, len(names))
 	for i, revoked := range names {
 		from, to := o.env.Policy.RollSpan(revoked.At)
 		made[i] = once.Roll{From: from, To: to, Highest: map[string]uint64{}}
@@ -67,7 +67,7 @@ func (o *Owner) roll(names []once.Revoked) {
 	end, horizon, applied := made[len(made)-1].To, o.applied.Times.Horizon, o.pending.applied
 	o.scan(func(store state.Reader) (err error) {
 		for i, r := range made {
-			if earlier[i], err = o.readRolls(store, names[i].Name); err != nil {
+			if earlier[names[i].Name], err = o.readRolls(store, names[i].Name); err != nil {
 				return err
 			}
 			if err := store.Decided(o.shard, names[i].Name+"/", r.From, func(d state.Decision) {
@@ -89,7 +89,9 @@ func (o *Owner) roll(names []once.Revoked) {
 		}
 		for i, r := range made {
 			r.From = max(r.From, o.applied.Times.KeptFrom) // The store may have dropped any below that.
-			o.add(&entry.Write{Key: []byte(once.RollsKey(names[i].Name)), Head: earlier[i].With(r).Head()})
+			name := names[i].Name
+			earlier[name] = earlier[name].With(r) // A name may be here twice.
+			o.add(&entry.Write{Key: []byte(once.RollsKey(name)), Head: earlier[name].Head()})
 		}
 		o.rolling.done = names[len(names)-1]
 		o.add(&entry.Write{Key: []byte(once.RolledKey), Head: o.rolling.done.Head()})

@@ -76,3 +76,13 @@ func TestARevokedNamesLastIDsCanBeSettledForGood(t *testing.T) {
 		require.False(t, neverArrived(fmt.Sprint("hub/", i), start+i, lineage), "a roll that is full")
 	}
 }
+
+func TestTwoRollsOfANameThatAreMadeTogetherAreBothKept(t *testing.T) {
+	r, lineage, neverArrived := newRollsRig(t)
+	first := start + 1 + uint64(window.Microseconds())
+	r.env.Revoked = []once.Revoked{{At: first, Name: "van"}, {At: first + 1, Name: "van"}}
+	r.settled(r.send(addOne("van/a", start+1, 0)))
+	r.idle(3 * keep)
+	require.True(t, neverArrived("van/b", start+1, lineage), "only the first roll covers it")
+	require.False(t, neverArrived("van/a", start+1, lineage))
+}
