@@ -26,6 +26,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
 - [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
+- [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [root-takes-the-ballast](root-takes-the-ballast.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
@@ -66,6 +67,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
+- [second-node-undoes-a-retired-keys-roll](second-node-undoes-a-retired-keys-roll.md)
+- [second-revocation-undoes-a-roll](second-revocation-undoes-a-roll.md)
 - [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
@@ -169,6 +172,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
 - [do-without-trusts-a-wrong-name](do-without-trusts-a-wrong-name.md)
+- [do-without-trusts-names-on-loopback](do-without-trusts-names-on-loopback.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
