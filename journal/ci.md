@@ -94,3 +94,5 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |
 
 The last three are all that failed in 20 runs of `./test`, thorough and eight at once, on the commits from a7a3e9dc to 7647a85c. In 18 of those runs the load was over 100 on 32 cores. None was raced.
+
+At bcdb96da the stage `simulator` met Go's time-out of 20 minutes. It gets only the time that the other stages leave, and had used as much CPU as ever. The time-out is now an hour on any machine.

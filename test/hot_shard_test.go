@@ -56,6 +56,7 @@ func TestAQuickConsumerCatchesUpWithAHotShard(t *testing.T) {
 	began, count, totals := time.Now(), time.Duration(0), map[string]int64{}
 	for page, err := range library.Changes(ctx, client.ChangeOptions{Follow: true, PageSize: func() int { return 256 << 10 }}) {
 		if errors.Is(err, client.ErrLostPlace) {
+			require.NotZero(t, count, "the first page was refused: %v", err)
 			speed := float64(count*writeEach) / float64(time.Since(began))
 			require.LessOrEqual(t, speed, 2.0, "a consumer that is over twice as fast as the writers was overtaken: %v", err)
 			t.Logf("the machine let the consumer be only %.1f times as fast as the writers", speed)
