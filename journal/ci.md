@@ -89,6 +89,7 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | | `TestOperatorsPage` | [`init` returned too early](bugs/init-returns-before-health.md) |
 | | `TestALossyLinkTakesTheConnectionsThatItNeeds` | [One silent strand ended its link](bugs/one-strand-ends-a-link.md) |
 | 2d900a7e | the stage `race-nodes` | Its log is lost, so the test is not known. |
+| 095a4719 | `TestShortDrill/plain` | [A woken node refused without the time](bugs/woken-node-refuses-without-the-time.md) |
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |

@@ -731,6 +731,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
 - [witness-moved-once-waits](witness-moved-once-waits.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
+- [woken-node-refuses-without-the-time](woken-node-refuses-without-the-time.md)
 - [woken-owner-decides-by-old-time](woken-owner-decides-by-old-time.md)
 - [woken-survivor-forgets-its-absence](woken-survivor-forgets-its-absence.md)
 - [word-outlives-its-disk](word-outlives-its-disk.md)
