@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -117,6 +118,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 	}
 	t.Cleanup(func() {
 		close(f.done)
+		synctest.Wait() // net/http may still be dialling for a request that has ended, which adds to wg.
 		f.wg.Wait()
 	})
 	return f
