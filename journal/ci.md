@@ -90,6 +90,8 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | | `TestALossyLinkTakesTheConnectionsThatItNeeds` | [One silent strand ended its link](bugs/one-strand-ends-a-link.md) |
 | 2d900a7e | the stage `race-nodes` | Its log is lost, so the test is not known. |
 | 095a4719 | `TestShortDrill/plain` | [A woken node refused without the time](bugs/woken-node-refuses-without-the-time.md) |
+| c9cf9aa0 | `TestAConsumerWaitsForATokenForAsLongAsRenewalFails`, raced | A late dial of net/http added to the fake cluster's wait group while the test's end waited for it: once in 600 runs. The end now lets such dials finish first. |
+| c9cf9aa0 | `TestNodeThatCatchesUpKeepsWithinItsBuffers`, every time | New dice showed that [large rounds in a row pass the bound](bugs/catching-up-passes-a-small-budget.md) |
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |
@@ -97,3 +99,4 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 The last three are all that failed in 20 runs of `./test`, thorough and eight at once, on the commits from a7a3e9dc to 7647a85c. In 18 of those runs the load was over 100 on 32 cores. None was raced.
 
 At bcdb96da the stage `simulator` met Go's time-out of 20 minutes. It gets only the time that the other stages leave, and had used as much CPU as ever. The time-out is now an hour on any machine.
+At c9cf9aa0 two scripts of `known-simulator` met their own limit of 20 minutes in the same way: the whole stage got 671 s of CPU in 1,359 s. They judge in virtual time, and that limit, which is only for a script that hangs, is now 55 minutes.

@@ -23,8 +23,9 @@ var runScripts = flag.Bool("scripts", false, "run the script of each open bug")
 
 const (
 	root = "../.."
-	// patience is for a script that hangs. The slowest takes five minutes on a core of its own.
-	patience = 20 * time.Minute
+	// patience is for a script that hangs. The slowest takes five minutes on a core of its own,
+	// but in CI the simulator's get only the time that the other stages leave.
+	patience = 55 * time.Minute
 )
 
 // A script's exit status.
