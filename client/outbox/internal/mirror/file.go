@@ -42,6 +42,15 @@ type contents struct {
 	whole   bool   // only zeros follow valid
 }
 
+// continues reports whether c has the last record of older, if there is any.
+func (c contents) continues(older contents) bool {
+	if len(older.records) == 0 {
+		return true
+	}
+	ahead := c.number - older.number
+	return ahead < uint64(len(c.records)) && bytes.Equal(c.records[len(c.records)-1-int(ahead)], older.records[len(older.records)-1])
+}
+
 func parse(data []byte) contents {
 	c := contents{}
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
@@ -95,6 +104,9 @@ func (f *logFile) grow(length int64) error {
 }
 
 func (f *logFile) writeAt(at int64, data []byte) error {
+	if err := f.checkPath(); err != nil {
+		return err
+	}
 	err := change(f.path, 0, func(file *os.File) error {
 		_, err := file.WriteAt(data, at)
 		return err
@@ -107,6 +119,9 @@ func (f *logFile) writeAt(at int64, data []byte) error {
 
 // refill makes data and zeros all that the file holds from an offset on.
 func (f *logFile) refill(at int64, data []byte) error {
+	if err := f.checkPath(); err != nil {
+		return err
+	}
 	try := func() error {
 		if err := os.Truncate(f.path, f.end); err != nil {
 			return err
@@ -146,6 +161,9 @@ func (f *logFile) overwrite() error {
 
 // replace gives the file other contents and at least this length, in one step.
 func (f *logFile) replace(data []byte, length int64) error {
+	if err := f.checkPath(); err != nil {
+		return err
+	}
 	temp := f.path + ".new"
 	err := change(temp, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
 		_, err := file.Write(padded(data, length))

@@ -76,11 +76,24 @@ func acquire(path string, flags int) (*flock.Flock, error) {
 		return nil, errOpen
 	}
 	// Whoever had it may have put another file in its place, and only then let go.
-	held, _ := lock.Stat()
-	if named, _ := os.Stat(path); !os.SameFile(held, named) {
+	if !isAt(lock, path) {
 		return nil, errors.Join(errOpen, lock.Close())
 	}
 	return lock, nil
+}
+
+func isAt(lock *flock.Flock, path string) bool {
+	held, _ := lock.Stat()
+	named, _ := os.Stat(path)
+	return os.SameFile(held, named)
+}
+
+// checkPath comes before each change. Once the file has been moved, its path may be another log's.
+func (f *logFile) checkPath() error {
+	if f.lock != nil && !isAt(f.lock, f.path) {
+		return errors.New(f.path + " was moved or replaced while it was open")
+	}
+	return nil
 }
 
 func release(lock *flock.Flock) error {

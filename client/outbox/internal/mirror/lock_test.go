@@ -77,3 +77,22 @@ func TestAPathMeansWhatItDoesToTheKernel(t *testing.T) {
 	_, _, err = Open("")
 	require.ErrorContains(t, err, "names no file")
 }
+
+func TestALogWhoseFolderWasMovedLeavesItsSuccessorAlone(t *testing.T) {
+	dir := t.TempDir()
+	moved, _, err := Open(pathsIn(dir)[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(dir, filepath.Join(t.TempDir(), "old")))
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	next, _, err := Open(pathsIn(dir)[0])
+	require.NoError(t, err)
+	require.NoError(t, next.Append([]byte("kept")))
+
+	require.Error(t, moved.Replace([]byte("lost"), 0))
+	require.Error(t, moved.Append([]byte("lost")))
+	require.NoError(t, moved.Close())
+	require.NoError(t, next.Close())
+	records, err := reopen(t, read(dir))
+	require.NoError(t, err)
+	require.Equal(t, "kept", records)
+}

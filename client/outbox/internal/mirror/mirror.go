@@ -27,6 +27,8 @@ import (
 // ErrDamaged means that neither file can be trusted to hold every record.
 var ErrDamaged = errors.New("neither copy of the file is whole, or they are of another format")
 
+var errUnrelated = errors.New("the file and its .copy are of two outboxes, or of two times: move the one that is not wanted aside")
+
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
 	// lock settles who creates the files. Each of them is locked too, as this one may be removed, or a file have another name.
@@ -70,12 +72,15 @@ func (l *Log) recover() ([][]byte, error) {
 		l.copies[i].size, l.copies[i].end = int64(len(found[i].valid)), int64(len(data))
 	}
 	best := found[0]
-	if other := found[1]; other.number > best.number || other.number == best.number && other.whole {
+	if other := found[1]; other.number > best.number || other.number == best.number && !best.whole {
 		best = other
 	}
 	// After a crash between an append's two writes, the first file is ahead by a record that does not count.
 	secondSuffices := found[1].whole && found[0].number == found[1].number+1
 	switch {
+	case found[0].whole && found[1].whole && !best.continues(found[0]):
+		// No crash leaves the first file behind the second. It was put there, and may have the only copy of its records.
+		return nil, errUnrelated
 	case best.whole, secondSuffices:
 	case unreadable != nil:
 		return nil, unreadable
@@ -87,7 +92,7 @@ func (l *Log) recover() ([][]byte, error) {
 
 	l.number = best.number
 	for i := range l.copies {
-		if !found[i].whole || found[i].number != best.number {
+		if !found[i].whole || found[i].number != best.number || !best.continues(found[i]) {
 			if err := l.replace(i, best.valid, l.copies[1-i].end); err != nil {
 				return nil, err
 			}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -193,4 +194,18 @@ func TestARewriteInPlaceThatFailedIsFinishedFirst(t *testing.T) {
 	records, err := reopen(t, disk{read(dir)[0], nil})
 	require.NoError(t, err)
 	require.Equal(t, "snapshot id", records)
+}
+
+func TestAFileThatWasMovedBesideAnotherLogsCopyIsNotOverwritten(t *testing.T) {
+	stale := written(t, "put", "id")[1]
+	_, err := reopen(t, disk{written(t, "moved")[0], stale})
+	require.ErrorIs(t, err, errUnrelated)
+	_, err = reopen(t, disk{written(t, "moved")[0], appendFrame([]byte(magic), 2, []byte("snapshot"))})
+	require.ErrorIs(t, err, errUnrelated)
+
+	for _, moved := range [][]string{{"one", "two"}, {"one", "two", "three"}} {
+		records, err := reopen(t, disk{written(t, moved...)[0], stale})
+		require.NoError(t, err)
+		require.Equal(t, strings.Join(moved, " "), records)
+	}
 }
