@@ -54,7 +54,7 @@ mkdir -p /run/systemd/system /run/old/DEBIAN
 printf '#!/bin/sh\n[ "$1" != is-active ] || [ -e /run/running ]\n' >/usr/local/sbin/systemctl
 chmod +x /usr/local/sbin/systemctl
 export PATH=/usr/local/sbin:$PATH
-printf 'Package: waybill\nVersion: 1.1.0\nArchitecture: all\nMaintainer: none\nDescription: old\n' >/run/old/DEBIAN/control
+printf 'Package: waybill\nVersion: %s\nArchitecture: all\nMaintainer: none\nDescription: old\n' "$3" >/run/old/DEBIAN/control
 dpkg-deb --build /run/old /run/old.deb
 dpkg --install /run/old.deb
 
@@ -67,7 +67,9 @@ dpkg --install "$2"
 `
 
 func TestPackageReplacesAnOldNodeOnlyOnceThatIsStopped(t *testing.T) {
-	output := run(t, inPrivate(t, upgradeFromOld, t.TempDir(), built.debian(runtime.GOARCH)))
-	require.Contains(t, output, "can't be upgraded node by node")
-	require.Contains(t, output, "refused, and still 1.1.0")
+	for _, old := range []string{"1.1.0", "1.2.0"} {
+		output := run(t, inPrivate(t, upgradeFromOld, t.TempDir(), built.debian(runtime.GOARCH), old))
+		require.Contains(t, output, "can't be upgraded node by node")
+		require.Contains(t, output, "refused, and still "+old)
+	}
 }
