@@ -19,7 +19,7 @@ import (
 
 func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 	t.Parallel()
-	c, node := recoveredAlone(t), cluster.Node{ClientAddr: freeAddr(t)}
+	c, node := recoveredAlone(t), cluster.Node{ClientAddr: deadAddr(t)}
 	node.PeerAddr = withPort(node.ClientAddr, peerPort)
 	require.NoError(t, c.CheckGone(t.Context(), node))
 
@@ -64,8 +64,8 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	require.False(t, stranger.seat.suspended())
 }
 
-// deadByName returns a node whose name leads to loopback, where nothing listens.
-func deadByName(t *testing.T) cluster.Node {
+// deadAddr returns the address of a node whose port for peers refuses.
+func deadAddr(t *testing.T) string {
 	addr := freeAddr(t)
 	// A child that another test has just forked may still hold the socket by which the port was found free.
 	eventually(t, func(c *assert.CollectT) {
@@ -75,7 +75,12 @@ func deadByName(t *testing.T) cluster.Node {
 		}
 		require.ErrorIs(c, err, syscall.ECONNREFUSED)
 	})
-	addr = strings.Replace(addr, "127.0.0.1", "localhost", 1)
+	return addr
+}
+
+// deadByName returns a node whose name leads to loopback, where nothing listens.
+func deadByName(t *testing.T) cluster.Node {
+	addr := strings.Replace(deadAddr(t), "127.0.0.1", "localhost", 1)
 	return cluster.Node{ClientAddr: addr, PeerAddr: withPort(addr, peerPort)}
 }
 
