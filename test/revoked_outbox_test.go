@@ -50,15 +50,27 @@ func TestAQueuedWriteOutlastsARevocationThatIsDatedBack(t *testing.T) {
 
 func TestAQueuedWriteOutlastsARetiredKey(t *testing.T) {
 	queuedWriteOutlasts(t, func(c secured, old string) string {
-		fresh := c.foreignKeys()
-		require.NoError(t, os.Rename(filepath.Join(fresh, "token.key"), filepath.Join(c.KeysDir(), "token.key")))
-		require.NoError(t, os.Rename(filepath.Join(fresh, "token.pub"), filepath.Join(c.KeysDir(), "nodes", "n1", "token.pub")))
-		for end := time.Now().Add(patience); c.ask(c.Node("n1"), old, "/v1/time", nil).Status != http.StatusUnauthorized; {
-			require.True(t, time.Now().Before(end), "the key is still taken")
-			time.Sleep(10 * time.Millisecond)
-		}
+		c.retireKeyOf(t, old)
 		return c.issueNew("scanner-17")
 	})
+}
+
+func TestAQueuedWriteOutlastsAKeyThatIsRetiredInItsAbsence(t *testing.T) {
+	queuedWriteOutlasts(t, func(c secured, _ string) string {
+		c.retireKeyOf(t, c.issue("bystander", token.Read))
+		return c.issueNew("scanner-17")
+	})
+}
+
+// retireKeyOf replaces the key that signs tokens, and shows the node an old token until it is refused.
+func (c secured) retireKeyOf(t *testing.T, old string) {
+	fresh := c.foreignKeys()
+	require.NoError(t, os.Rename(filepath.Join(fresh, "token.key"), filepath.Join(c.KeysDir(), "token.key")))
+	require.NoError(t, os.Rename(filepath.Join(fresh, "token.pub"), filepath.Join(c.KeysDir(), "nodes", "n1", "token.pub")))
+	for end := time.Now().Add(patience); c.ask(c.Node("n1"), old, "/v1/time", nil).Status != http.StatusUnauthorized; {
+		require.True(t, time.Now().Before(end), "the key is still taken")
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func TestAQueuedWriteOutlastsARevocationOfItsDevicesNewName(t *testing.T) {

@@ -212,6 +212,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 			Keys: credentials.TokenKeys, Revocations: n.Revocations().List,
 			ClusterTime: n.Now, Walls: n.Walls, Witnessed: n.Witnessed, Reckoned: n.Reckoned, Rebooted: n.Rebooted,
 		}
+		go config.Tokens.WatchKeys(ctx, func() time.Duration { return time.Duration(n.Map(false).GetWindowMicros()) * time.Microsecond })
 		extra.Handle(admin.TokenKeysPath, admin.TokenKeys(config.Tokens))
 	}
 	extra.Handle(admin.RevocationsPath, admin.Revocations(n.Revocations(), config.Tokens, n.IsNodesName))

@@ -37,15 +37,14 @@ A roll has no keys and no results, which `erase-within` would cover. It is not u
 **Cost.** An entry and about 50 bytes in every shard for each revocation, for ever, and some 35 more for each of the name's clients that wrote there. A shard does eight names a second. A name keeps its last 8 rolls, of 32 clients each.
 
 **A revocation that is dated back, and a retired key.** The first did not say when it was made, and the second names nobody. So the list has one more kind of entry: when a name was *cut off* (`revocation/cutoff.go`). It ends no token, and only has a roll made.
-`token revoke` adds it. For keys, a node remembers which names have shown it a good token for writing, and under which key (`token/writers.go`). It adds the entry when it first refuses one of those for a retired key.
-So a change of keys by the manual costs nothing, and whoever has stolen the old key can't add names afterwards. A roll of all names at each change of keys would be a share of all outcomes.
+`token revoke` adds it. For keys, a node remembers which names have shown it a good token for writing, and under which key (`token/writers.go`). It adds the entry when it first refuses one of those for a retired key, and [for its recent writers](retired-key-expires-an-absent-write.md) when it drops the key.
+So an unhurried change of keys costs nothing, and whoever has stolen the old key can't add names afterwards. A roll of all names at each change of keys would be a share of all outcomes.
 A key that is retired under a whole fleet costs as much as revoking each of its names. The list takes 100,000 such entries in 366 days.
 
 **What is left.** Each of these ends as `EXPIRED`, which is true.
 
 - A write that was decided, and whose answer was lost. It is not lost itself.
 - A key that is retired while a node is stopped. That node has forgotten its writers.
-- A key that is retired [while the device is offline](retired-key-expires-an-absent-write.md).
 - A moment that [later ones replace](second-revocation-undoes-a-roll.md) before its roll is made, if the owner's node has missed or forgotten it.
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 

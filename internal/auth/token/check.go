@@ -30,7 +30,7 @@ type Revocations interface {
 	// Known is false until the node has asked what it missed while it was away.
 	Known() bool
 	Revoked(Claims) bool
-	// CutOff is told when a name that could write is first refused for a retired key. It must not block.
+	// CutOff is told when a name that could write is shut out by a retired key. It must not block.
 	CutOff(name string, at time.Time)
 }
 
@@ -60,6 +60,7 @@ func (c *Checker) CheckAlone(text string, now time.Time) (*Grant, *api.Answer) {
 	}
 	if grant.Role >= Write {
 		c.writers.add(grant, at.earlier)
+		at.noteHeld(grant)
 	}
 	return grant, nil
 }
@@ -100,6 +101,8 @@ func (c *Checker) At(now time.Time) Moment {
 	return m
 }
 
+func (m *Moment) later() time.Time { return m.latestDate.Add(-MaxAhead) }
+
 // Lapsed is the Checker's, as of that moment.
 func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	c, earlier := m.checker, m.earlier
@@ -122,6 +125,7 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 		m.noteRetired(g)
 		return unauthenticated("the key that signed the token has been retired")
 	}
+	m.noteHeld(g)
 	return nil
 }
 
@@ -142,11 +146,16 @@ func (c *Checker) ForbidsRebuild(g *Grant, now time.Time) *api.Answer {
 
 // noteRetired leaves out a revoked token, whose holder was cut off earlier.
 func (m *Moment) noteRetired(g *Grant) {
-	claims := g.Claims
-	claims.Formerly = nil // A retired key vouches for none.
-	if c := m.checker; m.knowsTime && !c.Revocations.Revoked(claims) && c.writers.remove(g) {
-		c.Revocations.CutOff(g.Name, m.latestDate.Add(-MaxAhead))
+	if c := m.checker; m.knowsTime && !c.wasRevoked(g) && c.writers.remove(g) {
+		c.Revocations.CutOff(g.Name, m.later())
 	}
+}
+
+// wasRevoked is for a token of a retired key, which vouches for no former names.
+func (c *Checker) wasRevoked(g *Grant) bool {
+	claims := g.Claims
+	claims.Formerly = nil
+	return c.Revocations.Revoked(claims)
 }
 
 // KnowsTime is false while the node has only its own clock to go by.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -16,6 +17,8 @@ import (
 type Grant struct {
 	Claims
 	signer ed25519.PublicKey
+	// heldAt is that of its name's use, if it may write.
+	heldAt *atomic.Int64
 }
 
 // Needs returns the refusal if the grant's role is less than role.

@@ -27,16 +27,19 @@ type node struct {
 	starting bool
 	revoked  string
 	cutOff   []string
+	cutAt    map[string]time.Time
 }
 
 func (n *node) Known() bool           { return !n.starting }
 func (n *node) Revoked(c Claims) bool { return c.Name == n.revoked }
 
-func (n *node) CutOff(name string, _ time.Time) { n.cutOff = append(n.cutOff, name) }
+func (n *node) CutOff(name string, at time.Time) {
+	n.cutOff, n.cutAt[name] = append(n.cutOff, name), at
+}
 
 func newChecker() (*Checker, *node) {
 	retiring, _, _ := ed25519.GenerateKey(nil)
-	n := &node{keys: []ed25519.PublicKey{public, retiring}}
+	n := &node{keys: []ed25519.PublicKey{public, retiring}, cutAt: map[string]time.Time{}}
 	return &Checker{Keys: func() []ed25519.PublicKey { return n.keys }, Revocations: n}, n
 }
 
@@ -145,6 +148,40 @@ func TestARetiredKeyCutsOffEachOfItsWritersOnce(t *testing.T) {
 		require.Nil(t, show("revoked", "write"))
 	}
 	require.Equal(t, []string{"connected", "dials-again"}, n.cutOff)
+}
+
+func TestARetiredKeyCutsOffThoseWhoHaveUsedItWithinTheWindow(t *testing.T) {
+	const window = 21 * time.Second
+	checker, n := newChecker()
+	kept, keptKey, _ := ed25519.GenerateKey(nil)
+	n.keys[1] = kept
+	retired := now.Add(50 * time.Second)
+	show := func(name, role string, signer ed25519.PrivateKey, ago time.Duration) *Grant {
+		claims := goodClaims()
+		claims["sub"], claims["role"] = name, role
+		grant, refusal := checker.Check(signed(t, jwt.SigningMethodEdDSA, signer, claims), retired.Add(-ago))
+		require.Nil(t, refusal)
+		return grant
+	}
+	stream := show("long-connected", "write", key, 2*window)
+	require.Nil(t, checker.Lapsed(stream, retired.Add(-window)))
+	show("just-left", "write", key, time.Second)
+	show("idle", "write", key, 2*window)
+	show("reader", "read", key, 0)
+	show("revoked", "write", key, 0)
+	show("has-a-new-token", "write", keptKey, 0)
+	checker.cutOffAbsent(retired, window)
+	require.Empty(t, n.cutOff)
+
+	n.keys, n.revoked = n.keys[1:], "revoked"
+	checker.cutOffAbsent(retired, window)
+	checker.cutOffAbsent(retired.Add(time.Second), window)
+	require.Len(t, n.cutOff, 2)
+	require.Equal(t, map[string]time.Time{"just-left": retired, "long-connected": retired.Add(window/3 - window)}, n.cutAt)
+
+	refused := retired.Add(5 * time.Second)
+	require.NotNil(t, checker.Lapsed(stream, refused))
+	require.Equal(t, refused, n.cutAt["long-connected"], "a refusal still has a moment of its own")
 }
 
 func TestOnlyOneAlgorithm(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *cutOffs) add(key string, at time.Time) {
 	if c.entries == nil {
 		c.entries = Entries{}
 	}
-	c.entries[key] = at.Unix()
+	c.entries[key] = max(c.entries[key], at.Unix())
 }
 
 func (c *cutOffs) take() (taken Entries) {
