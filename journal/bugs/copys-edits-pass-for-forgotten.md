@@ -1,6 +1,6 @@
 # copys-edits-pass-for-forgotten
 
-**State.** Fixed, unless a member of the catalog has just come through a reboot: there no fix is possible.
+**State.** Fixed, unless most of the catalog's members are away or have just come through a reboot: there no fix is possible.
 
 **Found by** an independent test of the fixes to [catalog-forgets-an-edit](catalog-forgets-an-edit.md), by reading. It was then shown on real catalog members.
 
@@ -22,4 +22,18 @@ That is one edit, which changes nothing and leaps over the stray's numbers. Node
 
 The first must keep its edit, so the second does.
 
-**Test.** `TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem` in `internal/control/catalog`.
+**A second look** found that proof sound, but narrower than the rule. It needs a majority that is away or in doubt, while one member in doubt was enough to keep the copy's edit.
+On five real nodes, n1 and n3 restarted proven and n2 rebooted, and the catalog was rebuilt with a copy's `copy-rate`. Three rules were built and run:
+
+| Overtake the stray map if none that answers had more, and | What it mends | What it breaks |
+|---|---|---|
+| [most members answer](../runs/catalog-always-overtakes.patch) | The second history. | The first loses its confirmed edit: `TestCatalogThatForgotAnEditIsRebuiltWithIt` fails. |
+| [most remember](../runs/catalog-passes-over-doubters.patch) | The five nodes. | It also undid the edit when n3 had rebooted too, as that remembers after its first read. Two disks that were put back look the same. |
+| **most started proven** | The five nodes. | Nothing that we found. With n3 rebooted too, the edit is kept as before. |
+
+**Second fix.** The last of those, beside the first fix's rule. Each answer already shows its disk's runs, so nothing more is sent.
+
+What is left also takes a copy's disk that has no mark against the real members. In our trials, one that had met their copies was named as a fork if they had served since. If they had not, they passed for disks that had gone back, and waited for an operator.
+
+**Test.** `TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem` and `TestOneRebootedMemberAmongProvenOnesCanHaveForgottenNoEdit` in `internal/control/catalog`.
+`test/known/copys-edits-pass-for-forgotten` plays the second history, and is expected to fail.

@@ -84,18 +84,23 @@ func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, fa
 }
 
 // noneForgot reports whether most members of a state remember nothing later, and none that answers may have had more.
+// One in doubt does not count against a majority whose starts were proven, as each edit was on one of those.
 func (c *Catalog) noneForgot(has *State, others []hello) bool {
-	sure := 0
+	var sure, proven, doubted int
 	for _, h := range append(slices.Clip(others), c.hello()) {
 		switch n, _ := has.NodeNamed(h.Name); {
 		case h.MemberHas == 0 || !has.Seated(n.ID):
-		case h.MemberHas > has.Revision || !h.MemberRemembers:
+		case h.MemberHas > has.Revision:
 			return false
+		case !h.MemberRemembers:
+			doubted++
+		case h.proven:
+			proven++
 		default:
 			sure++
 		}
 	}
-	return 2*sure > len(has.Seats)
+	return 2*proven > len(has.Seats) || doubted == 0 && 2*(proven+sure) > len(has.Seats)
 }
 
 // overtaking returns the catalog's own state, under numbers that are past those of a stray map. Nodes may have written in that one's formats.

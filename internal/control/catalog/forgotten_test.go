@@ -113,8 +113,8 @@ func TestMalformedRequestForTheMapIsRefused(t *testing.T) {
 	}
 }
 
-func TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem(t *testing.T) {
-	t.Parallel()
+// foundAcquainted returns three voters that show each other their disks.
+func foundAcquainted(t *testing.T) []*testNode {
 	nodes := newFounders(t, 3)
 	acquaint(nodes...)
 	for _, n := range nodes {
@@ -127,6 +127,41 @@ func TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem(t *testing.T) {
 		n.voterID()
 	}
 	awaitRevision(n.touch(), nodes...)
+	return nodes
+}
+
+func TestOneRebootedMemberAmongProvenOnesCanHaveForgottenNoEdit(t *testing.T) {
+	t.Parallel()
+	nodes := foundAcquainted(t)
+	n, second, rebooted := nodes[0], nodes[1], nodes[2]
+	noneForgot := func(c *assert.CollectT) bool {
+		has := n.State()
+		others := n.greetSeats(t.Context(), has)
+		require.Len(c, others, 2)
+		for i, h := range others {
+			require.True(c, h.MemberRemembers)
+			require.Equal(c, has.Revision, h.MemberHas)
+			// With a stray map it would have read nothing since its start.
+			others[i].MemberRemembers = h.Name != rebooted.cfg.Name
+		}
+		return n.noneForgot(has, others)
+	}
+	reboot := func(n *testNode) {
+		n.stop()
+		acquaint(n)
+		n.cfg.Disks.(*testDisks).runs[0].Proven = false
+		start(n)
+	}
+	reboot(rebooted)
+	eventually(t, func(c *assert.CollectT) { require.True(c, noneForgot(c)) })
+	reboot(second)
+	eventually(t, func(c *assert.CollectT) { require.False(c, noneForgot(c), "the two may both have been put back") })
+}
+
+func TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem(t *testing.T) {
+	t.Parallel()
+	nodes := foundAcquainted(t)
+	n := nodes[0]
 	nodes[1].stop()
 	nodes[2].stop()
 	stray := editedElsewhere(n.State(), 3)

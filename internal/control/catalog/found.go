@@ -66,6 +66,8 @@ type hello struct {
 	MemberRuns bool
 	// MemberRemembers is true if those files can't have gone back, or have been part of a catalog that worked since they may have.
 	MemberRemembers bool
+	// proven is true in the first of those cases. It is not sent, but read from the disk that the answer shows.
+	proven bool
 }
 
 // serveHello answers a question (GET) or a roll call (POST). To say "no map" at
@@ -97,7 +99,8 @@ func (c *Catalog) hello() hello {
 		h.Digest, h.Stranded = s.Series == 0, c.IsStranded(s)
 		if !c.seat.empty.Load() {
 			h.MemberHas, h.MemberRuns = c.seat.has.Load(), c.seat.runs.Load()
-			h.MemberRemembers = c.cfg.Disks != nil && (!c.startedUnproven() || c.seat.readAt.Load() != nil)
+			h.proven = c.cfg.Disks != nil && !c.startedUnproven()
+			h.MemberRemembers = c.cfg.Disks != nil && (h.proven || c.seat.readAt.Load() != nil)
 		}
 	}
 	return h

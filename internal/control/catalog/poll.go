@@ -83,5 +83,7 @@ func (c *Catalog) greetAndVet(ctx context.Context, addr string) (h hello, _ erro
 	if err != nil {
 		return h, err
 	}
+	disk, _ := shownDisk(header) // vet reports one that can't be read.
+	h.proven = disk != nil && !isUnproven(disk.Runs)
 	return h, c.vet(ctx, header)
 }

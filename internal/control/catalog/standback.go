@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // turnTime is how long each majority has to elect a leader.
@@ -44,10 +45,10 @@ func (s *seat) standBack(ctx context.Context) {
 }
 
 func (c *Catalog) startedUnproven() bool {
-	if c.cfg.Disks == nil {
-		return false
-	}
-	runs := c.cfg.Disks.Own().Runs
+	return c.cfg.Disks != nil && isUnproven(c.cfg.Disks.Own().Runs)
+}
+
+func isUnproven(runs []identity.Run) bool {
 	return len(runs) > 0 && !runs[len(runs)-1].Proven
 }
 

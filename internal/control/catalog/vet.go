@@ -37,17 +37,29 @@ func (c *Catalog) showDisk(w http.ResponseWriter) {
 	}
 }
 
+// shownDisk returns nil if an answer shows none.
+func shownDisk(header http.Header) (*identity.Identity, error) {
+	history, disk := header.Get(diskHeader), new(identity.Identity)
+	if history == "" {
+		return nil, nil
+	}
+	if err := json.Unmarshal([]byte(history), disk); err != nil {
+		return nil, err
+	}
+	return disk, nil
+}
+
 func (c *Catalog) ran(run cluster.RunID) bool {
 	return c.cfg.Disks != nil && slices.ContainsFunc(c.cfg.Disks.Own().Runs, func(r identity.Run) bool { return r.Nonce == uint64(run) })
 }
 
 // vet weighs the disk that an answer came from.
 func (c *Catalog) vet(ctx context.Context, header http.Header) error {
-	history, other := header.Get(diskHeader), new(identity.Identity)
-	if c.cfg.Disks == nil || !c.started.Load() || history == "" {
+	if c.cfg.Disks == nil || !c.started.Load() {
 		return nil
 	}
-	if err := json.Unmarshal([]byte(history), other); err != nil {
+	other, err := shownDisk(header)
+	if other == nil {
 		return err
 	}
 	refuted, err := c.cfg.Disks.Refutes(ctx, other)
