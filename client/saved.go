@@ -32,7 +32,7 @@ func (id ID) checkSeal() error {
 // Client and no Seq if the write was never sent.
 type Receipt struct {
 	ID ID
-	// Results has one entry for each operation.
+	// Results has one entry for each operation. After a restore, that for the state of an erased record may be empty.
 	Results []*api.Result
 	// Attempts counts the times that this call sent the request.
 	Attempts int

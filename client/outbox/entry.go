@@ -26,7 +26,7 @@ type Result struct {
 	Write  Write
 	// ID is the id that the write was settled under. It has no Seq if the write ended as expired before it had one.
 	ID client.ID
-	// Results has one entry for each operation, if the write applied.
+	// Results is as in [client.Receipt], if the write applied.
 	Results []*api.Result
 	// Err is nil if the write applied. Otherwise it is a [*client.RefusedError] that matches:
 	//

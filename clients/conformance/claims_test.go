@@ -38,6 +38,7 @@ var claimCases = []testCase{
 	{"outbox-threads", time.Hour, outboxThreads},
 	{"outbox-formerly", time.Hour, outboxFormerly},
 	{"expired-early", time.Hour, expiredEarly},
+	{"erased-state", time.Hour, erasedState},
 }
 
 // copyOf returns the setting for a copy of a closed outbox.

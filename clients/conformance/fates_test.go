@@ -141,14 +141,14 @@ func withRefused(response *http.Response, body []byte, refusals []*api.Answer) [
 	return body
 }
 
-// refuseAlone is for an UNKNOWN or an EXPIRED.
+// refuseAlone is for an UNKNOWN, an EXPIRED or an APPLIED.
 func refuseAlone(w http.ResponseWriter, i item, refusal *api.Answer) {
 	body, _ := protojson.Marshal(refusal)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set(api.ShardHeader, strconv.Itoa(int(api.ShardOf(i.Key, shards))))
 	if refusal.Outcome == api.Outcome_EXPIRED {
 		w.WriteHeader(http.StatusGone)
-	} else {
+	} else if refusal.Outcome != api.Outcome_APPLIED {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_, _ = w.Write(body)

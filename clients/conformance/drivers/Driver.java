@@ -180,7 +180,7 @@ public final class Driver {
 
     private static JSONObject show(Outcome outcome) throws JSONException {
         var results = new JSONArray();
-        outcome.results.forEach(result -> results.put(result.toString()));
+        outcome.results.forEach(result -> results.put(result == null ? JSONObject.NULL : result.toString()));
         var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason).put("results", results);
         WriteId id = outcome.id;
         return id == null ? reply

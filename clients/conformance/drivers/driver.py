@@ -41,7 +41,7 @@ def show(outcome):
     if outcome.id:
         reply["id"] = strings(vars(outcome.id)) | {"seal": outcome.id.seal}
     if isinstance(outcome, waybill.Applied):
-        return reply | {"results": [json.dumps(result).strip('"') for result in outcome.results]}
+        return reply | {"results": [None if result is None else json.dumps(result).strip('"') for result in outcome.results]}
     return reply | {"cause": outcome.cause, "reason": outcome.reason}
 
 

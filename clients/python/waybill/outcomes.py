@@ -28,7 +28,7 @@ class WriteID:
 
 @dataclass(frozen=True)
 class Applied:
-    """The write applied, once. There is a result for each operation."""
+    """The write applied, once. There is a result for each operation. After a restore, the state of a record that was erased may be None."""
 
     id: WriteID
     results: list[int | str | bool | None]

@@ -32,7 +32,7 @@ export function copyOf({ client, seq, key, lineage, seal }: WriteID): WriteID {
   });
 }
 
-/** A total, a position or a deadline; a state; or whether a field existed. */
+/** A total, a position or a deadline; a state; or whether a field existed. After a restore, the state of a record that was erased may be undefined. */
 export type Result = bigint | string | boolean | undefined;
 
 /** The write applied, once. There is a result for each operation. */

@@ -198,8 +198,12 @@ func show(receipt client.Receipt, err error) object {
 	} else if errors.Is(err, client.ErrNotSent) {
 		reply["cause"] = "NOT_SENT"
 	}
-	var results []string
+	var results []any
 	for _, result := range receipt.Results {
+		if result.Result == nil {
+			results = append(results, nil)
+			continue
+		}
 		message := result.ProtoReflect()
 		results = append(results, fmt.Sprint(message.Get(message.WhichOneof(message.Descriptor().Oneofs().Get(0)))))
 	}

@@ -24,7 +24,10 @@ public final class Outcome {
     public final Kind kind;
     /** Null only with the cause NOT_SENT. Its seq is 0 if a queued write has expired before it had one. */
     public final WriteId id;
-    /** For each operation of an applied write: a Long for a total, a position or a deadline, a String for a state, or a Boolean. */
+    /**
+     * For each operation of an applied write: a Long for a total, a position or a deadline, a String for a state, or a Boolean.
+     * After a restore, the state of a record that was erased may be null.
+     */
     public final List<Object> results = new ArrayList<>();
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
