@@ -14,6 +14,8 @@ _DISTANCES_LAST = 3600.0
 # Trouble counts for its own address for long, and for a little while for all that are as far away.
 _TROUBLE_LASTS, _SHARED_TROUBLE_LASTS = 600.0, 30.0
 _MAX_SURVEYED = 12
+# A busy moment at either end makes a node seem far. So a distance is in doubt until so many surveys have measured it.
+_MEASUREMENTS = 3
 
 
 def _nearer(one: float, other: float) -> bool:
@@ -25,6 +27,7 @@ class Compass:
 
     def __init__(self, addresses: int) -> None:
         self._distances = [math.inf] * addresses
+        self._measured = [0] * addresses
         self._troubled_at = [-math.inf] * addresses
         self._survey_at, self._forget_at, self._wait = math.inf, 0.0, _FIRST_WAIT
         # The address that a survey last chose, and when. If it fails soon after, it is avoided for ever longer.
@@ -64,26 +67,35 @@ class Compass:
 
     def survey(self, here: int, measure: Callable[[int], float]) -> int:
         """Returns the address to use. measure gives a round trip, or infinity for a node that is not ready."""
-        distances, best, missing = self._distances, here, False
+        distances, measured, best, again = self._distances, self._measured, here, False
         if uptime() >= self._forget_at:
             distances[:], self._forget_at = [math.inf] * len(distances), uptime() + _DISTANCES_LAST * random.uniform(0.5, 1.5)
+            measured[:] = [0] * len(measured)
         self._survey_at = self._forget_at
-        if distances[here] == math.inf:
-            distances[here] = measure(here)
+        if distances[here] == math.inf or distances[here] >= _NEAR and measured[here] < _MEASUREMENTS:
+            distances[here] = min(distances[here], measure(here))
+            measured[here] += 1
+            again = measured[here] < _MEASUREMENTS
         for i in sorted(range(len(distances)), key=distances.__getitem__)[:_MAX_SURVEYED]:
-            if distances[best] < _NEAR or i == here or distances[i] < math.inf and not _nearer(distances[i], distances[best]):
+            if distances[best] < _NEAR or i == here or measured[i] >= _MEASUREMENTS and distances[i] < math.inf and not _nearer(distances[i], distances[best]):
                 continue
             took = measure(i) if uptime() >= self._troubled_at[i] + self._avoided_for[i] else math.inf
-            distances[i], missing = min(distances[i], took), missing or took == math.inf
+            distances[i] = min(distances[i], took)
+            measured[i] += took < math.inf
+            again |= took == math.inf or measured[i] < _MEASUREMENTS
             if took < math.inf and _nearer(distances[i], distances[best]):
                 best = i
         if best != here:
             self._chosen, self._chosen_at, self._troubled_at[best] = best, uptime(), -math.inf
-        if distances[best] == math.inf:  # A gateway may pass on no probe.
+        if distances[best] == math.inf and measured[here] >= _MEASUREMENTS:  # A gateway may pass on no probe.
             self._survey_at = uptime() + _TROUBLE_LASTS
-        elif missing and distances[best] >= _NEAR:
+        elif again and distances[best] >= _NEAR:
             self._put_off()
         return best
+
+    def look_again(self) -> None:
+        """Follows a survey whose choice came too late to be used."""
+        self._survey_at = math.inf
 
     def _put_off(self) -> None:
         self._survey_at, self._wait = uptime() + self._wait * random.uniform(0.5, 1.5), min(2 * self._wait, _LAST_WAIT)

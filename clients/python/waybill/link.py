@@ -164,7 +164,9 @@ class Link:
         best = self._compass.survey(here, lambda address: self._measure(address, token))
         with self._lock:
             self._surveying = False
-            if visit == self.visit and best != here:
+            if visit != self.visit:
+                self._compass.look_again()
+            elif best != here:
                 self._move(best)
 
     def _scout(self, visit: int, token: str) -> None:

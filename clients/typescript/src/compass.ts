@@ -12,6 +12,8 @@ const distancesLast = 3_600_000;
 const troubleLasts = 600_000;
 const sharedTroubleLasts = 30_000;
 const maxSurveyed = 12;
+/** A busy moment at either end makes a node seem far. So a distance is in doubt until so many surveys have measured it. */
+const measurements = 3;
 
 const nearer = (one: number, other: number): boolean => (one * 9) / 8 + near < other;
 const spread = (wait: number): number => wait * (0.5 + Math.random());
@@ -19,9 +21,12 @@ const spread = (wait: number): number => wait * (0.5 + Math.random());
 interface Address {
   readonly index: number;
   distance: number;
+  measured: number;
   troubledAt: number;
   avoidedFor: number;
 }
+
+const inDoubt = ({ measured }: Address): boolean => measured < measurements;
 
 export class Compass {
   readonly #addresses: Address[];
@@ -33,7 +38,7 @@ export class Compass {
   #chosenAt = 0;
 
   constructor(addresses: number) {
-    this.#addresses = Array.from({ length: addresses }, (_, index) => ({ index, distance: Infinity, troubledAt: -Infinity, avoidedFor: 0 }));
+    this.#addresses = Array.from({ length: addresses }, (_, index) => ({ index, distance: Infinity, measured: 0, troubledAt: -Infinity, avoidedFor: 0 }));
   }
 
   /** Returns the address to go on to. */
@@ -73,21 +78,25 @@ export class Compass {
   /** Returns the address to use. measure gives a round trip, or Infinity for a node that is not ready. */
   async survey(index: number, measure: (index: number) => Promise<number>): Promise<number> {
     const here = this.#addresses[index];
-    let [best, missing] = [here, false];
+    let [best, again] = [here, false];
     if (uptime() >= this.#forgetAt) {
-      this.#addresses.forEach((address) => (address.distance = Infinity));
+      this.#addresses.forEach((address) => ([address.distance, address.measured] = [Infinity, 0]));
       this.#forgetAt = uptime() + spread(distancesLast);
     }
     this.#surveyAt = this.#forgetAt;
-    if (here.distance === Infinity) {
-      here.distance = await measure(index);
+    if (here.distance === Infinity || (here.distance >= near && inDoubt(here))) {
+      here.distance = Math.min(here.distance, await measure(index));
+      here.measured++;
+      again = inDoubt(here);
     }
     for (const other of [...this.#addresses].sort((a, b) => a.distance - b.distance || 0).slice(0, maxSurveyed)) {
-      if (best.distance < near || other === here || (other.distance < Infinity && !nearer(other.distance, best.distance))) {
+      if (best.distance < near || other === here || (!inDoubt(other) && other.distance < Infinity && !nearer(other.distance, best.distance))) {
         continue;
       }
       const took = uptime() >= other.troubledAt + other.avoidedFor ? await measure(other.index) : Infinity;
-      [other.distance, missing] = [Math.min(other.distance, took), missing || took === Infinity];
+      other.distance = Math.min(other.distance, took);
+      other.measured += Number(took < Infinity);
+      again ||= took === Infinity || inDoubt(other);
       if (took < Infinity && nearer(other.distance, best.distance)) {
         best = other;
       }
@@ -95,12 +104,17 @@ export class Compass {
     if (best !== here) {
       [this.#chosen, this.#chosenAt, best.troubledAt] = [best, uptime(), -Infinity];
     }
-    if (best.distance === Infinity) { // A gateway may pass on no probe.
+    if (best.distance === Infinity && !inDoubt(here)) { // A gateway may pass on no probe.
       this.#surveyAt = uptime() + troubleLasts;
-    } else if (missing && best.distance >= near) {
+    } else if (again && best.distance >= near) {
       this.#putOff();
     }
     return best.index;
+  }
+
+  /** Follows a survey whose choice came too late to be used. */
+  lookAgain(): void {
+    this.#surveyAt = Infinity;
   }
 
   #putOff(): void {

@@ -212,7 +212,9 @@ export class Link {
     const here = visit % this.#nodes.length;
     const best = await this.#compass.survey(here, (address) => this.#measure(address, token));
     this.#surveying = false;
-    if (visit === this.visit && best !== here) {
+    if (visit !== this.visit) {
+      this.#compass.lookAgain();
+    } else if (best !== here) {
       this.#move(best);
     }
   }

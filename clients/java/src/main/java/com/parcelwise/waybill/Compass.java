@@ -14,6 +14,8 @@ final class Compass {
     /** Trouble counts for its own address for long, and for a little while for all that are as far away. */
     private static final double TROUBLE_LASTS = 600_000, SHARED_TROUBLE_LASTS = 30_000;
     private static final int MAX_SURVEYED = 12;
+    /** A busy moment at either end makes a node seem far. So a distance is in doubt until so many surveys have measured it. */
+    private static final int MEASUREMENTS = 3;
 
     interface Measure {
         /** Returns a round trip, or UNKNOWN for a node that is not ready. */
@@ -22,6 +24,11 @@ final class Compass {
 
     private static final class Address {
         double distance = UNKNOWN, troubledAt = Double.NEGATIVE_INFINITY, avoidedFor;
+        int measured;
+
+        boolean isInDoubt() {
+            return measured < MEASUREMENTS;
+        }
     }
 
     private final List<Address> all = new ArrayList<>();
@@ -77,18 +84,24 @@ final class Compass {
     /** Returns the address to use. Only one survey runs at a time, and nothing else changes a distance. */
     int survey(int index, Measure measure) {
         Address here = all.get(index), best = here;
-        boolean missing = false;
+        boolean again = false;
         List<Address> nearestFirst = beginSurvey();
-        if (here.distance == UNKNOWN) {
+        if (here.distance == UNKNOWN || here.distance >= NEAR && here.isInDoubt()) {
             note(here, measure.of(index));
+            here.measured++;
+            again = here.isInDoubt();
         }
         for (Address other : nearestFirst) {
-            if (best.distance < NEAR || other == here || other.distance < UNKNOWN && !isNearer(other, best)) {
+            if (best.distance < NEAR || other == here || !other.isInDoubt() && other.distance < UNKNOWN && !isNearer(other, best)) {
                 continue;
             }
             if (isAvoided(other) || !note(other, measure.of(all.indexOf(other)))) {
-                missing = true;
-            } else if (isNearer(other, best)) {
+                again = true;
+                continue;
+            }
+            other.measured++;
+            again |= other.isInDoubt();
+            if (isNearer(other, best)) {
                 best = other;
             }
         }
@@ -98,19 +111,25 @@ final class Compass {
                 chosenAt = Moment.uptime();
                 best.troubledAt = Double.NEGATIVE_INFINITY;
             }
-            if (best.distance == UNKNOWN) { // A gateway may pass on no probe.
+            if (best.distance == UNKNOWN && !here.isInDoubt()) { // A gateway may pass on no probe.
                 surveyAt = Moment.uptime() + TROUBLE_LASTS;
-            } else if (missing && best.distance >= NEAR) {
+            } else if (again && best.distance >= NEAR) {
                 putOff();
             }
         }
         return all.indexOf(best);
     }
 
+    /** Follows a survey whose choice came too late to be used. */
+    synchronized void lookAgain() {
+        surveyAt = UNKNOWN;
+    }
+
     private synchronized List<Address> beginSurvey() {
         if (Moment.uptime() >= forgetAt) {
             for (Address address : all) {
                 address.distance = UNKNOWN;
+                address.measured = 0;
             }
             forgetAt = Moment.uptime() + spread(DISTANCES_LAST);
         }

@@ -180,7 +180,9 @@ final class Link {
         int best = compass.survey(addressOf(from), address -> measure(address, token));
         synchronized (this) {
             surveying = false;
-            if (from == visit && best != addressOf(from)) {
+            if (from != visit) {
+                compass.lookAgain();
+            } else if (best != addressOf(from)) {
                 move(best);
             }
         }
