@@ -62,6 +62,7 @@ func (p *pass) chooseStarts() {
 
 // judgeStarts drops the oldest places that may skip changes: another replica may keep earlier ones, or some may have gone since the consumer began.
 func (p *pass) judgeStarts(now uint64) {
+	stride := firstStride(p.layout.KeepLog)
 	for i := range p.searches {
 		s := &p.searches[i]
 		switch s.passOverStranded(now); {
@@ -71,7 +72,8 @@ func (p *pass) judgeStarts(now uint64) {
 		case p.cursor.places[i].next != 0 && now > p.cursor.began+uint64(startTime.Microseconds()):
 			s.first, s.found = s.found.first, nil
 		default:
-			p.cursor.stride = firstStride(p.layout.KeepLog)
+			stride = s.found.shorten(stride)
+			p.cursor.stride = stride
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -24,6 +25,9 @@ func firstStride(keepLog time.Duration) uint64 {
 	return uint64(min(30*time.Second, keepLog/16).Microseconds())
 }
 
+// shorten fits the first stride to a log that is cut for room. Its head start is a seventh of what lasts.
+func (r *run) shorten(stride uint64) uint64 { return min(stride, cmp.Or(r.lasts/14, stride)) }
+
 // pace notes how far a run has brought a place towards its goal, and reports whether the turn may pass on.
 // A run that was asked for in an earlier round does not count.
 func (p *pass) pace(i int, through uint64, counts bool) bool {
@@ -45,7 +49,7 @@ func (c *cursor) limit(i int, keepLog time.Duration) uint64 {
 	if c.stride == 0 || c.fronts[i] == 0 {
 		return 0
 	}
-	return c.fronts[i]*frontUnit + 2*c.stride - firstStride(keepLog)
+	return c.fronts[i]*frontUnit + 2*c.stride - min(c.stride, firstStride(keepLog))
 }
 
 func (c *cursor) endRound(keepLog time.Duration) {

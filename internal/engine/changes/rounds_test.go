@@ -13,11 +13,13 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 )
 
-// uneven has so many entries in each second of each shard. Its first seconds are trimmed, and it starts a reader a minute after those.
+// uneven has so many entries in each second of each shard. Its first seconds are trimmed, and it starts a reader its head start after those.
 type uneven struct {
 	logs             []expiries
 	seconds, trimmed uint64
 }
+
+func (u *uneven) headStart() uint64 { return min(60, u.seconds/8) }
 
 // upTo counts the entries of so many seconds.
 func (log expiries) upTo(seconds uint64) uint64 {
@@ -54,7 +56,7 @@ func (u *uneven) Read(cursors []longlog.Cursor, size int) (runs []longlog.Run) {
 		log := u.logs[at.Shard]
 		run := longlog.Run{First: firstEntry + log.upTo(u.trimmed), Last: log.last()}
 		if at.Lasting {
-			run.First, run.Lasts = firstEntry+log.upTo(u.trimmed+60), time.Duration(u.seconds-u.trimmed-60)*time.Second
+			run.First, run.Lasts = firstEntry+log.upTo(u.trimmed+u.headStart()), time.Duration(u.seconds-u.trimmed-u.headStart())*time.Second
 		}
 		if at.Next < run.First {
 			run.Status = longlog.Gone
@@ -72,7 +74,7 @@ func (*uneven) Pin(uint32, func(Records) error) error { return nil }
 
 // page makes one pass, whose queries and replies are encoded on their way.
 func (u *uneven) page(t *testing.T, layout *cluster.Map, size int, request *api.ChangesRequest) *api.ChangePage {
-	now := uint64(layout.KeepLog.Microseconds())
+	now := u.seconds * second
 	reader, refusal := Open(request, layout, now)
 	require.Nil(t, refusal)
 	require.Zero(t, reader.Pass(layout, make(Owners, layout.Shards), now, size, func(exchanges []*Exchange) {
@@ -94,7 +96,7 @@ func (u *uneven) page(t *testing.T, layout *cluster.Map, size int, request *api.
 func (u *uneven) drain(t *testing.T, layout *cluster.Map, size, rate int) {
 	var owed []expiries
 	for _, log := range u.logs {
-		owed = append(owed, log[log.upTo(60):])
+		owed = append(owed, log[log.upTo(u.headStart()):])
 	}
 	got := 0
 	for page := (&api.ChangePage{More: true}); page.More; u.trimmed = uint64(got / rate) {
@@ -130,6 +132,17 @@ func TestAHotShardOvertakesNoConsumerThatIsTwiceAsFast(t *testing.T) {
 			rates[c.hot] = uint64(c.rate)
 			u, layout := unevenShards(c.nodes, seconds, rates)
 			u.drain(t, layout, c.size, timesAsFast*(shards-1+c.rate))
+		})
+	}
+}
+
+func TestALogThatIsCutForRoomOvertakesNoConsumerThatIsTwiceAsFast(t *testing.T) {
+	const shards, rate = 16, 10
+	for _, seconds := range []uint64{64, 120, 240} {
+		t.Run(fmt.Sprint(seconds), func(t *testing.T) {
+			u, layout := unevenShards(3, seconds, slices.Repeat([]uint64{rate}, shards))
+			layout.KeepLog = 24 * time.Hour
+			u.drain(t, layout, 1<<10, 2*shards*rate)
 		})
 	}
 }

@@ -1,0 +1,16 @@
+# small-log-overtakes-a-quick-consumer
+
+**State.** Fixed. No release has it.
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `--retained-log` kept a minute of an even load, and `keep-log` was the default. Ten of ten consumers from `oldest`, at 2.3 times the writers' rate, got `TRIMMED` within 10 s. Nothing was skipped in silence.
+
+**Cause.** The first round's stride is to be half of the head start. It came from `keep-log`, while the head start comes from what the log really holds.
+Since [a shard keeps the turn for a whole stride](hot-shard-overtakes-a-quick-consumer.md), the last shards waited for longer than their head start.
+
+**Fix.** The stride also follows how long each log lasts, which its replica already tells (`changes/rounds.go`).
+
+**Cost.** A few more short rounds on such a log.
+
+**Test.** `TestALogThatIsCutForRoomOvertakesNoConsumerThatIsTwiceAsFast`.
