@@ -9,7 +9,8 @@ A new consumer from `oldest` at 2.2 times the writers' rate then gets `TRIMMED`:
 
 **Cause.** A shard's front comes from its log's ages, which leave out the time that the node was stopped. So the limit of a round is late by all such time within the log, and an idle shard may leap that far.
 
-**Not built.** The earliest first entry of all a node's shards would give a true front. But a gap in the logs would then make empty rounds, while the stride doubles.
-The round after the gap would be as long as the gap, which could overtake a consumer under an even load too.
+**Tried.** In [this patch](../runs/fronts-by-first-entries.patch), an entry that is older than its shard's front moves all fronts back to its time. It ran in the model of the rounds, and not on real nodes.
+Of 24 cases, with a moving or an even load and an outage early or late in the log, today's code fails 3: the moving load with a late outage.
+The patch mends those, and fails 15 others, 6 of them under an even load. The gap of an early outage makes empty rounds while the stride doubles, so the round after it is too long. It was not kept.
 
 **Test.** `test/known/moving-load-overtakes-after-an-outage` is expected to fail.

@@ -40,6 +40,6 @@ All are from reading, unless they say otherwise.
 - Writes waited 10.4 to 11.2 s after all nodes had changed addresses, on a crowded machine.
 - A node that had regained its DNS name had its catalog member out for 45 s, with no control.
 - Shards follow every flap of a very late link, with no backoff.
-- `shard recover` may retry a rebuild's final 403 without end.
+- `shard recover` retries a rebuild's final 403 for as long as it waits out any outage, and only then fails.
 - A node that has not yet held its whole ballast, and meets a full disk in its first minute, waits for all of it.
 - A restore names a successor's backup that is under another key, but leaves out its revocations.

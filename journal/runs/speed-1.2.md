@@ -44,6 +44,7 @@ This drill [once had writes wait 37 s](../disk-bytes.md#what-is-left), on a host
 
 It passed, with 3 s withheld. Through three kills, two kills of all nodes and three pauses, the audit of 10,491,269 writes found no promise broken. The longest wait was 3.81 s.
 Another 94,530 writes were never sent, as their clients' backlogs were full, and are in no figure.
+At c9cf9aa0 it passed again on an idle machine, which withheld 53 s beside 2,180 given. The longest wait of 10,493,854 writes was 4.04 s, after a kill of all nodes, and 91,955 were never sent.
 Nothing was fixed for the earlier failure. So this shows that the promise holds with whole processors, and not that it would on that host.
 
 ## The second machine
