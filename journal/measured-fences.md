@@ -18,10 +18,10 @@ With none of these, the wall clocks are believed, and the three bugs remain.
 Without a measure, the map listed the generation as unmeasured. A new write without a lineage got `UNKNOWN` there, until an operator vouched for the clocks with `--was-ahead`. All three scripts passed. [The patch](runs/hold-unmeasured-fences.patch) puts it back.
 
 It stopped every plain HTTP and gRPC client after the usual disaster, on right clocks: a restore from a directory onto new machines, any restore of an older backup from one, or a recovery after a loss of power.
-The contract says that `restore` returns when the cluster serves, and that `shard recover` revives the shards. Three sound tests needed the flag, among them that of all older backups.
+The manual says that `restore` returns when the cluster serves, and that `shard recover` revives the shards. Three sound tests needed the flag, among them that of all older backups.
 And the operator whose clocks are wrong unawares gives `0s`, and gets the same wrong answer. One who knows has had `--was-ahead` all along.
 
-Each bug's page has two histories that leave the same bytes and clocks. The contract makes the cluster serve in the sound one.
+Each bug's page has two histories that leave the same bytes and clocks. That promise makes the cluster serve in the sound one.
 
 | Other way | Why not |
 |---|---|

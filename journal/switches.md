@@ -12,16 +12,22 @@ The switches that are left trade one good thing for another, and only their user
 | `serve --certs`, `client.Config.TLS` | Strangers are kept out, for 9% more CPU | It needs keys | [Security](security.md) |
 | `serve --insecure` | No keys, and that 9% | Anyone could write | [Security](security.md) |
 | `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
+| `serve --upgrade-without` | An upgrade with a dead node | A silent node may only be late | [Upgrades](upgrades.md) |
 | `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
 | `backup --job` | Workers share a backup | It needs a name | [Workers](backup-workers.md) |
 | `backup --key-file` | The destination's readers learn nothing | A lost key is a lost backup | [Workers](backup-workers.md#encryption) |
+| `backup --unencrypted` | A plain backup beside earlier ones that it can't read | A forgotten key would go unnoticed | [The bug](bugs/plain-backup-passes-the-key-check.md) |
 | `backup --node-rate` | p99 stays at 27 to 35 ms, and not 98 to 167 | A single backup should end soon | [Backups](backup.md#figures) |
 | `shard recover --accept-loss` | A shard without a majority serves again | Writes may be lost | [Backups](backup.md) |
+| `shard recover --drop-in-doubt` | No refused write turns out applied | Most writes in doubt were acknowledged | [The bug](bugs/recovery-applies-a-refused-write.md) |
 | `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
 | `restore --forget-outcomes` | A shorter window or `--keep-outcomes` | Writes in doubt may stay so | [The bug](bugs/restore-forgets-outcomes.md) |
 | `node do-without --accept-loss` | Rebooted nodes serve without a dead peer | Writes may be lost if a disk has gone back | [Old disks](old-disks.md#the-rule) |
+| `node do-without --down` | The same, if the peer's machine gives no answer | It may only be paused or cut off | [The bug](bugs/do-without-always-needs-anyway.md) |
+| `node do-without --anyway` | The same, if the peer remembers more of a waiting disk | Writes are then likely to be lost | [The bug](bugs/do-without-gives-up-a-paused-witness.md) |
 | `salvage --accept-loss` | Set-aside data comes back though its log is cut | Writes may be lost | [Last copies](last-copies.md#bringing-it-back) |
 | `token issue --replace` | A new token after a revocation | None should escape one by accident | [Bugs at the port](port-bugs.md#tokens-and-origins) |
+| `certs revoke --in-use` | A running node is cut off at once | A slip would cut a sound one off | [Access](access.md) |
 | `GOGC`, `GOMEMLIMIT` | Nothing that we could measure | The node keeps to `--memory` by itself | [Storms](storms.md#memory-that-would-not-level-off) |
 | `GODEBUG=schedtrace=0` | One line less on standard error | A small node then takes a fifth more CPU | [Small machines](small-machines.md#the-runtimes-monitor) |
 | Building with cgo | The race detector | The release is one static file, at no cost that we could measure | [The console](console.md#without-cgo) |

@@ -2,7 +2,7 @@
 
 **State.** No bug under [the new design of time](../time.md), but its first rule.
 
-**Found by** reading the documents against the brief.
+**Found by** reading the documents against the requirements.
 
 **How it showed.** All five nodes are killed, and two start again. They are the majority of a shard, and answer `NOT_SERVING` until a third is back. No answer is wrong.
 

@@ -33,7 +33,7 @@ See [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md). An operator who
 | The simulator's seeds 1 to 500, which harm only a minority | all mend | **68 do not mend**, 62 of them with a shard that has no owner |
 
 It was not kept. It stops shards for good after one bad disk and one reboot, which the fault tests forbid, and in Kubernetes every new pod is a reboot.
-And the operator's only way on is `do-without`, which gives the same 40. The brief does not force either choice: it promises that a write survives a minority, and here two of the shard's three disks were harmed.
+And the operator's only way on is `do-without`, which gives the same 40. The requirements do not force either choice: they say that a write survives a minority, and here two of the shard's three disks were harmed.
 
 A move could also wait until B has heard of D. But a dead B must be replaceable, and the same two faults during that wait lose the write too.
 

@@ -30,7 +30,7 @@ A client whose ids carry the new lineage gets `UNKNOWN` from them, but a read ca
 
 So before a node is started on another machine for a recovery, its old machine must be switched off. It may then boot again where it reaches the cluster.
 
-A second look confirms the proof. The first history is one failed node, after which the brief lets writes be "delayed up to 10 seconds". The recovery could refuse until the old machines answer, but it exists for machines that never will.
+A second look confirms the proof. The first history is one failed node, after which the requirements let writes be "delayed up to 10 seconds". The recovery could refuse until the old machines answer, but it exists for machines that never will.
 A lineage on reads would protect only a client that has already reached the recovered side, and then goes back. That is not built.
 
 **Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOldMachinesThatWereStoppedWaitForTheSurvivor` and `TestMachinesThatWereAllPausedWaitForTheSurvivor` in `internal/verify/sim`.

@@ -27,7 +27,7 @@ Dropping all that is in doubt would be worse: after a plain loss of power nearly
 
 | Instead | Why not |
 |---|---|
-| n2 and n3 refuse no id while n1 is away, as it may hold that id. | A cancel or a failed condition would then stay `UNKNOWN` until one dead node is back, and so would its client's later writes to the shard. The brief gives a failover 10 s. |
+| n2 and n3 refuse no id while n1 is away, as it may hold that id. | A cancel or a failed condition would then stay `UNKNOWN` until one dead node is back, and so would its client's later writes to the shard. The requirements give a failover 10 s. |
 | They acknowledge only once a majority *knows* of the commit. | n1 need not be in that majority, so it is as unsure as before. |
 | The verb stops until the operator has chosen. | The operator knows no more than n1, and `--accept-loss` is promised to revive every shard. |
 

@@ -9,7 +9,7 @@
 **Cause.** [same-size-patch-is-lost](same-size-patch-is-lost.md), in 1.0.0. It takes a change of owner, and a node of 1.0.0 that is stopped hands its shards to others of 1.0.0.
 
 **Fix.** The new program can do nothing, as none of it runs yet at that first stop. So [the upgrade from 1.0.0](../../docs/operators/upgrade.md#from-an-earlier-version) now keeps clients away, stops all nodes, and starts all with the new program.
-That lost nothing in the tester's 7 runs, one of them under steady load.
+That lost nothing in 7 runs of an independent test, one of them under steady load.
 Since format 5, the new program [refuses to run beside an old one](../upgrades.md#the-one-upgrade-that-stops-all-nodes), so a roll stalls at its first node. The package and the chart refuse before that, while an old node runs.
 
 **Cost.** That upgrade is an outage, of a few seconds with small stores.

@@ -22,7 +22,7 @@ Only the clients know better. A write that one sends again is applied anew.
 **Fix.** Wherever a majority of the disks does show a loss, the shard waits for an operator: see [blanked-tail-loses-writes](blanked-tail-loses-writes.md) and [salvage-of-old-copies](salvage-of-old-copies.md).
 
 **A second look** found no way round the first row. Each node would have to wait for an operator after every loss of power, or keep a counter that no snapshot takes back, which plain machines lack.
-The brief promises that a write "survives any minority of replicas crashing", and this is a majority. A client could send the last position that it has seen, but that protects no other client's reads.
+The requirements say that a write "survives any minority of replicas crashing", and this is a majority. A client could send the last position that it has seen, but that protects no other client's reads.
 For the rows with an empty disk, a narrower wait [was built and measured](old-disk-and-reused-former-member.md).
 
 **Test.** `test/known/two-bad-disks-lose-a-write`, which is expected to fail.

@@ -4,7 +4,7 @@
 
 **Found by** an independent test of the fix of [unreadable-data-folder](unreadable-data-folder.md), which caused it, and by a recorded run with full disks.
 
-**How it showed.** A node that can't use its directory gave requests a 503 with plain text. The contract has the outcome `UNKNOWN`, and `Retry-After`. A client of gRPC could not connect at all.
+**How it showed.** A node that can't use its directory gave requests a 503 with plain text. The API has the outcome `UNKNOWN`, and `Retry-After`. A client of gRPC could not connect at all.
 
 **Cause.** `refuseAll` in `node/unusable.go` gave one text to all.
 

@@ -20,7 +20,7 @@ The verdicts are of `aefb895e`. A few bugs were found or fixed later, and only [
 Tests' names lack their `Test`. Those in *italics* are of the simulator or of one package. The others run real nodes. A † marks a bug that was written up just after that commit, and was not repeated here.
 A bug that loses a write also undoes what rests on it, such as a follow-up, and is not repeated in every such row.
 
-## The brief
+## The requirements
 
 | Promise | Verdict | Shown by | Broken by, and notes |
 |---|---|---|---|
