@@ -1355,6 +1355,7 @@ func (*Result_First) isResult_Result() {}
 func (*Result_Existed) isResult_Result() {}
 
 // Answer answers a write, a cancel or a look-up. It also refuses a read.
+// APPLIED and NOT_APPLIED are final, unless an operator accepts a loss by a restore or a forced recovery.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=waybill.v1.Outcome" json:"outcome,omitempty"`
@@ -1367,7 +1368,7 @@ type Answer struct {
 	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	// As in Time. A batch has it once for all its answers, and the stream tells it in other ways.
 	Lineage string `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// With EXPIRED, if it was a leap of the clocks that expired the id: the answer that is recorded for it, if any.
+	// With EXPIRED, if it was an outage or wrong clocks that expired the id: the answer that is recorded for it, if any.
 	Original *Answer `protobuf:"bytes,8,opt,name=original,proto3" json:"original,omitempty"`
 	// With INVALID over HTTP and gRPC, if the node read the request to its end: the first 16 digits, in lower-case hex, of
 	// the SHA-256 of the body, of a GET's query, or of the inflated message. In a batch it is that of the whole batch.
@@ -1719,7 +1720,7 @@ type Record struct {
 	Counters  map[string]int64       `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	States    map[string]string      `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Histories map[string]uint64      `protobuf:"bytes,3,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// When the record expires: cluster time, in microseconds since 1970, or 0 for never.
+	// When the record expires: cluster time, in microseconds since 1970, or 0 for never. An outage puts it off.
 	ExpiresAt     uint64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2395,7 +2396,7 @@ type ChangesRequest struct {
 	From ChangesRequest_From `protobuf:"varint,2,opt,name=from,proto3,enum=waybill.v1.ChangesRequest_From" json:"from,omitempty"`
 	// Only the keys that start with this. A cursor is good only with the prefix that it was made with.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Only one part of the shards: from 1 to parts, or from 0 to parts - 1. A cursor is good for its own part, and for any that lies within that.
+	// Only one part of the shards: from 1 to parts, for which 0 stands too. A cursor is good for its own part, and for any that lies within that.
 	Part  uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// About how large the page may be, as protobuf: 1 MiB unless set, and 3 MiB at most.

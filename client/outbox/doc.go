@@ -8,4 +8,5 @@
 //
 // The file is kept twice, so damage to one copy loses nothing. If both go back in time, or
 // a copy of them runs beside the original, the cluster's record of claims keeps the writes from applying again.
+// docs/clients/outbox.md has the known cases in which it does not.
 package outbox

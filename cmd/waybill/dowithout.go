@@ -29,8 +29,12 @@ func newDoWithoutCommand() *cobra.Command {
 	// Give it when the node will not be back soon enough, and no disk was put back: journal/old-disks.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up any write that only those nodes still have")
 	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
+	// This ends the wait for a machine that gives no answer. It is off because that may only be paused, and alone have a write.
+	// Give it once you have seen that it is down: journal/bugs/do-without-always-needs-anyway.md.
 	down := cmd.Flags().Bool("down", false, "you know that the nodes are down, and not just paused or cut off")
 	_ = cmd.Flags().SetAnnotation("down", onlyTyped, nil)
+	// This ends the wait for a node that remembers more of a waiting disk. It is off because writes are then likely to be lost.
+	// Give it if that node is from a copy, or its disk is gone: journal/bugs/do-without-gives-up-a-paused-witness.md.
 	anyway := cmd.Flags().Bool("anyway", false, "as --down, and also if a node is likely to have writes that the waiting ones lack")
 	_ = cmd.Flags().SetAnnotation("anyway", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
