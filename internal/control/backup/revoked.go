@@ -58,6 +58,7 @@ func (t *taker) readRevoked(ctx context.Context) error {
 		return err
 	}
 	t.certificates = t.certificates.With(certificates)
+	entries.DropCutOffs() // No restore uses them, and a key may cut off a whole fleet.
 	if t.revoked = t.revoked.With(entries); len(t.revoked) == 0 {
 		return nil
 	}

@@ -154,3 +154,12 @@ func TestARestoreNamesABackupWhoseRevocationsAreUnderAnotherKey(t *testing.T) {
 	require.NoError(t, r.readSuccessors(t.Context(), "old"))
 	require.Contains(t, r.said.String(), fmt.Sprintf("passing over what %v may have revoked: the key does not fit", successor))
 }
+
+// Earlier versions take each entry of a manifest for a name, and fail to restore one with a slash.
+func TestAManifestHasOnlyEntriesThatEndTokens(t *testing.T) {
+	now := time.Now()
+	r := newRevoking(t, now, revocation.Entries{"lost": now.Unix(), "kept/cut": now.Unix()})
+	backup := &taker{cluster: r.cluster}
+	require.NoError(t, backup.readRevoked(t.Context()))
+	require.Equal(t, revocation.Entries{"lost": now.Unix()}, backup.revoked)
+}

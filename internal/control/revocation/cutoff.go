@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,11 @@ func (l *List) CutOff(name string, at time.Time) { l.cutOffs.add(name+cutOff, at
 // isForRolls reports whether an entry is of the kinds that end no token.
 func isForRolls(key string) bool {
 	return strings.HasSuffix(key, cutOff) || strings.HasSuffix(key, was)
+}
+
+// DropCutOffs leaves only the entries that end tokens.
+func (e Entries) DropCutOffs() {
+	maps.DeleteFunc(e, func(key string, _ int64) bool { return isForRolls(key) })
 }
 
 func (c *cutOffs) add(key string, at time.Time) {
