@@ -44,6 +44,7 @@ func newRevoking(t *testing.T, issued time.Time, has revocation.Entries) *revoki
 	mux := http.NewServeMux()
 	mux.Handle(admin.RevocationsPath, admin.Revocations(&revocation.Spreader{List: r.list, Others: func() []cluster.Node { return nil }}, tokens, func(string) bool { return false }))
 	mux.Handle(admin.TokenKeysPath, admin.TokenKeys(tokens))
+	mux.HandleFunc("/v1/admin/certificates/revoked", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") })
 	node := httptest.NewTLSServer(mux)
 	t.Cleanup(node.Close)
 	client := admin.Client{Addr: node.URL, HTTP: node.Client(), Token: own}
