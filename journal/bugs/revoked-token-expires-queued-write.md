@@ -30,7 +30,7 @@ Neither leaves an event, so once the outcome is gone they look the same. An even
 
 **What the proof assumes** is that the cluster forgets. No rule of the outbox alone can help: its id is in the file, so a copy of that may have sent it, whatever became of this one's requests.
 
-**Fix.** Once the ids from around a revocation have expired, each shard makes a *roll* of that name: its clients' highest recorded seqs, from a window before the revocation to a grace after it. That is a private record, and is kept for good.
+**Fix.** Once the ids from around a revocation have expired, each shard makes a *roll* of that name: its clients' highest recorded seqs, from three windows before the revocation to a grace after it. That is a private record, and is kept for good.
 A forgotten id inside that span and above its client's entry gets `NEVER_ARRIVED`, so no library changes. The list of revocations only says when to make a roll. What a roll states comes from the shard's own log, so a wrong or late list can't double a write.
 A roll has no keys and no results, which `erase-within` would cover. It is not used if a recovery or a restore may have lost the id or its stream's claims.
 
@@ -45,7 +45,7 @@ A key that is retired under a whole fleet costs as much as revoking each of its 
 
 - A write that was decided, and whose answer was lost. It is not lost itself.
 - A key that is retired while a node is stopped. That node has forgotten its writers.
-- A moment that [later ones replace](second-revocation-undoes-a-roll.md) before its roll is made, if the owner's node has missed or forgotten it.
+- A moment that [later ones replace](second-revocation-undoes-a-roll.md) while its roll is long overdue, if the owner's node has missed or forgotten it.
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 
 **Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.

@@ -14,6 +14,12 @@ A moment only says when to make a roll, so one too many can't double a write. No
 
 **Cost.** A roll for each moment, where a burst of them had one. A name still keeps its last eight.
 
-**What is left,** by reading. Replaced moments are only in memory. One is missed if the owner's node restarts before the roll or never heard of it, or if five later ones come first.
+**Second fix.** Replaced moments are only in memory. So the write still expired if the owner's node restarted just after the second revocation. By reading, it also did if that node never heard of the first, or if five later ones came.
+But a roll is due a window and two graces after its moment, so one that replaces it in time is no later than that. A roll now begins three windows before its moment (`once/roll.go`), and so covers the other's ids too.
+It states only what a look-up would have said while it was made, so a longer one doubles nothing. A full one drops its oldest clients first, and so covers all that it did.
+A shard reads up to three times as many of the name's outcomes for it.
 
-**Test.** `TestOwnersAreStillToldAMomentThatALaterHasReplaced` in `internal/control/revocation`, and `TestTwoRollsOfANameThatAreMadeTogetherAreBothKept` in `internal/engine/owner`.
+**What is left,** by reading. The replaced moment must still be forgotten, and its roll be most of a window overdue when the later one comes, as in a shard without an owner. Or `--keep-outcomes` is under about four windows.
+And a name keeps only its last eight rolls. A fix of either needs more moments in the list, or rolls without a bound. Neither was built.
+
+**Test.** `TestOwnersAreStillToldAMomentThatALaterHasReplaced` in `internal/control/revocation`, and `TestTwoRollsOfANameThatAreMadeTogetherAreBothKept` and `TestARollStandsInForThatOfAMomentWhichItsOwnHasReplaced` in `internal/engine/owner`.

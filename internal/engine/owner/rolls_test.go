@@ -79,10 +79,25 @@ func TestARevokedNamesLastIDsCanBeSettledForGood(t *testing.T) {
 
 func TestTwoRollsOfANameThatAreMadeTogetherAreBothKept(t *testing.T) {
 	r, lineage, neverArrived := newRollsRig(t)
-	first := start + 1 + uint64(window.Microseconds())
+	r.env.Policy.KeepOutcomes = 6 * window
+	from, _ := r.env.Policy.RollSpan(start)
+	first := start + 1 + (start - from)
 	r.env.Revoked = []once.Revoked{{At: first, Name: "van"}, {At: first + 1, Name: "van"}}
 	r.settled(r.send(addOne("van/a", start+1, 0)))
-	r.idle(3 * keep)
+	r.idle(12 * window)
 	require.True(t, neverArrived("van/b", start+1, lineage), "only the first roll covers it")
 	require.False(t, neverArrived("van/a", start+1, lineage))
+}
+
+func TestARollStandsInForThatOfAMomentWhichItsOwnHasReplaced(t *testing.T) {
+	r, lineage, neverArrived := newRollsRig(t)
+	r.env.Policy.KeepOutcomes = 6 * window
+	replaced := start + uint64(window.Microseconds())
+	_, end := r.env.Policy.RollSpan(replaced)
+	r.env.Revoked = []once.Revoked{{At: end + uint64(window.Microseconds()), Name: "van"}}
+	r.settled(r.send(addOne("van/a", start, 0)))
+	r.idle(12 * window)
+	require.False(t, neverArrived("lorry/b", start, lineage), "it is forgotten")
+	require.True(t, neverArrived("van/b", start, lineage))
+	require.False(t, neverArrived("van/a", start, lineage))
 }
