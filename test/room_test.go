@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -131,18 +131,25 @@ func TestVoterThatIsMovingAwayIsNotReadyOnANewDisk(t *testing.T) {
 	move := begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", "--addr", n1.Listen)
 	c.awaitStatus("1 moving")
 
+	// After a stall, a node gives another reason for a moment. But one that has dropped this reason never gives it again.
+	staysUnready := func(span time.Duration) {
+		c.awaitUnready(leaving, "earlier disk")
+		for began := time.Now(); time.Since(began) < span; time.Sleep(50 * time.Millisecond) {
+			status, why := statusOf(leaving.URL() + "/readyz")
+			require.Equal(t, http.StatusServiceUnavailable, status, why)
+		}
+		c.awaitUnready(leaving, "earlier disk")
+	}
 	leaving.Kill()
 	require.NoError(t, leaving.Wipe())
 	for range 2 {
 		require.NoError(t, leaving.Restart())
-		require.Eventually(t, func() bool { return strings.Contains(readiness(leaving), "earlier disk") }, patience, 50*time.Millisecond)
-		require.Never(t, func() bool { return !strings.Contains(readiness(leaving), "earlier disk") }, 2*time.Second, 50*time.Millisecond)
+		staysUnready(2 * time.Second)
 	}
 	// Nor is it while the shard has no owner to ask.
 	c.Node("n2").Kill()
 	require.NoError(t, leaving.Restart())
-	require.Eventually(t, func() bool { return strings.Contains(readiness(leaving), "earlier disk") }, patience, 50*time.Millisecond)
-	require.Never(t, func() bool { return !strings.Contains(readiness(leaving), "earlier disk") }, 8*time.Second, 50*time.Millisecond)
+	staysUnready(8 * time.Second)
 
 	c.restart(target, c.Node("n2"))
 	move.succeeds()
