@@ -10,6 +10,18 @@ A drain of 256 shards cost 3.3 MB. After a single fill, the node ran on. No data
 **Cause**, from the code. Even an idle log grows, and draws on the ballast. What a renewal or a replaced manifest frees goes to the file system.
 The ballast grows only every 100 ms, and only beyond 1 MiB of free room, which it leaves for the catalog. So the other program gets it all.
 
-**No fix was built.** To take room back at once would race with the other program, and leave the catalog none. A full node would have to reuse its files, as for [root-takes-the-ballast](root-takes-the-ballast.md).
+**What was tried.** With [this patch](../runs/ballast-takes-room-back.patch), a ballast that has given up room takes all that is free, right after that write and after each delete or rename. The script below then passes.
+An idle node without a seat had a ballast of 2 MiB, in a cluster of 64 shards. Each figure is of one run:
+
+| The other program | Without the patch | With it |
+|---|---|---|
+| Tries every 100 ms, on tmpfs | Down within 213 s | 1,796 kB left after 353 s, and a drain |
+| Tries every 100 ms, on ext4 | Down within 242 s | 2,000 kB left after 259 s, and a drain |
+| Tries every millisecond, on tmpfs | Not run | 1,412 kB left after 353 s, and a drain. The program still gained now and then. |
+| Fills the disk once, before a drain | Every map was saved | One save of the map failed |
+| The same with 256 shards, and 20 moves | Every map was saved | Two failed |
+
+**Why it is not in.** It harms the commoner case, a disk that is filled once. The map, the note of a rival map and the revoked tokens don't draw on the ballast. They live on what a step leaves over, which the patch takes away.
+A node that restarts has forgotten what it could not save, and that is worse than a full node that stops voting. Those files would first have to draw on the ballast too, which was not built.
 
 **Test.** `test/known/idle-node-feeds-its-ballast-to-a-writer` is expected to fail.

@@ -9,7 +9,11 @@ The node's next write spent the whole ballast in vain, and the node was down unt
 
 **Cause.** Root had also taken the 5% that ext4 reserves for it. What the ballast frees goes to that reserve, which the node's user can't have.
 
-**No fix was built.** To keep the ballast would not help, as the write would still fail. The node would have to overwrite blocks that it holds, in every file that it writes, and never free them.
+**What was tried.** The node must write to blocks that it has never freed. With [this patch](../runs/ballast-as-blank-files.patch) it keeps 36 empty files that have blocks beyond their end, four of them for the log.
+On a full disk it renames one, where it would make a file. Each new file of the log also gets its first MiB at once. The script below then passes, with the ballast untouched.
+
+**Why it is not in.** It only puts the failure off, for another 6 MiB of every disk. Each start took one file of the log's and three or four small ones, and the fifth start failed as before. An idle node failed after 280 s.
+What the node deletes or replaces still goes to root's reserve, and no file can outgrow its blocks. The log, the store and the long log would all have to reuse their files, while erasure counts on their deletion.
 `tune2fs -m 0` leaves no such reserve.
 
 **Test.** `test/known/root-takes-the-ballast` is expected to fail.

@@ -17,6 +17,17 @@ That needs a kernel that renames a folder without reading it.
 Meanwhile both its ports answer every request with the error, which `/readyz`, `status` and `node list` show (`node/unusable.go`). It counts as down, and is replaced after `--replace-after` if there is a node to spare.
 Otherwise give it a new disk.
 
+**What was tried for that.** With [this patch](../runs/second-data-folder.patch), a node whose probe answers leaves such a `data` where it is, and starts empty in `data-2`. It ran on ext4 with one unreadable block:
+
+| The case | What the node did |
+|---|---|
+| The script as it is | It stayed down. The inode of its lock is in the same block, as the two are made together. |
+| The lock and the probe have their inodes elsewhere | It was refilled and ready after 25 s. |
+| `data` is a link to another disk, which fails for 60 s | It left sound data after 22 s, and did not go back to it. Without the patch it waited, and kept all. |
+
+So it is not in. It misses the usual case, and storage that is away under all nodes would empty them all: without the inode, nothing shows that `data` is on the probe's device.
+An older program would also open the old `data` again.
+
 **Cost.** A refill, after 10 s for each file that the node tries in the bad sector. On ext4 it then failed 15 more times, as its new files were given inodes in the same sector.
 
 **Test.** `TestBadSectorAmongTheInodesSetsTheDataAside`, `TestFolderOnABadSectorCostsOnlyWhatWasInIt` and `TestNodeSaysWhyItWaitsForItsDiskAndThenFreesItsPorts` in `internal/node`, `TestStatusSaysWhyANodeCannotStart` in `test`, and `test/known/unreadable-data-folder`, which is expected to fail.
