@@ -1,6 +1,6 @@
 # burst-passes-the-reserve
 
-**State.** Fixed.
+**State.** Fixed for the restart. Large writes can still use most of the reserve.
 
 **Found by** [an independent test](../runs/full-disks-and-bookmarks.md).
 
@@ -19,3 +19,4 @@ That was not traced. A likely cause is that a follower takes one whole message w
 **Cost.** With under 2 GiB of room, each write changes a counter that all lanes share.
 
 **Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator. `TestNodeRunsOnWhenABurstFillsItsDisk` in `test` has real nodes, but a burst there seldom overruns the disk even without the fix.
+`test/known/burst-passes-the-reserve` is expected to fail. With writes of 256 kB, in 21 runs of 21, a node left between 104 and 1,464 kB of its reserve of 2,048. With writes of 8 kB it left 1,828.
