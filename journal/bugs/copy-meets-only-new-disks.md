@@ -56,8 +56,11 @@ The seeds are those of 11942f21. We did not play the last two rows again, and ta
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 
-**Not built.** The third fix could demand every old peer, and cover appends too. But one dead node would then stop a shard whose other follower had only been away for long.
-Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
+**Built, and left out: every old peer.** With [this patch](../runs/outrun-replica-needs-every-peer.patch) a replica hears nothing from over 32 terms ahead until all its old peers' disks have weighed it.
+That mends the first row's story, and the simulator's other default tests pass. But in a story with no copy, n3 was away for 40 elections, n1 died, and n3 came back. The shard had no owner 75 s later, though a majority was up on sound disks.
+One dead node must not stop a shard, so it is not in.
+
+**Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
 A replica could instead compare lists with each member once after its start, before it hears it. That would close the last row, and cost every start a round trip.
 To look back further, a list could hold only the terms that began after an unproven start. But only the leader knows that, so it would take a new kind of entry.
 To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine, and not only after 32 elections.

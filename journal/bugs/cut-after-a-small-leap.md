@@ -27,6 +27,9 @@ A write does not wait while its shard is further ahead than a leap can put it, a
 The few can't prevent it themselves, as they see the same after a real pause. If they leave the pause out of their time, a write that follows one on the other side is logged before it.
 If they wait it out before each answer, every write takes as long as the pause, until a majority is back.
 
+**Built, and left out: half a second is a leap.** [This patch](../runs/half-a-second-is-a-leap.patch) mends the story with a step of 0.8 s. But one of 0.4 s still swapped the writes around a cut,
+and real pauses of 0.6 s now put deadlines off by as much, so `TestFaultsOfEachNodeInTurnPutOffNoDeadline` failed. Any bound has a step just below it, which its node can't tell from a slow round.
+
 **Cost.** After such a leap the shard takes no new write for up to 2.5 s, or 33 s by default if a cut-off few had gone on. Clients that were told of it wait as long on other shards.
 A client whose own clock is fast waits for a heartbeat or so at each write, and for 3 s while a node is down. While two are unheard, as they usually are in a cluster of over nine, it waits for its `seq`, and gets `CLOCK_AHEAD` after 3.5 s.
 After a real step back of up to 35 s, by default, the three libraries are such clients until the time has caught up, as Go's is.

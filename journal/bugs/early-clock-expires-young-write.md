@@ -30,4 +30,13 @@ The claims' shard is recovered on day 10. On day 30 the file is opened by a righ
 The files and all readings of the device's clocks are the same. The cluster has neither a claim nor an outcome in either, and a counter does not say who added to it.
 So any rule that sends the first doubles the second. That goes for reading the wall clock at each put too.
 
+**A second look,** by reasoning alone, found no way round those two histories. But they cover less than the bug, and two fixes are left to try:
+
+| The proof needs | Otherwise | What that takes |
+|---|---|---|
+| a device that is switched off between the put and the next opening | Its boot clock has the write's true age. The script's case is such a one, as only the program restarts. | The boot's id and clock in each queued write: a new format of the file, in four libraries. |
+| an outcome that is gone by the time of the recovery | Each shard could then make a [roll](revoked-token-expires-queued-write.md) of all streams. That would show for good which had sent anything, and no age would be needed. | A new kind of record, with an entry for each stream in each shard, and a new answer to a search. |
+
+Neither was built.
+
 **Test.** `test/known/early-clock-expires-young-write` is expected to fail. It runs Python's library.

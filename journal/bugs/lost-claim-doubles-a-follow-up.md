@@ -53,5 +53,8 @@ An independent review of the libraries led to what that costs. A sound file's un
 So did one of format 5 whose file's time was before both a recovery and all outcomes. Allowing a day for the window would still lose the writes of a device whose clock starts again at 1970.
 A clock goes back far more often than an old backup meets a lost claim, so all four libraries do again what 1f5343d6 did. Such a backup sends its write a second time.
 
+**A second look,** by reasoning alone, found that no rule of the outbox can tell those twins apart. But the cluster could, if it kept each stream's highest noted id from a recovery's lost span for good.
+That is the [roll of all streams](early-clock-expires-young-write.md), which needs a new kind of record and was not built. It would not help where the notes had gone before the recovery.
+
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
 and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `clock-set-back-after-a-recovery`, `format-5-through-a-recovery`, `offline-for-long` and `queued-after-a-recovery`.

@@ -25,4 +25,12 @@ It cost sound clusters too: at a round trip of 600 ms, Python's first write took
 **What no asking can mend.** If only the stranger answers, two histories look the same. In both, the client has the addresses A, B and C, of which only A answers.
 In one, A is its cluster, which has a majority without B and C, and the write must go there. In the other, A was given away and B and C are cut off, and it must not. No wait is long enough to tell them apart.
 
+**A second look,** by reasoning alone, confirms that proof, and the script plays its second history. We tried these against it:
+
+- The client could demand that A's map lists B and C. But a sound client's addresses may be gateways, other names, or nodes that were removed, so the map can be the same in both.
+- It could remember its cluster on disk. One that is new has nothing to remember.
+- Its program could name the cluster. That is an option, as TLS is, and today's programs give none.
+
+The proof says nothing of a client that both clusters answer. There only the attempt above stands, and its first two bugs were slips of that patch. A second try would still pay the round trips, and choose between the third bug and the majority.
+
 **Test.** `test/known/new-client-meets-a-stranger` is expected to fail.

@@ -52,6 +52,8 @@ The file's time plays no part, also after a forced recovery. Only a write with a
 
 **What is left.** A backup applies a write again that 1.0.0 has sent, or that 1.1.0 has sent if its outcome is gone and no event of it is found.
 
+A second look, by reasoning alone, confirms both pairs of histories. The nodes could keep the outcomes of 1.1.0's writes for good from now on. But that would break `--keep-outcomes`, and bring back none that are gone.
+
 **Test.** `TestABackupOf110OutlastsItsOutcomes` in `clients/conformance`, the stories `sent-long-ago` and `sent-too-long-ago`, and `doubted_test.go` and `signs_test.go` in `internal/engine/owner`.
 `TestASoundOlderFileOutlastsAllOutcomes`, `TestOlderFilesThatHaveLainForLong`, Go's `TestAnOlderFileThatHasLainForLongSendsAllItsWrites`, and the stories `lain-for-long` and `lain-through-a-recovery` have the sound file.
 Claims have the conformance cases `outbox-old-backup-forgotten` and `outbox-two-copies`, and `TestAStreamsOwnFollowUpIsNoSignOfAnUnsentWrite`.

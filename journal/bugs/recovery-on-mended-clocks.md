@@ -23,6 +23,8 @@ Before format 4 nothing is noted, so only clocks that are behind the survivor's 
 
 **With a lineage.** Such an id names the history that it was made in, and [is fenced by that](../lineage.md#ids), with no clock. Without one, a lost id from a faster clock and a new id have the same bytes.
 
+**A second look,** by reasoning alone, confirms the proof. A client that had heard the lost nodes' time could tell it. But the late copy may come first, and any client could then move the fence.
+
 **Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRecoveryFencesEarlierIDsWhateverTheirClock` in `test`. `TestAMachineThatStayedUpSeesThatTheClocksWentBack` and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`.
 `test/known/recovery-on-mended-clocks` reboots the survivor, and is expected to fail.
 With the first fix, one run of 15 on real processes got no answer at all after the recovery. Its logs were not kept, and the cause is not known.

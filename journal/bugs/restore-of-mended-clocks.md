@@ -22,5 +22,7 @@ The backup's bytes and every clock are the same in both, [as in a recovery](reco
 
 **In the same boot** as the backup, the machine's boot clock measures the cut's age, and shows the error.
 
+**A second look,** by reasoning alone, confirms the proof. The old cluster could stop deciding at some time after its last cut, which the manifest would name. But a backup's outage would then stop all writes.
+
 **Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `clocks_test.go` in `internal/control/backup`.
 `test/known/restore-of-mended-clocks` shows what is left, and is expected to fail.

@@ -22,5 +22,7 @@ So it does if S3's clock says that more time has passed since that cut.
 
 **In the same boot** as the backup, the machine's boot clock measures the cut's age, and shows the error.
 
+**A second look,** by reasoning alone, confirms the proof. A late id that is ahead of the new cluster's time is no witness: a fast client makes the same, and the copy may come once it is ahead no more.
+
 **Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
 `test/known/restore-on-slow-clocks` sends an id without a lineage, and is expected to fail.

@@ -31,5 +31,7 @@ File and cluster are the same in both, events too.
 But the second history ended as `EXPIRED` too, and it is plain use: devices share a name, or a program repeats `add bags 1`. An independent test of the libraries [showed such losses](old-outbox-backup.md) with files that were never copied.
 The bug takes a restore that 1.0.0 forbade, so it is the lesser one.
 
+A second look, by reasoning alone, confirms the two histories. Only the file that the restore overwrote linked the second identity to this outbox, and 1.0.0 told the cluster nothing of that.
+
 **Test.** The story `older-libraries` and `TestAnOlderFileThatHasLainForLongSendsAllItsWrites` have the sound file, and `TestOutboxesOfEarlierReleasesOpenWithNothingLost` today's second id.
 What is left is in `test/known/restored-old-outbox-misses-a-second-id`, which is expected to fail.

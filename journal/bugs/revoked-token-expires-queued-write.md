@@ -48,5 +48,9 @@ A key that is retired under a whole fleet costs as much as revoking each of its 
 - A moment that [later ones replace](second-revocation-undoes-a-roll.md) while its roll is long overdue, if the owner's node has missed or forgotten it.
 - A cluster whose `--keep-outcomes` is not a few graces longer than its window has forgotten those ids before they have all expired. To keep them for longer would break `erase-within`.
 
+**Built, and left out: a node saves its writers.** With [this patch](../runs/stopped-node-saves-its-writers.patch) a node writes them to a file as it stops, and cuts them off if it starts without their key.
+The script then passed. With a kill in place of the stop, the write still expired, and by reading it does after a stop of over a window. So the file would have to be written all along, with a line for each busy name.
+That is a new file in each node's directory, which this release does not add. It is a fix that is left to try: no two histories rule it out.
+
 **Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.
 `test/known/revoked-token-expires-queued-write` retires a key while the node is stopped, and is expected to fail.
