@@ -23,7 +23,7 @@ That is one edit, which changes nothing and leaps over the stray's numbers. Node
 The first must keep its edit, so the second does.
 
 **A second look** found that proof sound, but narrower than the rule. It needs a majority that is away or in doubt, while one member in doubt was enough to keep the copy's edit.
-On five real nodes, n1 and n3 restarted proven and n2 rebooted, and the catalog was rebuilt with a copy's `copy-rate`. Three rules were built and run:
+On five real nodes, n1 and n3 restarted proven and n2 rebooted, and the catalog was rebuilt with a copy's `copy-rate`. Three rules were built and run. The patches apply to 7b4fc9a4.
 
 | Overtake the stray map if none that answers had more, and | What it mends | What it breaks |
 |---|---|---|
