@@ -33,6 +33,8 @@ type place struct {
 	measured bool
 	visits   uint8
 	visitAt  time.Duration
+	// confirmed is set by a second measurement, as a busy moment at either end makes a place seem far.
+	confirmed bool
 }
 
 func (p *place) note(roundTrip time.Duration) { p.distance = min(p.far(), max(roundTrip, 1)) }
@@ -126,12 +128,13 @@ func (s *Session) beginVisit() {
 	var best *node
 	for _, i := range s.config.Rand.Perm(len(nodes)) {
 		n := nodes[i]
-		if n.place == here || !n.place.nearerThan(here) && (n.place.measured || len(measured) >= maxPlaces) {
+		doubted := n.place.measured && !n.place.confirmed && !n.place.nearerThan(here) && here.far() >= fairlyNear
+		if n.place == here || !doubted && !n.place.nearerThan(here) && (n.place.measured || len(measured) >= maxPlaces) {
 			continue
 		}
 		due := max(n.place.visitAt, n.refusedTo)
 		// Clients that connect together would all look around together. That may be the very overload that a node tells of.
-		if !n.place.measured && (h.overloaded || here.far() < fairlyNear) {
+		if doubted || !n.place.measured && (h.overloaded || here.far() < fairlyNear) {
 			due = max(due, h.leisureAt)
 		}
 		if due > s.now {
@@ -252,6 +255,7 @@ func (s *Session) endVisit() {
 	} else if p.visits == 0 && v.pongs > 0 {
 		wait = shortPause
 	}
+	p.confirmed = p.confirmed || p.measured && v.pongs > 0
 	p.measured, p.visits, p.visitAt = p.measured || v.pongs > 0, oneMore(p.visits), s.now+s.spread(wait)
 	if v.pongs == 0 && n.link == nil {
 		n.troubledTo = max(n.troubledTo, s.now+troubleMemory)

@@ -89,3 +89,18 @@ func TestAMissingPongDoesNotKeepAScannerAbroad(t *testing.T) {
 		require.Less(t, s.now, firstVisit)
 	}
 }
+
+func TestOneSlowVisitDoesNotKeepAScannerAbroad(t *testing.T) {
+	const far, slow = 80 * time.Millisecond, 240 * time.Millisecond
+	s, host, abroad := scannerInTwoZones(t, far)
+	nextDial(t, s, host, abroad, far, 0)
+	first := host.dial
+	for home := s.Dialled(s.now+slow, first, host, slow); s.homing.visit != nil; {
+		s.Received(s.now+slow, home, &api.Response{Tag: pingTag | uint64(s.now), Now: epoch, Response: &api.Response_Pong{Pong: &api.Pong{}}})
+	}
+	for host.dial == first {
+		s.Tick(s.alarm)
+		require.Less(t, s.now, time.Minute, "it stays far away")
+	}
+	require.Equal(t, "n2", host.dial.Addr)
+}
