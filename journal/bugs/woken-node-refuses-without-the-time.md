@@ -10,4 +10,4 @@
 
 **Fix.** It renames `NO_OWNER` too (`server/http.go`), so the client tries another node. The answer keeps `stuck`.
 
-**Test.** `TestANodeWithoutTheTimeBlamesItselfForAMissingOwner` in `internal/transport/server`.
+**Test.** `TestANodeWithoutTheTimeBlamesItself` in `internal/transport/server`.

@@ -186,7 +186,7 @@ func (s *Server) conclude(k kind, response *api.Response) *api.Response {
 	if response.Now == 0 && (response.GetAnswer().GetOutcome() != api.Outcome_UNKNOWN || !s.hasStarted()) {
 		response.Now = s.awaitTime()
 	}
-	if answer := response.GetAnswer(); response.Now == 0 && (answer.GetCause() == api.Cause_TIMED_OUT || answer.GetCause() == api.Cause_NO_OWNER) {
+	if answer := response.GetAnswer(); response.Now == 0 && answer.GetOutcome() == api.Outcome_UNKNOWN {
 		answer.Cause = api.Cause_NOT_SERVING
 	}
 	s.metrics.answered(k, response)

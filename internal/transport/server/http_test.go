@@ -223,12 +223,14 @@ func TestANodeThatIsCutOffRefusesAtOnce(t *testing.T) {
 	require.Zero(t, answer.Now)
 }
 
-func TestANodeWithoutTheTimeBlamesItselfForAMissingOwner(t *testing.T) {
+func TestANodeWithoutTheTimeBlamesItself(t *testing.T) {
 	t.Parallel()
-	r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(api.Cause_NO_OWNER, "no owner") })
-	<-r.started
-	r.backend.starting.Store(true)
-	require.Equal(t, api.Cause_NOT_SERVING, r.fetch("/v1/write", goodWrite).answer(t).Cause)
+	for _, cause := range []api.Cause{api.Cause_NO_OWNER, api.Cause_WAITING} {
+		r := startRig(t, transport{}, func(c *call.Call) { c.Refuse(cause, "not yet") })
+		<-r.started
+		r.backend.starting.Store(true)
+		require.Equal(t, api.Cause_NOT_SERVING, r.fetch("/v1/write", goodWrite).answer(t).Cause)
+	}
 }
 
 func TestStuckBackendMeansUnknown(t *testing.T) {
