@@ -85,7 +85,7 @@ func newServeCommand() *cobra.Command {
 	// browser. List those of a proxy or a load balancer: journal/port-bugs.md.
 	flags.StringSliceVar(&s.hostNames, "host-names", nil, "without TLS, other DNS `names` than --advertise under which HTTP/JSON is served")
 	// It is empty by default because only an operator knows that a silent node is not merely late: journal/upgrades.md.
-	flags.StringSliceVar(&who.UpgradeWithout, "upgrade-without", nil, "the `names` of dead nodes that an upgrade from 1.1.0 or earlier should not wait for")
+	flags.StringSliceVar(&who.UpgradeWithout, "upgrade-without", nil, "the `names` of dead nodes that an upgrade from an earlier version should not wait for")
 	s.log.register(cmd)
 	return cmd
 }

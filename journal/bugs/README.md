@@ -26,12 +26,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
 - [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
-- [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [root-takes-the-ballast](root-takes-the-ballast.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
+- [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -43,6 +43,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Fixed in part
 
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
+- [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
@@ -62,6 +63,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
+- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
@@ -105,7 +107,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
 - [brief-fast-clocks-end-all-tokens](brief-fast-clocks-end-all-tokens.md)
-- [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
@@ -216,6 +217,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
 - [five-clocks-leap](five-clocks-leap.md)
+- [follow-blocks-the-way-back](follow-blocks-the-way-back.md)
 - [follow-keeps-an-unreadable-image](follow-keeps-an-unreadable-image.md)
 - [follow-misses-a-tie-between-cuts](follow-misses-a-tie-between-cuts.md)
 - [follow-never-cuts-again](follow-never-cuts-again.md)
@@ -306,9 +308,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-commit-doubles-kafka-page](late-commit-doubles-kafka-page.md)
 - [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
-- [late-node](late-node.md)
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
+- [late-node](late-node.md)
 - [late-owner-erases-early](late-owner-erases-early.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
@@ -328,8 +330,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
-- [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
+- [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
@@ -350,6 +352,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
+- [moved-go-outbox-overwrites-another](moved-go-outbox-overwrites-another.md)
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
@@ -404,6 +407,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-fast-clock-revives-old-ids](one-fast-clock-revives-old-ids.md)
 - [one-full-node-fills-the-others](one-full-node-fills-the-others.md)
 - [one-leap-ends-tokens-early](one-leap-ends-tokens-early.md)
+- [one-measurement-keeps-a-client-abroad](one-measurement-keeps-a-client-abroad.md)
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
@@ -411,7 +415,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-changes](one-token-stops-changes.md)
-- [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
@@ -439,6 +442,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
 - [overtaken-restore-leaves-its-settings](overtaken-restore-leaves-its-settings.md)
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
+- [package-replaces-a-running-node](package-replaces-a-running-node.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-outgrows-grpc](page-outgrows-grpc.md)
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
@@ -571,6 +575,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-outbox-takes-its-own-cancel](restored-outbox-takes-its-own-cancel.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
+- [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [retired-key-undoes-a-revocations-roll](retired-key-undoes-a-revocations-roll.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
@@ -624,12 +629,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
-- [slow-link](slow-link.md)
 - [slow-link-between-two-regions-stops-clients](slow-link-between-two-regions-stops-clients.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-link-stops-consumers](slow-link-stops-consumers.md)
 - [slow-link-stops-list-and-history](slow-link-stops-list-and-history.md)
 - [slow-link-stops-the-verb](slow-link-stops-the-verb.md)
+- [slow-link](slow-link.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
@@ -643,6 +648,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sqlite-outbox-path-through-a-link](sqlite-outbox-path-through-a-link.md)
 - [sqlite-outbox-room-still-leaks](sqlite-outbox-room-still-leaks.md)
 - [sqlite-outbox-without-a-file](sqlite-outbox-without-a-file.md)
+- [stale-copy-replaces-a-moved-go-outbox](stale-copy-replaces-a-moved-go-outbox.md)
 - [stale-name-ends-backup](stale-name-ends-backup.md)
 - [stale-name-sticks-to-another-node](stale-name-sticks-to-another-node.md)
 - [stale-node-rebuilds-catalog](stale-node-rebuilds-catalog.md)
@@ -675,6 +681,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [time-entry-starves-the-sweep](time-entry-starves-the-sweep.md)
 - [time-out-excuses-the-holder](time-out-excuses-the-holder.md)
 - [timeless-node-hides-old-backup](timeless-node-hides-old-backup.md)
+- [timeless-node-says-waiting](timeless-node-says-waiting.md)
 - [tls-setting-ignored-for-http-url](tls-setting-ignored-for-http-url.md)
 - [token-dated-ahead](token-dated-ahead.md)
 - [token-end-drops-answers](token-end-drops-answers.md)

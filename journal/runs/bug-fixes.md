@@ -29,3 +29,10 @@ On a write's path are the mark of its key in outcomes without tokens, and the ba
 |---|---|---|
 | 7f31f5b0 | 48.1, 42.6, 43.2 | 25.4, 14.8, 13.3 |
 | 0b2db40d | 44.4, 43.4, 41.5 | 16.5, 14.5, 14.8 |
+
+Two later ones are on it too: the note of when each token was last used, and the bound on a large round's entries. These runs have all of format 8, and `--secure`. The host withheld processors, so the waits say little.
+
+| | µs of CPU a write | p99, ms |
+|---|---|---|
+| 7f31f5b0 | 51.6, 51.3, 50.5 | 123, 45.1, 41.1 |
+| e2af7ab9 | 50.5, 49.8, 50.4 | 83.7, 46.8, 22.7 |
