@@ -44,6 +44,10 @@ func checkFiles(spec Spec) error {
 		// A first start, or one that was cut short before it promised anything.
 		return os.RemoveAll(datadir.ToMemberDir(spec.Dir))
 	}
+	if last == 0 && !spec.Founding {
+		// It knows of no peers, so none would tell it if it has been removed. It is still a learner, so none needs it.
+		return damage{errors.New("it was stopped before it had any entry")}
+	}
 	if err := checkDatabase(datadir.ToBackendFileName(spec.Dir)); err != nil {
 		return damage{fmt.Errorf("database: %w", err)}
 	}
