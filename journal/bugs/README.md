@@ -22,6 +22,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
+- [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
 - [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
@@ -515,6 +516,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refused-run-bars-the-table](refused-run-bars-the-table.md)
 - [refused-write-waits-for-its-followers](refused-write-waits-for-its-followers.md)
 - [refused-writes-hold-up-an-outbox](refused-writes-hold-up-an-outbox.md)
+- [regained-name-leaves-member-out](regained-name-leaves-member-out.md)
 - [rehearsal-adds-a-witness](rehearsal-adds-a-witness.md)
 - [rehearsals-route-stays](rehearsals-route-stays.md)
 - [rehearsed-copy](rehearsed-copy.md)
