@@ -68,6 +68,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
 - [second-node-undoes-a-retired-keys-roll](second-node-undoes-a-retired-keys-roll.md)
@@ -577,7 +578,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-outbox-takes-its-own-cancel](restored-outbox-takes-its-own-cancel.md)
 - [restored-outbox-under-another-name](restored-outbox-under-another-name.md)
 - [resumed-node-sets-the-time](resumed-node-sets-the-time.md)
-- [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [retired-key-undoes-a-revocations-roll](retired-key-undoes-a-revocations-roll.md)
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)

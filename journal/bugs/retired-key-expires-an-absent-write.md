@@ -1,6 +1,6 @@
 # retired-key-expires-an-absent-write
 
-**State.** Fixed.
+**State.** Fixed in part.
 
 **Found by** an independent test of the operator's tools.
 
@@ -19,6 +19,9 @@ A moment only says when to make a roll, so a wrong one can't double a write.
 | One roll for all of the key's names | A shard does not know which key a name had. It would keep a share of all outcomes for good, in a new kind of record. |
 
 **Cost.** A name that used the old key within a window of its end costs as much as a revocation, even if it has its new token by then. It may cost a roll for each node that it used.
-A change of keys that waits for a window and 80 s after the last old token's use still costs nothing. Each check of a writer's token reads one more word, and stores it once a second. We did not measure that.
+A change of keys that waits for a window and 80 s after the last old token's use still costs nothing. Each check of a writer's token reads one more word, and stores it once a second. That shows [no cost](../runs/bug-fixes.md#those-of-format-8).
+
+**Left.** In an independent test the write still expired if the nodes had restarted in turn since the device's last request, or if its node was paused over the retirement for longer than the window.
+Writers are only in memory, as for [a key that is retired under a stopped node](revoked-token-expires-queued-write.md), whose script shows that cause. The pause has no test.
 
 **Test.** `TestAQueuedWriteOutlastsAKeyThatIsRetiredInItsAbsence` in `test`, and `TestARetiredKeyCutsOffThoseWhoHaveUsedItWithinTheWindow` in `internal/auth/token`.

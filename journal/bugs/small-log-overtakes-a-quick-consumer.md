@@ -13,7 +13,7 @@ Since [a shard keeps the turn for a whole stride](hot-shard-overtakes-a-quick-co
 
 **Cost.** A few more short rounds on such a log.
 
-**Left.** On real nodes, three of five such consumers still got `TRIMMED` within 6 s. By reading, the head start of 7.5 s counts from the last volume that was deleted, and a volume holds up to 10 s. So a consumer can start in the one that goes next.
+**Left.** On real nodes, three of five such consumers still got `TRIMMED` within 6 s. Under a moving hot key, two of nine did, at 3 and 4.5 times the writers' rate. By reading, the head start of 7.5 s counts from the last volume that was deleted, and a volume holds up to 10 s. So a consumer can start in the one that goes next.
 Not built: to start after that volume, which would leave more changes out than the manual says.
 
 **Test.** `TestALogThatIsCutForRoomOvertakesNoConsumerThatIsTwiceAsFast`. `test/known/small-log-overtakes-a-quick-consumer` shows what is left, and is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** Calls had waited their whole time during the pause, so their shards counted as stuck. The node had not yet regained the time. The port renamed only `TIMED_OUT` in that case.
 
-**Fix.** It renames `NO_OWNER` too (`server/http.go`), so the client tries another node. The answer keeps `stuck`.
+**Fix.** It renames `NO_OWNER` too (`server/http.go`). The answer keeps `stuck`, so the libraries act on it as before.
 
 **Test.** `TestANodeWithoutTheTimeBlamesItself` in `internal/transport/server`.

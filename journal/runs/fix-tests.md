@@ -15,7 +15,12 @@ Each find has its page in [the bugs](../bugs). One lost an acknowledged write in
 | The record of requests, at 7f31f5b0 | Five of seven runs. The two with jams of seconds had late answers, two superseded writes and an old `now`, which were not traced. Five more passed under DNS names, up to 6c42ca58. |
 | Clients, at 7f31f5b0 | About 55,000 writes of outboxes in four languages, through lapsing tokens, recoveries and restores. After those last two, the checker excused any missing write. |
 | The operator's tools, at e2d4d130 | Upgrades from formats 5 and 7 with TLS, expiring records and `--follow`, and then settings, joins, a removal and a retirement. |
+| The record of requests, at c9cf9aa0 and 77a06003 | Twelve runs on 3 to 10 nodes had no loss or wrong answer. One had deadlines up to 1.8 s late behind a delay of 0.48 s, which was not traced. The first four were faulted for an `EXPIRY` that is now allowed, and were not checked again. |
+| Clients, at c9cf9aa0 | Programs, outboxes and cursors of 50b458a6 and 11942f21 in four languages, across an upgrade. 122,128 changes and 8,191 puts under faults. |
+| The operator's tools, at c9cf9aa0 | Six upgrades from formats 4, 5 and 7, under kills. An encrypted `--follow` to SeaweedFS. Recoveries, full disks and replaced machines. |
+| The simulator, at bf2affb0 | 21,000 fresh seeds, in 21 families. |
 
+Of 152 outside scripts, 147 passed at c9cf9aa0, two of them only when run again beside a control, on a crowded machine. The other five show known issues.
 Outside scripts that could no longer set themselves up [are ported](findings-ported.patch), and passed at 1f5343d6. Those with wrong clocks need the `preload.c` of `test/known`.
 
 ## Tests that are weaker than before
@@ -27,6 +32,7 @@ Outside scripts that could no longer set themselves up [are ported](findings-por
 - No test has a library's consumer behind a cut link, or any consumer behind two. `TestChangesGoRoundACutLink` has one cut.
 - The simulator excuses any `TRIMMED` on small logs, and has no revocations. The newest rules on which disks to trust have no planted bugs.
 - The simulator has no joining nodes, and no test of real processes has joiners that were given shards.
+- The test of a hot shard passes if its overtaken consumer read at most twice as fast as the writers, even if the nodes had slowed it.
 - The test of a burst on a full disk passes without the ballast too.
 - The scripts that had the gaps of tokens and the re-dating of outboxes undone have no successor among the tests.
 
@@ -38,7 +44,11 @@ All are from reading, unless they say otherwise.
 - In one run of 21, records were absent after an upgrade from format 6 during a drain. Another cluster had probably taken its ports, and its data was not kept. All 18 runs in network namespaces were clean.
 - `status` once said `healthy` just after an upgrade, while a catalog that could not come up was `starting`.
 - Writes waited 10.4 to 11.2 s after all nodes had changed addresses, on a crowded machine.
-- A node that had regained its DNS name had its catalog member out for 45 s, with no control.
+- A catalog's joiner with neither a term nor an entry starts anew, and could take the id of a successor's voter at its address.
+- A put-back disk that is cleared and then restarts counts as proven, so two such disks might undo an edit of the catalog.
+- When stopped originals booted beside a node of their running copy, all three were called gone back, waited for an operator, and showed the copy's setting. That was seen three times.
+- After an upgrade with all disks full, one node stayed down until it got room. That was seen once.
+- Just after a restart, a log that is cut for room may give `oldest` no head start.
 - Shards follow every flap of a very late link, with no backoff.
 - `shard recover` retries a rebuild's final 403 for as long as it waits out any outage, and only then fails.
 - A node that has not yet held its whole ballast, and meets a full disk in its first minute, waits for all of it.
