@@ -93,6 +93,7 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | c9cf9aa0 | `TestAConsumerWaitsForATokenForAsLongAsRenewalFails`, raced | A late dial of net/http added to the fake cluster's wait group while the test's end waited for it: once in 600 runs. The end now lets such dials finish first. |
 | c9cf9aa0 | `TestNodeThatCatchesUpKeepsWithinItsBuffers`, every time | New dice showed that [large rounds in a row pass the bound](bugs/catching-up-passes-a-small-budget.md) |
 | 095a4719 | `python/goes-home` | [One slow measurement kept a client abroad](bugs/one-measurement-keeps-a-client-abroad.md) |
+| 65792ae6 | `TestRehearsedDiskOverrulesNobody` | [`do-without` went by an old survey](bugs/do-without-goes-by-an-old-survey.md) |
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |

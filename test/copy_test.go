@@ -178,7 +178,13 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 	c.decide("rehearsal", sound...)
 	c.awaitLogged(sound[0], "this node has halted") // And not that the cluster is retired.
 	// The rehearsal needed their addresses, and after so long a stop they wait for the real n3.
+	require.Eventually(t, func() bool { return strings.Contains(readiness(sound[0]), "waits for n3") }, patience, 100*time.Millisecond)
+	operator := &admin.Client{Addr: sound[0].URL()}
+	_, err := operator.Status(t.Context())
+	require.NoError(t, err)
 	n3.Kill()
+	_, err = operator.DoWithout(t.Context(), admin.DoWithoutRequest{Nodes: []string{"n3"}, Anyway: true})
+	require.NoError(t, err, "what status has just seen is no reason to refuse")
 	for _, node := range sound {
 		require.Eventually(t, func() bool { return strings.Contains(readiness(node), "do-without n3") }, patience, 100*time.Millisecond)
 	}

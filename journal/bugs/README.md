@@ -174,6 +174,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
+- [do-without-goes-by-an-old-survey](do-without-goes-by-an-old-survey.md)
 - [do-without-trusts-a-wrong-name](do-without-trusts-a-wrong-name.md)
 - [do-without-trusts-names-on-loopback](do-without-trusts-names-on-loopback.md)
 - [doubted-records-stop-go-client](doubted-records-stop-go-client.md)

@@ -22,5 +22,7 @@ Go's library also believed one slow visit for an hour. Unless its own zone is un
 **Cost.** A client with no node within 3 ms makes three handshakes an hour with each address, where it made one. Slowness that lasts through all three surveys, which is about 6 s in a new client, still misleads it.
 One in Go makes two with each other zone. In an overload a few clients within one data centre do so too, as their own node seems far. The simulator's hard scenarios and its share of the sweep still keep their limits.
 
+If a zone dies before its second measurement, each Go client that is 9 ms or more from its node dials it about every 20 s.
+
 **Test.** `goes-home-that-was-slow`, `goes-home-after-lost-probes` and `goes-home-after-a-break` in the conformance suite. Each failed in all three libraries, with the mended proxy.
 For Go, `TestOneSlowVisitDoesNotKeepAScannerAbroad` in `client/session`. There we have not shown the bug on real nodes.

@@ -127,3 +127,11 @@ func (h *handler) look() (*catalog.State, *survey.Survey) {
 	}
 	return h.latest.state, h.latest.survey
 }
+
+// lookAnew is look, with a survey that begins after the call.
+func (h *handler) lookAnew() (*catalog.State, *survey.Survey) {
+	h.latest.Lock()
+	h.latest.taken = time.Time{}
+	h.latest.Unlock()
+	return h.look()
+}

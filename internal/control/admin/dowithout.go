@@ -42,7 +42,7 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 	if err := decode(r, &req); err != nil {
 		return nil, err
 	}
-	state, seen := h.look()
+	state, seen := h.lookAnew()
 	for _, name := range req.Nodes {
 		_, listed := state.NodeNamed(name)
 		if !listed && !slices.ContainsFunc(allWaits(seen), func(w cluster.Wait) bool { return state.NameOf(w.For) == name }) {
