@@ -16,5 +16,5 @@
 // Every [New] or [Dial] takes a new identity, so a restarted program needs no saved
 // state to be safe. One that must finish its writes after a crash has [Client.SaveAndWriteAsync]
 // and [Client.RetryAsync], or package outbox, which does the saving too.
-// docs/clients/retries.md has the rules that the library follows.
+// clients/conformance/rules/retries.md has the rules that the library follows.
 package client

@@ -2,7 +2,7 @@
 
 Every speed that we had published was of a store a few seconds old, with all its records in memory. A carrier's
 store is 120 days old and far larger than memory. We needed a load that shows this, and that stays the same while
-the store is redesigned. [The manual](../docs/contributors/aged-load.md) says how to run it.
+the store is redesigned. [The manual](../bench/aged-load.md) says how to run it.
 
 ## Choices
 

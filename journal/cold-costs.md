@@ -1,7 +1,7 @@
 # Where a cold write's cost goes
 
 Three nodes carried 80,000 to 92,000 [cold writes](runs/quiet-machine.md#an-old-store) a second, against a target of 150,000. That store had no events, and was twice the memory.
-`bench/aged` now plays [the true load](../docs/contributors/aged-load.md). **The target is still missed.** [Later work](aged-tail.md) went on from here.
+`bench/aged` now plays [the true load](../bench/aged-load.md). **The target is still missed.** [Later work](aged-tail.md) went on from here.
 
 ## The true load
 

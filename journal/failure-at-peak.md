@@ -1,6 +1,6 @@
 # A failure at peak
 
-[The sweep](../docs/contributors/sweep.md) missed limits in runs that had room, and an overload from thousands of hub servers never ended.
+[The sweep](../internal/verify/sim/sweep.md) missed limits in runs that had room, and an overload from thousands of hub servers never ended.
 We grouped the misses by trigger, read one story from each group, and found seven causes. Most had one shape: **work that only serves other work grew as the cluster fell behind.**
 On fresh seeds with room, misses fell from 31 of 388 to 11 of 394. They did not fall to none.
 

@@ -3,7 +3,7 @@
 The simulator's checks of [1.1.0's clock](wrong-clocks.md) had grown with it. Each new doubt in the product got an excuse in the checkers, and most excuses asked the node: a record might live on if its owner said that a jump was unproven.
 A second checker then bounded that word. So the checks were as hard to follow as the clock, shared its mistakes, and five seeds failed for reasons that nobody could call a bug or an excuse.
 
-For [the new design](time.md) they were written from its rules alone, before the product ran. [The list of checks](../docs/contributors/families.md#time) has their limits.
+For [the new design](time.md) they were written from its rules alone, before the product ran. [The list of checks](../internal/verify/sim/families.md#time) has their limits.
 
 ## The options
 

@@ -15,7 +15,7 @@ Work waits before admission, where waiting is free. Admitted work finishes. Late
 | A late follower made its leader fall back to the Raft library | It is fed from the log, and its link always has a window |
 | Each answer earned a whole retry, and a late scanner paid for a handshake | One budget, and no leaving a node that talks |
 
-[The operators' page](../docs/operators/load.md) says what is promised when. [The simulator's](../docs/contributors/sweep.md) has the scenarios, the limits and the commands.
+[The operators' page](../docs/operators/load.md) says what is promised when. [The simulator's](../internal/verify/sim/sweep.md) has the scenarios, the limits and the commands.
 
 ## Making work take time
 
@@ -70,7 +70,7 @@ That is the likely cause, since [those cores were full](dials-after-an-outage.md
 ## What is still missed
 
 Of 2,025 seeds at c312e23, none broke a promise of safety or failed to recover. 50 of the 775 with room missed a limit, and 435 of the 1,250 without.
-[The simulator's page](../docs/contributors/sweep.md#what-is-missed) says by how much. Load alone missed once in 119 runs. Two thirds of the misses have two faults at once, or a fault at 300%.
+[The simulator's page](../internal/verify/sim/sweep.md#what-is-missed) says by how much. Load alone missed once in 119 runs. Two thirds of the misses have two faults at once, or a fault at 300%.
 
 At fc3b26f the counts were 36 of 751 and 438 of 1,274. Since then, waits beyond the ideal fell from 381 to 304, requests kept for over 10 s from 10 to 5, and dips in goodput rose from 168 to 270.
 The two are not quite the same test. Its loads are shares of capacity, and the same machines now carry [a fifth more](less-in-flight.md). Two scenarios with crude clients also got worse, with dips to 60 and 52% where 75% had been the worst. We have not found out why.

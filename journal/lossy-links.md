@@ -21,7 +21,7 @@ All runs are of 20 s, with packets of 1,500 bytes, 150 hub servers in one region
 | 12, 20, 25 ms; 1%; 15,000 | one connection, BBR | 51 | 281 | 549 |
 | | **braided, cubic** | **51** | **108** | 455 |
 
-A node added 8 to 18 connections for its two peers. [The rig](../docs/contributors/regions.md) repeats such runs. These used its forerunner, a script with the same delay line.
+A node added 8 to 18 connections for its two peers. [The rig](../bench/regions.md) repeats such runs. These used its forerunner, a script with the same delay line.
 
 ## Options
 

@@ -30,7 +30,7 @@ That is the very bug that the Go outbox had with bbolt: one flipped bit undoes t
 
 ## What an independent test changed
 
-It found 24 bugs in the three, most of them in plain use. They came down to [six rules](../docs/clients/libraries.md), and each has its account among [the bugs](bugs).
+It found 24 bugs in the three, most of them in plain use. They came down to [six rules](../clients/conformance/rules/libraries.md), and each has its account among [the bugs](bugs).
 Two choices above did not last. An `INVALID` cancel proves nothing, so the write stays unknown. And Java no longer uses the platform's HTTP client, which can neither end a send nor drop the connections that it keeps.
 
 ## One suite for all

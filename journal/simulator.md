@@ -5,7 +5,7 @@ and fails at the moment of the wrong answer. A seed then costs 29 ms. The main l
 
 The core was written as a deterministic state machine so that it could be simulated. The questions left were
 how to judge a run, how to make runs cheap, and how to know that passing means anything.
-[The page on it](../docs/contributors/simulator.md) says how it works, and [bugs.md](bugs.md) what it found.
+[The page on it](../internal/verify/sim/README.md) says how it works, and [bugs.md](bugs.md) what it found.
 
 ## Judge from inside
 

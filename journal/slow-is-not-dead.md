@@ -24,7 +24,7 @@ A call that comes back is a retry like any other. Breaking any of those three is
 ## Who is slow?
 
 Disks were easy: a follower syncs as an owner does, so the sign is there before and after. Processors were not. Short ones show only as long rounds, and so does load.
-These are from [the sweep](../docs/contributors/simulator.md) (`-sweep 714 -only 'one slow proc.*thin'`, and its triggers in which no node is worse off than another):
+These are from [the sweep](../internal/verify/sim/README.md) (`-sweep 714 -only 'one slow proc.*thin'`, and its triggers in which no node is worse off than another):
 
 | Tried | What happened |
 |---|---|

@@ -75,5 +75,5 @@ The slowest packages are `test`, with 148 s, and the simulator, with 105.
 
 The price is that a change can pass on a laptop and fail in CI. A seed that fails there is run alone with `-seed`, which needs no tag.
 
-The tests that need a flag of their own take minutes to hours: `-planted`, `-options`, `-sweep`, `-findings` and `-predict` in [the simulator](../docs/contributors/simulator.md), and `-guards` for [the fast path](differential-test.md). [CI](ci.md) runs a share of the first and the last.
+The tests that need a flag of their own take minutes to hours: `-planted`, `-options`, `-sweep`, `-findings` and `-predict` in [the simulator](../internal/verify/sim/README.md), and `-guards` for [the fast path](differential-test.md). [CI](ci.md) runs a share of the first and the last.
 We found that two of the edits behind `-options` no longer applied, as nothing ran them. The ordinary run now checks that each does.

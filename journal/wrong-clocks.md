@@ -68,4 +68,4 @@ Whatever part of the gap most wall clocks deny by then, if that is over 3 s, sta
 
 The simulator's monotonic clocks only drifted, by 0.5%, and its check measured the window against the fastest node, less every jump at a start. Every third seed now gives a minority
 clocks that slew, leap and sleep. The check goes by the sound nodes and by true time, and excuses a jump only if most wall clocks were wrong, and have had their time to be mended.
-It holds to true time also an id that was stamped while a minority held the time back. [The page on the simulator](../docs/contributors/families.md#time) lists what is excused.
+It holds to true time also an id that was stamped while a minority held the time back. [The page on the simulator](../internal/verify/sim/families.md#time) lists what is excused.

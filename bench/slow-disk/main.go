@@ -6,7 +6,7 @@
 //
 // Each DIR is made, and is an ordinary ext4 file system on a block device, so the delay holds for every way to read:
 // pread, mmap, AIO or io_uring, direct or not. What the kernel has cached is not delayed. A flush is free, as on a disk with no cache.
-// It needs root, FUSE and loop devices. docs/contributors/aged-load.md says how to use it.
+// It needs root, FUSE and loop devices. bench/aged-load.md says how to use it.
 package main
 
 import (

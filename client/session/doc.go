@@ -9,7 +9,7 @@
 //   - the node has refused it, and perhaps set a delay (retry.go).
 //
 // Lateness is no evidence, since a late request is usually in a queue that a copy
-// would only lengthen. docs/clients/retries.md has the rules for other languages.
+// would only lengthen. clients/conformance/rules/retries.md has the rules for other languages.
 //
 // Each part owns its state:
 //

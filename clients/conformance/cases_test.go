@@ -43,7 +43,7 @@ var cases = []testCase{
 	{"outbox-killed-in-touch", window, outboxKilledInTouch},
 }
 
-// ruleCases hold a library to the six rules of docs/clients/libraries.md, in their order. They are slow in sum.
+// ruleCases hold a library to the six rules of clients/conformance/rules/libraries.md, in their order. They are slow in sum.
 var ruleCases = []testCase{
 	{"calls-in-order", time.Hour, callsInOrder},
 	{"shard-order-async", time.Hour, shardInOrder("write_async", "write_async")},

@@ -17,7 +17,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// These are for docs/clients/regions.md.
+// These are for clients/conformance/rules/nearest-node.md.
 var (
 	staleCases = []testCase{{"stale-reads", time.Hour, staleReads}}
 	homeCases  = []testCase{

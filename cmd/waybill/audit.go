@@ -25,7 +25,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check what clients sent and got back against each promise",
 		Long: "Audit reads the *.trace and *.jsonl files of one run, from any cluster, and prints\n" +
 			"a verdict for each promise. It exits non-zero if one was broken.\n" +
-			"docs/contributors/traces.md says how to record a run.",
+			"internal/verify/trace/README.md says how to record a run.",
 		Args: someArgs("directory of traces"),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			if dump || key != "" {

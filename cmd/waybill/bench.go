@@ -47,7 +47,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure a cluster under Parcelwise's load, and check every answer",
 		Long: "Bench plays scanners and hub servers against a cluster of its own, or the one at --addr.\n" +
 			"It is open loop: a wait runs from when the write was due. It checks every answer, reads\n" +
-			"the records back, and fails on any wrong answer. docs/contributors/benchmarks.md has the details.",
+			"the records back, and fails on any wrong answer. bench/benchmarks.md has the details.",
 		Example: "  waybill bench --rate 2000 --duration 30s\n" +
 			"  waybill bench --search --rate 50000 --duration 60s --server-cpus 0-11 --load-cpus 12-27",
 	}

@@ -13,7 +13,7 @@
 **Cause**, by the lines of 1.0.0. The test for "came from a node" passes any 200 object, and any object with "reason": transport.py:89; Transport.java:130; transport.ts:120.
 new_id does not check that it got a time (client.py:106-107; Client.java:108-110; client.ts:60-62). A page without a cursor is not refused (Client.java:95; client.py:89; client.ts:107).
 
-**Fix.** Each kind of answer must have [what only a node's has](../../docs/clients/libraries.md#2-truth), and anything else counts as silence. A header would have been simpler, but 1.0.0's nodes send none, and a proxy may drop it.
+**Fix.** Each kind of answer must have [what only a node's has](../../clients/conformance/rules/libraries.md#2-truth), and anything else counts as silence. A header would have been simpler, but 1.0.0's nodes send none, and a proxy may drop it.
 
 **Cost.** Every page is asked for with a cursor.
 

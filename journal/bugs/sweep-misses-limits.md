@@ -4,7 +4,7 @@
 
 **Found by** the sweep of load, before 1.0.0.
 
-**How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../docs/contributors/sweep.md#what-is-missed) has each kind.
+**How it showed.** 485 of 2,025 seeds missed some limit on waits or goodput, 50 of them with room. None gave a wrong answer. [The simulator's page](../../internal/verify/sim/sweep.md#what-is-missed) has each kind.
 
 **Cause.** Several. [Seven are fixed](../failure-at-peak.md), and before those [two](slow-node-fills-the-window.md) [others](pings-swamp-a-slow-node.md).
 Of fresh seeds with room on `thin` machines, 11 of 394 still miss, where 31 of 388 did. These are their causes, as far as they were read:

@@ -111,7 +111,7 @@ The waits were not measured again on `f3518ab`, whose program differs only for s
 ## The last pass
 
 **The last pass was of commit `f3518ab`, version 1.0.0. It found no lost data, wrong answer, crash or lasting stall.** It had 1.29 million writes by HTTP, gRPC, the stream and the Go library, and 81 faults:
-kills, pauses, cuts, losses of power, empty, old and damaged disks, moves, lost zones, floods and slow readers. Two [drills](../../docs/contributors/drills.md) added 670,000 writes and 73 faults.
+kills, pauses, cuts, losses of power, empty, old and damaged disks, moves, lost zones, floods and slow readers. Two [drills](../../internal/verify/drill/README.md) added 670,000 writes and 73 faults.
 Unless a row says otherwise, its cases come from the 1.29 million writes and span those 81 faults.
 
 "Held" means only that those runs showed no failure. The last column names a bug that a later test found in 1.0.0.
@@ -145,9 +145,9 @@ Unless a row says otherwise, its cases come from the 1.29 million writes and spa
 
 ### What it did not show
 
-- **Waits at scale.** These were measured at a light load on one machine, at `4d83913`. The one later change to the program concerns shards with a single voter. [The fleet](../../docs/operators/fleet.md) has longer waits, and its misses.
+- **Waits at scale.** These were measured at a light load on one machine, at `4d83913`. The one later change to the program concerns shards with a single voter. [The fleet](fleet-summary.md) has longer waits, and its misses.
 - **A link that is slow but not cut.** With one node of five behind a link of 2 Mbit/s for 12 s, some writes waited 9 to 10.5 s in every pass. That was on a crowded machine, so it is not judged, but take it as a weakness.
-- **Rare interleavings.** Shortly before the release, [the simulator](../../docs/contributors/simulator.md) found [a bug that could lose a write during a restore](../bugs.md#a-lone-voter-committed-what-its-disk-did-not-hold). Three passes of this audit had not. It is mended in `f3518ab`.
+- **Rare interleavings.** Shortly before the release, [the simulator](../../internal/verify/sim/README.md) found [a bug that could lose a write during a restore](../bugs.md#a-lone-voter-committed-what-its-disk-did-not-hold). Three passes of this audit had not. It is mended in `f3518ab`.
 - S3, Kubernetes, the packages, the console, and the libraries for Java, TypeScript and Python were not audited.
 
 ## The findings

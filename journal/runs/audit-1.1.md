@@ -10,7 +10,7 @@ most of them after a disaster, on wrong clocks or in an overload, and one by a r
 
 The verdicts are of `aefb895e`. A few bugs were found or fixed later, and only [the README](../../docs/known-issues.md) has those. Whatever ran, ran once, on one crowded machine. So waits were judged only in the simulator, and by the scripts of the open bugs.
 
-- **Read:** the page of each bug that is open or fixed in part, and the body of each test below, but not its helpers. Of `Seeds` and its kin, and of `Conformance`, only the pages on [the simulator](../../docs/contributors/simulator.md#what-is-checked) and [the suite](../../clients/conformance) were read.
+- **Read:** the page of each bug that is open or fixed in part, and the body of each test below, but not its helpers. Of `Seeds` and its kin, and of `Conformance`, only the pages on [the simulator](../../internal/verify/sim/README.md#what-is-checked) and [the suite](../../clients/conformance) were read.
 - **Taken from CI's log of `025c4d99`:** the thorough suite passed, and so did `Conformance` in all four languages. With the race detector one test failed, `MapIsNotTakenFromARefutedDisk`, as a call timed out. It has since been changed to try again.
   That log names packages, and so does not show a test that skipped itself. The fixes after that commit are not covered by it.
 - **Run for this audit:** each test below, on the code of `aefb895e`, but for `Conformance`, the three kinds of `Seeds` and the two tests of the simulator's load. All passed, and none was skipped.
@@ -38,8 +38,8 @@ A bug that loses a write also undoes what rests on it, such as a follow-up, and 
 | An owner that wakes after 20 s, replaced by an election, applies nothing | kept | *ZombieOwner*, `ZombieOwnerAnswersNothingFromOldState` | Only the first pauses it for 20 s. |
 | The completion record is in the effect's entry, and moves with the shard | kept | *EffectAndRecordShareAnEntry*, *RetryAfterMigration* | |
 | A failover causes no storm of retries, and no bouncing | kept | *AFailoverIsAPause*, *ExOwnersCannotBounceACall* | The first is of the Go library, against a stand-in for the cluster. With 5,000 clients it took at most two attempts a write. |
-| What is remembered of ids stays bounded | kept | *MemoryEmptiesAndRetriesStillFindTheirRecords*, *IdleShardLetsItsRecordsGoAndThenRests* | Shown for one id in one shard. Only [1.0.0](../../docs/operators/fleet.md) has had 60,000 clients. |
-| 250,000 writes a second on 120 machines | not checked | | [1.0.0 carried that](../../docs/operators/fleet.md), and missed its aim for p99. |
+| What is remembered of ids stays bounded | kept | *MemoryEmptiesAndRetriesStillFindTheirRecords*, *IdleShardLetsItsRecordsGoAndThenRests* | Shown for one id in one shard. Only [1.0.0](fleet-summary.md) has had 60,000 clients. |
+| 250,000 writes a second on 120 machines | not checked | | [1.0.0 carried that](fleet-summary.md), and missed its aim for p99. |
 
 ## The API and the libraries
 
@@ -92,4 +92,4 @@ A bug that loses a write also undoes what rests on it, such as a follow-up, and 
 - **The finer rules** of each page, such as the libraries' back-offs and the table of rival maps. Many have tests, which this audit did not read.
 - **The packages and S3.** [The tests of packages](../../docs/operators/install.md#what-has-been-tested) were not run for this. By their pages, nobody has tried Amazon's S3, Kubernetes, a container runtime, arm64 or Android.
 - **The fixes.** A bug whose page says that it is fixed was taken to be so.
-- **New ways to break it.** The audit used the project's tests and checkers, and the scripts of others. It ran no [drill](../../docs/contributors/drills.md) of its own.
+- **New ways to break it.** The audit used the project's tests and checkers, and the scripts of others. It ran no [drill](../../internal/verify/drill/README.md) of its own.

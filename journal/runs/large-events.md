@@ -34,7 +34,7 @@ In an earlier run the records agreed, but our script gave up on 19 restored hist
 
 ## Verdicts on changed tests
 
-- **The audit's handling of `expire`** catches a lost write, a lost record and a lost "keep forever" before any deadline. It misses two things, which [its page](../../docs/contributors/audits.md#what-an-audit-cant-see) now says.
+- **The audit's handling of `expire`** catches a lost write, a lost record and a lost "keep forever" before any deadline. It misses two things, which [its page](../../internal/verify/audit/README.md#what-an-audit-cant-see) now says.
   It checks no effect on a key that may have been written after its expiry, even an earlier loss. And it counts a life from the first sending, so a record whose write took 7 s may go 7 s early.
 - **`devcluster`'s `Disk()`** is as strict. It only waits for a killed node's last process before its files are touched.
 - **The test of the refused list** was weaker, as it allowed 270 s. It has its limit of 15 s again.

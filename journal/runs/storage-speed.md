@@ -14,7 +14,7 @@ It tried side-by-side checkpoints, gradual deletes, the compressed logs, shards'
 | 50 for 10 s | 134 deadlines that were 2 or 3 s late, and nothing of any other kind |
 | 60 for 10 s, with the new check | 2,511 that were 2 to 9 s late, where 14 s were allowed. Nothing else. |
 
-A read adds to a deadline the time that its shard has skipped, and the documents allow that in a heavy overload. The check now allows for [the seconds in which calls stalled](../../docs/contributors/aged-load.md), and for nothing in a run without any.
+A read adds to a deadline the time that its shard has skipped, and the documents allow that in a heavy overload. The check now allows for [the seconds in which calls stalled](../../bench/aged-load.md), and for nothing in a run without any.
 A client can't tell how many nodes stalled. So the check no longer sees [a laggard's](../bugs/laggard-puts-off-deadlines.md) loss of 2 or 3 s after a pause.
 
 ## Under faults

@@ -1,6 +1,6 @@
 # The main job in three regions
 
-These are runs of [the scenario](../../docs/contributors/regions.md#the-scenario), at 12, 20 and 25 ms, with cubic and owners in a and b. Three nodes, the load and the delay line shared four cores of a crowded machine.
+These are runs of [the scenario](../../bench/regions.md#the-scenario), at 12, 20 and 25 ms, with cubic and owners in a and b. Three nodes, the load and the delay line shared four cores of a crowded machine.
 The best rate was not searched for, so none is known to be at half of it. No answer was wrong. Times are in ms.
 
 | Writes a second, shards, disk | Median over need | p99 from c | With 0.1% loss | Stale read | Cut: longest wait | Then p99 | Return: longest wait |

@@ -1,4 +1,4 @@
-"""Sends one request until some node answers it, by the rules of docs/clients/retries.md."""
+"""Sends one request until some node answers it, by the rules of clients/conformance/rules/retries.md."""
 
 import contextlib
 import http.client

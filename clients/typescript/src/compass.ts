@@ -1,4 +1,4 @@
-// Which address to use: the nearest that serves. docs/clients/regions.md has the rules. Times are in milliseconds.
+// Which address to use: the nearest that serves. clients/conformance/rules/nearest-node.md has the rules. Times are in milliseconds.
 
 import { uptime } from "./clock.js";
 

@@ -1,5 +1,5 @@
 // Package drill runs real nodes under the standard load and a seeded schedule
-// of faults, and then audits what the clients saw. docs/contributors/drills.md is its manual.
+// of faults, and then audits what the clients saw. internal/verify/drill/README.md is its manual.
 //
 // It treats a node as a closed box. Faults (faults.go) come from outside the
 // process, and all that it learns comes through the public API.

@@ -1,5 +1,5 @@
 // Package load plays Parcelwise's scanners and hub servers against a cluster,
-// through the real library, and checks every answer. docs/contributors/benchmarks.md says
+// through the real library, and checks every answer. bench/benchmarks.md says
 // what it sends, what it measures and what it checks.
 //
 // Arrivals (arrivals.go) fall due at random and go to a seat (seat.go), where a

@@ -10,7 +10,7 @@ import (
 	"github.com/parcelwise/waybill/client/session"
 )
 
-// The standard load, as in docs/contributors/benchmarks.md.
+// The standard load, as in bench/benchmarks.md.
 const (
 	scannerShare                 = 0.12
 	hubInFlight, scannerInFlight = 256, 4

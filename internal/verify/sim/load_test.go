@@ -136,7 +136,7 @@ func TestSweep(t *testing.T) {
 }
 
 // TestAShareOfTheSweep takes each single fault at 45%, and some at 150%. Double faults are left to the
-// full sweep, as they still miss its limits: see docs/contributors/sweep.md. All run on one
+// full sweep, as they still miss its limits: see internal/verify/sim/sweep.md. All run on one
 // kind of machine, so that they share the measurements of its capacity.
 func TestAShareOfTheSweep(t *testing.T) {
 	defer debug.SetGCPercent(collectOften())

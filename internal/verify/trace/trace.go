@@ -1,5 +1,5 @@
 // Package trace records what clients sent and got back, so that an auditor can
-// check it later. docs/contributors/traces.md describes the JSON-lines form.
+// check it later. internal/verify/trace/README.md describes the JSON-lines form.
 //
 //	w, err := trace.Create(dir, "load", trace.Header{Shards: 64, Window: time.Minute})
 //	w.Record(trace.Exchange{Kind: trace.Call, Due: due, Sent: sent, Received: time.Now(), Request: req, Response: resp})

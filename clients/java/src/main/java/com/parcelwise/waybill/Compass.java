@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Which address to use: the nearest that serves. docs/clients/regions.md has the rules. Times are in milliseconds. */
+/** Which address to use: the nearest that serves. clients/conformance/rules/nearest-node.md has the rules. Times are in milliseconds. */
 final class Compass {
     static final double UNKNOWN = Double.POSITIVE_INFINITY;
     /** A round trip within a region. Nothing could be enough nearer to be worth a handshake. */

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import org.json.JSONObject;
 
-/** Sends one request until some node answers it, by the rules of docs/clients/retries.md. Times are in milliseconds. */
+/** Sends one request until some node answers it, by the rules of clients/conformance/rules/retries.md. Times are in milliseconds. */
 final class Transport {
     private static final int FIRST_BACKOFF = 250, MAX_BACKOFF = 1000;
     private static final List<String> TRY_ELSEWHERE = Arrays.asList("NO_OWNER", "NOT_SERVING", "TIMED_OUT", "UNREACHABLE");
