@@ -192,7 +192,7 @@ func TestALaterFormatIsRefusedUntouched(t *testing.T) {
 func TestTheNextUpgradeRollsAndHasAWayBackUntilItIsFinalized(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{})
-	next := buildWith(t, "NewestFormat = ", "NewestFormat = 1 + ")
+	next := buildWith(t, "FrozenFormat = ", "FrozenFormat = 1 + ")
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	collected := 0
 	// A write needs a majority, so with a third node down each pair of programs is seen to work together.
@@ -221,7 +221,7 @@ func TestTheNextUpgradeRollsAndHasAWayBackUntilItIsFinalized(t *testing.T) {
 
 	restart(next, n3)
 	for range 2 {
-		require.Contains(t, waybill("upgrade", "finalize"), fmt.Sprint("every node uses format ", basics.NewestFormat+1))
+		require.Contains(t, waybill("upgrade", "finalize"), fmt.Sprint("every node uses format ", basics.FrozenFormat+1))
 	}
 	n3.Kill()
 	begin(t, nil, n3.Argv[1:]...).fails("Nothing was changed")

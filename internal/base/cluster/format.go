@@ -1,6 +1,9 @@
 package cluster
 
-import "fmt"
+import (
+	"fmt"
+	"os"
+)
 
 // Format numbers what nodes write and send. A new one is used only once every node
 // can read it and an operator has said so. Until then, each node can go back.
@@ -11,9 +14,28 @@ const (
 	OldestFormat Format = 2
 	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
 	BaseFormat Format = 8
-	// NewestFormat is the last that this program reads and writes.
-	NewestFormat = BaseFormat
+	// FrozenFormat is the newest format that will never change again. A later one is a draft.
+	FrozenFormat = BaseFormat
+	// NewestFormat is the last that this program has code for.
+	NewestFormat = BaseFormat + 1
+
+	// Format9 is what a feature asks Formats.Uses for, if nodes of format 8 would not understand the feature.
+	Format9 Format = 9
 )
+
+// DraftSwitch names the environment variable that lets a node use NewestFormat while that format is a draft. Its value
+// must be the format's number. The switch gains the draft's features. It is off because a draft may still change, and
+// no later program need read a draft's data. Turn it on only for tests and benchmarks. See journal/format-9.md.
+const DraftSwitch = "WAYBILL_DRAFT_FORMAT"
+
+// EnabledFormat returns the newest format that a node in this process accepts. A new cluster is founded with this
+// format, and an upgrade is finalized to it once all nodes report it.
+func EnabledFormat() Format {
+	if os.Getenv(DraftSwitch) == NewestFormat.Name() {
+		return NewestFormat
+	}
+	return FrozenFormat
+}
 
 // Suffix returns what follows the format's number on disks and in backups. Only format 5 has one:
 // the last of its drafts became the release, and the earlier ones, which had other suffixes, can't be read.
@@ -34,6 +56,10 @@ type Formats struct {
 	// InUse follows once every node has done so. Nothing newer is written or sent.
 	InUse Format `json:"in_use"`
 }
+
+// Uses reports whether what a format has added may be written and sent. Nodes learn that at different times,
+// so a node must understand the format's messages and entries even while its own map says no.
+func (f Formats) Uses(format Format) bool { return f.InUse >= format }
 
 // AtLeastBase returns the formats that a node acts on. Its map may be from before the upgrade to BaseFormat.
 func (f Formats) AtLeastBase() Formats {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/followup"
@@ -39,6 +40,8 @@ type Env struct {
 	Route func(shard uint32) *api.Route
 	// Revoked has the names whose tokens are, in order. It is replaced, and never changed.
 	Revoked []once.Revoked
+	// Formats says which formats the owners may log and send.
+	Formats cluster.Formats
 	// Shards is how many the cluster has.
 	Shards int
 	// Superseded reports whether a shard has had a forced recovery or a restore since a term.

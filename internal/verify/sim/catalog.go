@@ -19,7 +19,7 @@ func (w *world) found() {
 	s := &w.shape
 	layout := &cluster.Map{
 		ID:       cmp.Or(s.clusterID, "simulated"),
-		Formats:  cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat},
+		Formats:  s.foundingFormats(),
 		Settings: cluster.Settings{Shards: s.shards, Replicas: s.replicas, Window: s.window, KeepOutcomes: s.keepOutcomes, KeepLog: s.keepOutcomes},
 	}
 	for i := range s.nodes {

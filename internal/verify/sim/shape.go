@@ -76,6 +76,8 @@ type shape struct {
 	darkFor time.Duration
 	// strict is for StrictSeeds.
 	strict bool
+	// format says whether the cluster uses the newest format, and from when.
+	format formatPlan
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }
@@ -85,6 +87,7 @@ func drawShape(d dice) shape {
 	s := shape{
 		nodes:  pick(d, 1, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 7, 7),
 		shards: pick(d, 1, 1, 2, 2, 3, 4),
+		format: d.format,
 		window: pick(d, 2*time.Second, 4*time.Second, 8*time.Second, 20*time.Second, 2*time.Minute),
 
 		segmentSize:    pick[int64](d, 256, 2048, 8192),

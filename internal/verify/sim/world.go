@@ -219,6 +219,7 @@ func (w *world) play(story func(*world)) (result Result) {
 	}()
 	w.logf("%+v", w.shape)
 	w.found()
+	w.planUpgrade()
 	w.every(time.Second/2, w.checkOverdue)
 	if w.load == nil {
 		w.every(watchPeriod, w.watchContacts)
@@ -320,10 +321,12 @@ type dice struct {
 	*rand.Rand
 	// dark is set for the seeds of any family that have Darkness added.
 	dark bool
+	// format is set by adding InNewestFormat or Upgrading to a seed of any family.
+	format formatPlan
 }
 
 func newDice(seed uint64) dice {
-	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1}
+	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed)}
 }
 
 func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }
