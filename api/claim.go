@@ -27,7 +27,7 @@ func (c *checker) claim(w *WriteRequest) {
 			c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take only move and append")
 		}
 	}
-	if len(w.Then) > 0 {
-		c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take no follow-ups")
+	if len(w.Then)+len(w.With) > 0 {
+		c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take no follow-ups and no parts")
 	}
 }

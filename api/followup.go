@@ -30,7 +30,11 @@ func (op *Op) hasCondition() bool {
 func (q *QueuedFollowUp) Check() *Answer {
 	var c checker
 	c.id(q.Client, q.Seq)
-	c.followUp(q.FollowUp)
+	if q.Lock != nil {
+		c.part(q.FollowUp.GetKey(), q.FollowUp.GetOps())
+	} else {
+		c.followUp(q.FollowUp)
+	}
 	return c.refusal
 }
 

@@ -14,13 +14,15 @@ const (
 	MaxStateSize  = 128
 	MaxEventSize  = 64 << 10
 
-	// MaxOps bounds the operations of a write and its follow-ups, taken together.
+	// MaxOps bounds the operations of a write, its parts and its follow-ups, taken together.
 	MaxOps       = 64
 	MaxFollowUps = 4
-	// MaxFollowUpSize bounds the events of one follow-up, taken together.
+	// MaxWith bounds the parts of a write.
+	MaxWith = 16
+	// MaxFollowUpSize bounds the events of one follow-up or of one part, taken together.
 	MaxFollowUpSize = MaxEventSize
 
-	// MaxWriteSize bounds the events of a write and its follow-ups, taken together.
+	// MaxWriteSize bounds the events of a write, its parts and its follow-ups, taken together.
 	MaxWriteSize = 256 << 10
 
 	// MaxFields bounds a record. A write that would pass it fails as a condition does.
@@ -109,6 +111,9 @@ func (c *checker) doubted(id *WriteID) {
 	if id.Doubted.Write.GetKey() != id.Key {
 		c.refuse(Cause_MALFORMED, "the doubted write must have the look-up's key")
 	}
+	if len(id.Doubted.Write.GetWith()) > 0 {
+		c.refuse(Cause_MALFORMED, "a doubted write is from an outbox of 1.1.0, and so can have no parts")
+	}
 	c.content(id.Doubted.Write)
 }
 
@@ -119,6 +124,10 @@ func (c *checker) content(w *WriteRequest) {
 	}
 	for _, f := range w.GetThen() {
 		count, size = count+len(f.GetOps()), size+c.followUp(f)
+	}
+	c.partKeys(w)
+	for _, p := range w.GetWith() {
+		count, size = count+len(p.GetOps()), size+c.part(p.GetKey(), p.GetOps())
 	}
 	if count > MaxOps {
 		c.refuse(Cause_TOO_LARGE, "the write has %d operations, and the limit is %d", count, MaxOps)

@@ -375,6 +375,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         ops: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Op"}}
         then: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/FollowUp"}}
+        with: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Part"}}
         lineage: {$ref: "#/components/schemas/Lineage"}
         seal: {description: "The libraries' own check of a saved key. Nodes ignore it.", type: integer, format: int64}
         strict: {description: "Refuse this write with `AFTER_FAILED` if the one in `after` was cancelled, shut out or never arrived.", type: boolean}
@@ -406,6 +407,21 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Key"}
         ops: {type: array, minItems: 1, maxItems: 63, items: {$ref: "#/components/schemas/Op"}}
+    Part:
+      description: |
+        A change to another record, on any shard. The write and all its parts apply together, once, or none does.
+        Its operations may have conditions, but no `expire`. Its key must differ from the write's and from the other parts'.
+      type: object
+      additionalProperties: false
+      required: [key, ops]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        ops: {type: array, minItems: 1, maxItems: 63, items: {$ref: "#/components/schemas/Op"}}
+    PartResults:
+      description: A result for each operation of a part. A look-up or a cancel gets an empty result in place of each state.
+      type: object
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
     Op:
       type: object
       additionalProperties: false
@@ -507,6 +523,9 @@ components:
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         now: {$ref: "#/components/schemas/Uint64"}
         lineage: {$ref: "#/components/schemas/Lineage"}
+        with: {type: array, items: {$ref: "#/components/schemas/PartResults"}}
+        failedKey: {description: "With `CONDITION_FAILED`, for a write that has parts: the key whose condition failed.", type: string}
+        failedPart: {description: "With `CONDITION_FAILED`, if the condition was a part's: its index in `with`.", type: integer, minimum: 0}
         original: {$ref: "#/components/schemas/Answer"}
         keptFrom: {$ref: "#/components/schemas/Uint64"}
         claimsLost: {$ref: "#/components/schemas/Uint64"}
@@ -524,7 +543,7 @@ components:
     Cause:
       type: string
       enum: [CONDITION_FAILED, CANCELLED, SUPERSEDED, NEVER_ARRIVED, AFTER_FAILED,
-        CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL,
+        CLOCK_AHEAD, WAITING, NO_OWNER, OVERLOADED, TIMED_OUT, NOT_SERVING, STILL_OPEN, RESTORING, QUEUE_FULL, LOCKED,
         MALFORMED, TOO_LARGE, ID_REUSED, UNAUTHENTICATED, FORBIDDEN, TRIMMED, REPLACED, REWOUND, LOST]
     Result:
       description: What one operation left behind. After a restore it may be empty, if it was a state of a record that had been erased.

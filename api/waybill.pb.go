@@ -117,6 +117,8 @@ const (
 	Cause_RESTORING Cause = 17
 	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
 	Cause_QUEUE_FULL Cause = 18
+	// A record is held by a write with parts that has not ended. No other node will do better.
+	Cause_LOCKED Cause = 19
 	// With INVALID.
 	Cause_MALFORMED       Cause = 20
 	Cause_TOO_LARGE       Cause = 21
@@ -153,6 +155,7 @@ var (
 		16: "STILL_OPEN",
 		17: "RESTORING",
 		18: "QUEUE_FULL",
+		19: "LOCKED",
 		20: "MALFORMED",
 		21: "TOO_LARGE",
 		22: "ID_REUSED",
@@ -179,6 +182,7 @@ var (
 		"STILL_OPEN":        16,
 		"RESTORING":         17,
 		"QUEUE_FULL":        18,
+		"LOCKED":            19,
 		"MALFORMED":         20,
 		"TOO_LARGE":         21,
 		"ID_REUSED":         22,
@@ -267,7 +271,7 @@ func (x ChangesRequest_From) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangesRequest_From.Descriptor instead.
 func (ChangesRequest_From) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Change_Kind int32
@@ -322,10 +326,10 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28, 0}
+	return file_waybill_proto_rawDescGZIP(), []int{30, 0}
 }
 
-// WriteRequest changes one record. Its operations apply all or not at all.
+// WriteRequest changes one record, and any that it names in `with`. Its operations apply all or not at all.
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Client and seq together are the request id.
@@ -347,7 +351,9 @@ type WriteRequest struct {
 	Seal uint32 `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	// If the write in `after` was cancelled, shut out or never arrived, refuse this one with AFTER_FAILED.
 	// So a chain of strict writes never has a gap, and what is left of it can be issued again in order.
-	Strict        bool `protobuf:"varint,9,opt,name=strict,proto3" json:"strict,omitempty"`
+	Strict bool `protobuf:"varint,9,opt,name=strict,proto3" json:"strict,omitempty"`
+	// Up to 16 further records, on any shards. The write and all these parts apply together, once, or none does.
+	With          []*Part `protobuf:"bytes,10,rep,name=with,proto3" json:"with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +451,112 @@ func (x *WriteRequest) GetStrict() bool {
 	return false
 }
 
+func (x *WriteRequest) GetWith() []*Part {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+// Part is a change to another record that applies together with its write. Its operations may have conditions, but no Expire.
+// Its key must differ from the write's, and from those of the other parts.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Ops           []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_waybill_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Part) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Part) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
+// PartResults has a result for each operation of a Part.
+type PartResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartResults) Reset() {
+	*x = PartResults{}
+	mi := &file_waybill_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartResults) ProtoMessage() {}
+
+func (x *PartResults) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartResults.ProtoReflect.Descriptor instead.
+func (*PartResults) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartResults) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // WriteBatch has up to 1,000 writes. It is not atomic: each has its own id and its own answer.
 // A client's writes to a shard apply in the order of their seqs, so only its first to each shard needs `after`.
 type WriteBatch struct {
@@ -456,7 +568,7 @@ type WriteBatch struct {
 
 func (x *WriteBatch) Reset() {
 	*x = WriteBatch{}
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +580,7 @@ func (x *WriteBatch) String() string {
 func (*WriteBatch) ProtoMessage() {}
 
 func (x *WriteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[1]
+	mi := &file_waybill_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +593,7 @@ func (x *WriteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatch.ProtoReflect.Descriptor instead.
 func (*WriteBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{1}
+	return file_waybill_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriteBatch) GetWrites() []*WriteRequest {
@@ -501,7 +613,7 @@ type IDBatch struct {
 
 func (x *IDBatch) Reset() {
 	*x = IDBatch{}
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +625,7 @@ func (x *IDBatch) String() string {
 func (*IDBatch) ProtoMessage() {}
 
 func (x *IDBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[2]
+	mi := &file_waybill_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +638,7 @@ func (x *IDBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDBatch.ProtoReflect.Descriptor instead.
 func (*IDBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{2}
+	return file_waybill_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IDBatch) GetIds() []*WriteID {
@@ -549,7 +661,7 @@ type AnswerBatch struct {
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +673,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[3]
+	mi := &file_waybill_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +686,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{3}
+	return file_waybill_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -616,7 +728,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +740,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[4]
+	mi := &file_waybill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +753,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{4}
+	return file_waybill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FollowUp) GetKey() string {
@@ -676,7 +788,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +800,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[5]
+	mi := &file_waybill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +813,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{5}
+	return file_waybill_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Op) GetOp() isOp_Op {
@@ -833,7 +945,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +957,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[6]
+	mi := &file_waybill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +970,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{6}
+	return file_waybill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Add) GetField() string {
@@ -900,7 +1012,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1024,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[7]
+	mi := &file_waybill_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1037,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{7}
+	return file_waybill_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Append) GetField() string {
@@ -954,7 +1066,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1078,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[8]
+	mi := &file_waybill_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1091,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{8}
+	return file_waybill_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetField() string {
@@ -1016,7 +1128,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1140,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[9]
+	mi := &file_waybill_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1153,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{9}
+	return file_waybill_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expire) GetTtlSeconds() uint32 {
@@ -1063,7 +1175,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1187,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[10]
+	mi := &file_waybill_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1200,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{10}
+	return file_waybill_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trim) GetField() string {
@@ -1116,7 +1228,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1240,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[11]
+	mi := &file_waybill_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1253,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{11}
+	return file_waybill_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Set) GetField() string {
@@ -1169,7 +1281,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1293,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[12]
+	mi := &file_waybill_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1306,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{12}
+	return file_waybill_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delete) GetField() string {
@@ -1222,7 +1334,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1346,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[13]
+	mi := &file_waybill_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1359,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{13}
+	return file_waybill_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -1381,14 +1493,21 @@ type Answer struct {
 	// With a search that finds no later seq (see WriteID.trace): it could not have found one below this.
 	KeptFrom uint64 `protobuf:"varint,12,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	// With kept_from: a forced recovery may have lost the claims that this client made before this time.
-	ClaimsLost    uint64 `protobuf:"varint,13,opt,name=claims_lost,json=claimsLost,proto3" json:"claims_lost,omitempty"`
+	ClaimsLost uint64 `protobuf:"varint,13,opt,name=claims_lost,json=claimsLost,proto3" json:"claims_lost,omitempty"` // The numbers 14 and 15 must stay unused, as recorded answers have private fields there.
+	// With APPLIED: the results of the write's parts, in their order. A look-up or a cancel gets an empty result in place
+	// of each state, and gets none of this under a token that is limited to prefixes.
+	With []*PartResults `protobuf:"bytes,16,rep,name=with,proto3" json:"with,omitempty"`
+	// With CONDITION_FAILED, in the answer to a write that has parts: the key of the record whose condition failed.
+	FailedKey string `protobuf:"bytes,17,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
+	// With CONDITION_FAILED, if the condition was a part's: the index of that part in `with`. A look-up gets this too.
+	FailedPart    *uint32 `protobuf:"varint,18,opt,name=failed_part,json=failedPart,proto3,oneof" json:"failed_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1519,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[14]
+	mi := &file_waybill_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1532,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{14}
+	return file_waybill_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1507,6 +1626,27 @@ func (x *Answer) GetClaimsLost() uint64 {
 	return 0
 }
 
+func (x *Answer) GetWith() []*PartResults {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *Answer) GetFailedKey() string {
+	if x != nil {
+		return x.FailedKey
+	}
+	return ""
+}
+
+func (x *Answer) GetFailedPart() uint32 {
+	if x != nil && x.FailedPart != nil {
+		return *x.FailedPart
+	}
+	return 0
+}
+
 // WriteID names a write to cancel or look up. The key finds its shard.
 type WriteID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1531,7 +1671,7 @@ type WriteID struct {
 
 func (x *WriteID) Reset() {
 	*x = WriteID{}
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1683,7 @@ func (x *WriteID) String() string {
 func (*WriteID) ProtoMessage() {}
 
 func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[15]
+	mi := &file_waybill_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1696,7 @@ func (x *WriteID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
 func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{15}
+	return file_waybill_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteID) GetClient() string {
@@ -1626,7 +1766,7 @@ type Doubted struct {
 
 func (x *Doubted) Reset() {
 	*x = Doubted{}
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1778,7 @@ func (x *Doubted) String() string {
 func (*Doubted) ProtoMessage() {}
 
 func (x *Doubted) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[16]
+	mi := &file_waybill_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1791,7 @@ func (x *Doubted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubted.ProtoReflect.Descriptor instead.
 func (*Doubted) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{16}
+	return file_waybill_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Doubted) GetWrite() *WriteRequest {
@@ -1672,7 +1812,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1824,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[17]
+	mi := &file_waybill_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1837,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{17}
+	return file_waybill_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -1728,7 +1868,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1880,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[18]
+	mi := &file_waybill_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1893,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{18}
+	return file_waybill_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetCounters() map[string]int64 {
@@ -1802,7 +1942,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1954,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[19]
+	mi := &file_waybill_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1967,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{19}
+	return file_waybill_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordsRequest) GetKeys() []string {
@@ -1884,7 +2024,7 @@ type KeyedRecord struct {
 
 func (x *KeyedRecord) Reset() {
 	*x = KeyedRecord{}
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2036,7 @@ func (x *KeyedRecord) String() string {
 func (*KeyedRecord) ProtoMessage() {}
 
 func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[20]
+	mi := &file_waybill_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2049,7 @@ func (x *KeyedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRecord.ProtoReflect.Descriptor instead.
 func (*KeyedRecord) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{20}
+	return file_waybill_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyedRecord) GetKey() string {
@@ -1978,7 +2118,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2130,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[21]
+	mi := &file_waybill_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2143,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{21}
+	return file_waybill_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordBatch) GetRecords() []*KeyedRecord {
@@ -2028,7 +2168,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2180,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[22]
+	mi := &file_waybill_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2193,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{22}
+	return file_waybill_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -2091,7 +2231,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2243,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[23]
+	mi := &file_waybill_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2256,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{23}
+	return file_waybill_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordPage) GetRecords() []*KeyedRecord {
@@ -2162,7 +2302,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2314,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[24]
+	mi := &file_waybill_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2327,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{24}
+	return file_waybill_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryRequest) GetKey() string {
@@ -2259,7 +2399,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2411,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[25]
+	mi := &file_waybill_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2424,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{25}
+	return file_waybill_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2331,7 +2471,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2483,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[26]
+	mi := &file_waybill_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2496,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{26}
+	return file_waybill_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryPage) GetEvents() []*Event {
@@ -2415,7 +2555,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2567,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[27]
+	mi := &file_waybill_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2580,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{27}
+	return file_waybill_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangesRequest) GetCursor() string {
@@ -2534,7 +2674,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2686,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[28]
+	mi := &file_waybill_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2699,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{28}
+	return file_waybill_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Change) GetShard() uint32 {
@@ -2655,7 +2795,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2807,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[29]
+	mi := &file_waybill_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2820,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{29}
+	return file_waybill_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -2752,7 +2892,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2904,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[30]
+	mi := &file_waybill_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2917,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{30}
+	return file_waybill_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2816,7 +2956,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2968,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[31]
+	mi := &file_waybill_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2981,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{31}
+	return file_waybill_proto_rawDescGZIP(), []int{33}
 }
 
 // Time has what a client needs to make ids.
@@ -2864,7 +3004,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3016,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[32]
+	mi := &file_waybill_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3029,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{32}
+	return file_waybill_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Time) GetNow() uint64 {
@@ -2936,17 +3076,19 @@ func (x *Time) GetStuck() []uint32 {
 
 // QueuedFollowUp is a follow-up with the id of its write.
 type QueuedFollowUp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	FollowUp      *FollowUp              `protobuf:"bytes,3,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Client   string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	FollowUp *FollowUp              `protobuf:"bytes,3,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// If set, this is a part of a write, and has this lock. With nothing else set, it releases the lock.
+	Lock          *Lock `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueuedFollowUp) Reset() {
 	*x = QueuedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3100,7 @@ func (x *QueuedFollowUp) String() string {
 func (*QueuedFollowUp) ProtoMessage() {}
 
 func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[33]
+	mi := &file_waybill_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3113,7 @@ func (x *QueuedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedFollowUp.ProtoReflect.Descriptor instead.
 func (*QueuedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{33}
+	return file_waybill_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueuedFollowUp) GetClient() string {
@@ -2995,6 +3137,76 @@ func (x *QueuedFollowUp) GetFollowUp() *FollowUp {
 	return nil
 }
 
+func (x *QueuedFollowUp) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+// Lock names the hold of one attempt at a write on the record of one part. Only nodes send it.
+type Lock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the owner that made the attempt, and the number that this owner gave the attempt.
+	Term    uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The XXH64 of the record's key.
+	KeyHash       uint64 `protobuf:"fixed64,3,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lock) Reset() {
+	*x = Lock{}
+	mi := &file_waybill_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lock) ProtoMessage() {}
+
+func (x *Lock) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lock.ProtoReflect.Descriptor instead.
+func (*Lock) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Lock) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Lock) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Lock) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
 // DeliveryMark sums up the follow-ups that one shard has done for another.
 type DeliveryMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3010,7 +3222,7 @@ type DeliveryMark struct {
 
 func (x *DeliveryMark) Reset() {
 	*x = DeliveryMark{}
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3234,7 @@ func (x *DeliveryMark) String() string {
 func (*DeliveryMark) ProtoMessage() {}
 
 func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[34]
+	mi := &file_waybill_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3247,7 @@ func (x *DeliveryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryMark.ProtoReflect.Descriptor instead.
 func (*DeliveryMark) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{34}
+	return file_waybill_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeliveryMark) GetNumber() uint64 {
@@ -3082,14 +3294,20 @@ type Delivery struct {
 	// The term of the owner that made it.
 	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// If set, nothing is delivered. It asks for a follow-up of this client with this seq or a later one.
-	Sought        *WriteID `protobuf:"bytes,8,opt,name=sought,proto3" json:"sought,omitempty"`
+	Sought *WriteID `protobuf:"bytes,8,opt,name=sought,proto3" json:"sought,omitempty"`
+	// If set, this concerns the second line between the two shards, which has the commits and releases of locks.
+	Ends bool `protobuf:"varint,9,opt,name=ends,proto3" json:"ends,omitempty"`
+	// If set, nothing is delivered. It asks the target to lock the record of this part, and to vote.
+	Prepare *QueuedFollowUp `protobuf:"bytes,10,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// If set, nothing is delivered. It asks the target, whose write holds this lock in the source, to end the lock.
+	Ask           *Lock `protobuf:"bytes,11,opt,name=ask,proto3" json:"ask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3319,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[35]
+	mi := &file_waybill_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3332,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{35}
+	return file_waybill_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetSource() uint32 {
@@ -3173,6 +3391,27 @@ func (x *Delivery) GetSought() *WriteID {
 	return nil
 }
 
+func (x *Delivery) GetEnds() bool {
+	if x != nil {
+		return x.Ends
+	}
+	return false
+}
+
+func (x *Delivery) GetPrepare() *QueuedFollowUp {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+func (x *Delivery) GetAsk() *Lock {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
 // Delivered has the target's mark, as of a shard time.
 type Delivered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3181,14 +3420,17 @@ type Delivered struct {
 	// The seq of one that was sought, or 0.
 	Sign uint64 `protobuf:"varint,3,opt,name=sign,proto3" json:"sign,omitempty"`
 	// With that: no lower one could have been found.
-	KeptFrom      uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	KeptFrom uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	// For a prepare: the part's results, or else the index of the operation that failed its condition.
+	Vote          *PartResults `protobuf:"bytes,5,opt,name=vote,proto3" json:"vote,omitempty"`
+	FailedOp      uint32       `protobuf:"varint,6,opt,name=failed_op,json=failedOp,proto3" json:"failed_op,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3442,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[36]
+	mi := &file_waybill_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3455,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{36}
+	return file_waybill_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Delivered) GetMark() *DeliveryMark {
@@ -3244,6 +3486,20 @@ func (x *Delivered) GetKeptFrom() uint64 {
 	return 0
 }
 
+func (x *Delivered) GetVote() *PartResults {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *Delivered) GetFailedOp() uint32 {
+	if x != nil {
+		return x.FailedOp
+	}
+	return 0
+}
+
 // RefusedRequest reads a shard's list of the follow-ups that need an operator.
 type RefusedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3263,7 +3519,7 @@ type RefusedRequest struct {
 
 func (x *RefusedRequest) Reset() {
 	*x = RefusedRequest{}
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3531,7 @@ func (x *RefusedRequest) String() string {
 func (*RefusedRequest) ProtoMessage() {}
 
 func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[37]
+	mi := &file_waybill_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3544,7 @@ func (x *RefusedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRequest.ProtoReflect.Descriptor instead.
 func (*RefusedRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{37}
+	return file_waybill_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RefusedRequest) GetShard() uint32 {
@@ -3346,7 +3602,7 @@ type RefusedFollowUp struct {
 
 func (x *RefusedFollowUp) Reset() {
 	*x = RefusedFollowUp{}
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3614,7 @@ func (x *RefusedFollowUp) String() string {
 func (*RefusedFollowUp) ProtoMessage() {}
 
 func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[38]
+	mi := &file_waybill_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3627,7 @@ func (x *RefusedFollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedFollowUp.ProtoReflect.Descriptor instead.
 func (*RefusedFollowUp) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{38}
+	return file_waybill_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RefusedFollowUp) GetPosition() uint64 {
@@ -3441,14 +3697,16 @@ type FollowUpGap struct {
 	After   uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
 	// How many they are. If the source has lost them, this includes any that it lists as in doubt and that did apply.
-	Count         uint32 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	// If set, they are not follow-ups, but the commits of writes' parts. The count then includes the releases of locks.
+	Parts         bool `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowUpGap) Reset() {
 	*x = FollowUpGap{}
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3718,7 @@ func (x *FollowUpGap) String() string {
 func (*FollowUpGap) ProtoMessage() {}
 
 func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[39]
+	mi := &file_waybill_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3731,7 @@ func (x *FollowUpGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUpGap.ProtoReflect.Descriptor instead.
 func (*FollowUpGap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{39}
+	return file_waybill_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FollowUpGap) GetSource() uint32 {
@@ -3518,6 +3776,13 @@ func (x *FollowUpGap) GetCount() uint32 {
 	return 0
 }
 
+func (x *FollowUpGap) GetParts() bool {
+	if x != nil {
+		return x.Parts
+	}
+	return false
+}
+
 type RefusedPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refused []*RefusedFollowUp     `protobuf:"bytes,1,rep,name=refused,proto3" json:"refused,omitempty"`
@@ -3531,7 +3796,7 @@ type RefusedPage struct {
 
 func (x *RefusedPage) Reset() {
 	*x = RefusedPage{}
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3808,7 @@ func (x *RefusedPage) String() string {
 func (*RefusedPage) ProtoMessage() {}
 
 func (x *RefusedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[40]
+	mi := &file_waybill_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3821,7 @@ func (x *RefusedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPage.ProtoReflect.Descriptor instead.
 func (*RefusedPage) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{40}
+	return file_waybill_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RefusedPage) GetRefused() []*RefusedFollowUp {
@@ -3592,7 +3857,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3869,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[41]
+	mi := &file_waybill_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3882,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{41}
+	return file_waybill_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -3654,7 +3919,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3931,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[42]
+	mi := &file_waybill_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3944,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{42}
+	return file_waybill_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -3722,7 +3987,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3999,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[43]
+	mi := &file_waybill_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4012,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{43}
+	return file_waybill_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -3782,7 +4047,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +4059,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +4072,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{44}
+	return file_waybill_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -3883,7 +4148,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4160,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4173,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{45}
+	return file_waybill_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -4092,7 +4357,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4369,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4382,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{46}
+	return file_waybill_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -4162,7 +4427,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[47]
+	mi := &file_waybill_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4439,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[47]
+	mi := &file_waybill_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4452,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{47}
+	return file_waybill_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4400,7 +4665,7 @@ var File_waybill_proto protoreflect.FileDescriptor
 const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"\rwaybill.proto\x12\n" +
-	"waybill.v1\"\xf2\x01\n" +
+	"waybill.v1\"\x98\x02\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -4410,7 +4675,14 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04then\x18\x06 \x03(\v2\x14.waybill.v1.FollowUpR\x04then\x12\x18\n" +
 	"\alineage\x18\a \x01(\tR\alineage\x12\x12\n" +
 	"\x04seal\x18\b \x01(\rR\x04seal\x12\x16\n" +
-	"\x06strict\x18\t \x01(\bR\x06strict\">\n" +
+	"\x06strict\x18\t \x01(\bR\x06strict\x12$\n" +
+	"\x04with\x18\n" +
+	" \x03(\v2\x10.waybill.v1.PartR\x04with\":\n" +
+	"\x04Part\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
+	"\x03ops\x18\x02 \x03(\v2\x0e.waybill.v1.OpR\x03ops\";\n" +
+	"\vPartResults\x12,\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.waybill.v1.ResultR\aresults\">\n" +
 	"\n" +
 	"WriteBatch\x120\n" +
 	"\x06writes\x18\x01 \x03(\v2\x18.waybill.v1.WriteRequestR\x06writes\"0\n" +
@@ -4466,7 +4738,7 @@ const file_waybill_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
 	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
 	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
-	"\x06result\"\xb0\x03\n" +
+	"\x06result\"\xb2\x04\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -4483,7 +4755,13 @@ const file_waybill_proto_rawDesc = "" +
 	"outOfScope\x12\x1b\n" +
 	"\tkept_from\x18\f \x01(\x04R\bkeptFrom\x12\x1f\n" +
 	"\vclaims_lost\x18\r \x01(\x04R\n" +
-	"claimsLost\"\xdd\x01\n" +
+	"claimsLost\x12+\n" +
+	"\x04with\x18\x10 \x03(\v2\x17.waybill.v1.PartResultsR\x04with\x12\x1d\n" +
+	"\n" +
+	"failed_key\x18\x11 \x01(\tR\tfailedKey\x12$\n" +
+	"\vfailed_part\x18\x12 \x01(\rH\x00R\n" +
+	"failedPart\x88\x01\x01B\x0e\n" +
+	"\f_failed_part\"\xdd\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -4633,16 +4911,21 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x04 \x01(\x04R\fwindowMicros\x12\x1a\n" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
-	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"m\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"\x93\x01\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
-	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\"h\n" +
+	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12$\n" +
+	"\x04lock\x18\x04 \x01(\v2\x10.waybill.v1.LockR\x04lock\"O\n" +
+	"\x04Lock\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x19\n" +
+	"\bkey_hash\x18\x03 \x01(\x06R\akeyHash\"h\n" +
 	"\fDeliveryMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xfa\x01\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xe8\x02\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
@@ -4652,12 +4935,18 @@ const file_waybill_proto_rawDesc = "" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12.\n" +
 	"\x05after\x18\x06 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x05after\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12+\n" +
-	"\x06sought\x18\b \x01(\v2\x13.waybill.v1.WriteIDR\x06sought\"~\n" +
+	"\x06sought\x18\b \x01(\v2\x13.waybill.v1.WriteIDR\x06sought\x12\x12\n" +
+	"\x04ends\x18\t \x01(\bR\x04ends\x124\n" +
+	"\aprepare\x18\n" +
+	" \x01(\v2\x1a.waybill.v1.QueuedFollowUpR\aprepare\x12\"\n" +
+	"\x03ask\x18\v \x01(\v2\x10.waybill.v1.LockR\x03ask\"\xc8\x01\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
 	"\x04sign\x18\x03 \x01(\x04R\x04sign\x12\x1b\n" +
-	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\"\x91\x01\n" +
+	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\x12+\n" +
+	"\x04vote\x18\x05 \x01(\v2\x17.waybill.v1.PartResultsR\x04vote\x12\x1b\n" +
+	"\tfailed_op\x18\x06 \x01(\rR\bfailedOp\"\x91\x01\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
@@ -4672,14 +4961,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x121\n" +
 	"\tfollow_up\x18\x06 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12)\n" +
-	"\x03gap\x18\b \x01(\v2\x17.waybill.v1.FollowUpGapR\x03gap\"\xa9\x01\n" +
+	"\x03gap\x18\b \x01(\v2\x17.waybill.v1.FollowUpGapR\x03gap\"\xbf\x01\n" +
 	"\vFollowUpGap\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12$\n" +
 	"\x0elost_by_target\x18\x03 \x01(\bR\flostByTarget\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x14\n" +
-	"\x05count\x18\x06 \x01(\rR\x05count\"l\n" +
+	"\x05count\x18\x06 \x01(\rR\x05count\x12\x14\n" +
+	"\x05parts\x18\a \x01(\bR\x05parts\"l\n" +
 	"\vRefusedPage\x125\n" +
 	"\arefused\x18\x01 \x03(\v2\x1b.waybill.v1.RefusedFollowUpR\arefused\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
@@ -4748,7 +5038,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\vNOT_APPLIED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05*\x86\x03\n" +
+	"\aINVALID\x10\x05*\x92\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\r\n" +
@@ -4769,7 +5059,9 @@ const file_waybill_proto_rawDesc = "" +
 	"STILL_OPEN\x10\x10\x12\r\n" +
 	"\tRESTORING\x10\x11\x12\x0e\n" +
 	"\n" +
-	"QUEUE_FULL\x10\x12\x12\r\n" +
+	"QUEUE_FULL\x10\x12\x12\n" +
+	"\n" +
+	"\x06LOCKED\x10\x13\x12\r\n" +
 	"\tMALFORMED\x10\x14\x12\r\n" +
 	"\tTOO_LARGE\x10\x15\x12\r\n" +
 	"\tID_REUSED\x10\x16\x12\x13\n" +
@@ -4811,164 +5103,175 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),             // 0: waybill.v1.Outcome
 	(Cause)(0),               // 1: waybill.v1.Cause
 	(ChangesRequest_From)(0), // 2: waybill.v1.ChangesRequest.From
 	(Change_Kind)(0),         // 3: waybill.v1.Change.Kind
 	(*WriteRequest)(nil),     // 4: waybill.v1.WriteRequest
-	(*WriteBatch)(nil),       // 5: waybill.v1.WriteBatch
-	(*IDBatch)(nil),          // 6: waybill.v1.IDBatch
-	(*AnswerBatch)(nil),      // 7: waybill.v1.AnswerBatch
-	(*FollowUp)(nil),         // 8: waybill.v1.FollowUp
-	(*Op)(nil),               // 9: waybill.v1.Op
-	(*Add)(nil),              // 10: waybill.v1.Add
-	(*Append)(nil),           // 11: waybill.v1.Append
-	(*Move)(nil),             // 12: waybill.v1.Move
-	(*Expire)(nil),           // 13: waybill.v1.Expire
-	(*Trim)(nil),             // 14: waybill.v1.Trim
-	(*Set)(nil),              // 15: waybill.v1.Set
-	(*Delete)(nil),           // 16: waybill.v1.Delete
-	(*Result)(nil),           // 17: waybill.v1.Result
-	(*Answer)(nil),           // 18: waybill.v1.Answer
-	(*WriteID)(nil),          // 19: waybill.v1.WriteID
-	(*Doubted)(nil),          // 20: waybill.v1.Doubted
-	(*KeyRequest)(nil),       // 21: waybill.v1.KeyRequest
-	(*Record)(nil),           // 22: waybill.v1.Record
-	(*RecordsRequest)(nil),   // 23: waybill.v1.RecordsRequest
-	(*KeyedRecord)(nil),      // 24: waybill.v1.KeyedRecord
-	(*RecordBatch)(nil),      // 25: waybill.v1.RecordBatch
-	(*ListRequest)(nil),      // 26: waybill.v1.ListRequest
-	(*RecordPage)(nil),       // 27: waybill.v1.RecordPage
-	(*HistoryRequest)(nil),   // 28: waybill.v1.HistoryRequest
-	(*Event)(nil),            // 29: waybill.v1.Event
-	(*HistoryPage)(nil),      // 30: waybill.v1.HistoryPage
-	(*ChangesRequest)(nil),   // 31: waybill.v1.ChangesRequest
-	(*Change)(nil),           // 32: waybill.v1.Change
-	(*ChangePage)(nil),       // 33: waybill.v1.ChangePage
-	(*Route)(nil),            // 34: waybill.v1.Route
-	(*Empty)(nil),            // 35: waybill.v1.Empty
-	(*Time)(nil),             // 36: waybill.v1.Time
-	(*QueuedFollowUp)(nil),   // 37: waybill.v1.QueuedFollowUp
-	(*DeliveryMark)(nil),     // 38: waybill.v1.DeliveryMark
-	(*Delivery)(nil),         // 39: waybill.v1.Delivery
-	(*Delivered)(nil),        // 40: waybill.v1.Delivered
-	(*RefusedRequest)(nil),   // 41: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil),  // 42: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),      // 43: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),      // 44: waybill.v1.RefusedPage
-	(*Hint)(nil),             // 45: waybill.v1.Hint
-	(*NodeAddress)(nil),      // 46: waybill.v1.NodeAddress
-	(*MapRequest)(nil),       // 47: waybill.v1.MapRequest
-	(*ShardMap)(nil),         // 48: waybill.v1.ShardMap
-	(*Request)(nil),          // 49: waybill.v1.Request
-	(*Pong)(nil),             // 50: waybill.v1.Pong
-	(*Response)(nil),         // 51: waybill.v1.Response
-	nil,                      // 52: waybill.v1.Record.CountersEntry
-	nil,                      // 53: waybill.v1.Record.StatesEntry
-	nil,                      // 54: waybill.v1.Record.HistoriesEntry
-	nil,                      // 55: waybill.v1.KeyedRecord.CountersEntry
-	nil,                      // 56: waybill.v1.KeyedRecord.StatesEntry
-	nil,                      // 57: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                      // 58: waybill.v1.KeyedRecord.EventsEntry
+	(*Part)(nil),             // 5: waybill.v1.Part
+	(*PartResults)(nil),      // 6: waybill.v1.PartResults
+	(*WriteBatch)(nil),       // 7: waybill.v1.WriteBatch
+	(*IDBatch)(nil),          // 8: waybill.v1.IDBatch
+	(*AnswerBatch)(nil),      // 9: waybill.v1.AnswerBatch
+	(*FollowUp)(nil),         // 10: waybill.v1.FollowUp
+	(*Op)(nil),               // 11: waybill.v1.Op
+	(*Add)(nil),              // 12: waybill.v1.Add
+	(*Append)(nil),           // 13: waybill.v1.Append
+	(*Move)(nil),             // 14: waybill.v1.Move
+	(*Expire)(nil),           // 15: waybill.v1.Expire
+	(*Trim)(nil),             // 16: waybill.v1.Trim
+	(*Set)(nil),              // 17: waybill.v1.Set
+	(*Delete)(nil),           // 18: waybill.v1.Delete
+	(*Result)(nil),           // 19: waybill.v1.Result
+	(*Answer)(nil),           // 20: waybill.v1.Answer
+	(*WriteID)(nil),          // 21: waybill.v1.WriteID
+	(*Doubted)(nil),          // 22: waybill.v1.Doubted
+	(*KeyRequest)(nil),       // 23: waybill.v1.KeyRequest
+	(*Record)(nil),           // 24: waybill.v1.Record
+	(*RecordsRequest)(nil),   // 25: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),      // 26: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),      // 27: waybill.v1.RecordBatch
+	(*ListRequest)(nil),      // 28: waybill.v1.ListRequest
+	(*RecordPage)(nil),       // 29: waybill.v1.RecordPage
+	(*HistoryRequest)(nil),   // 30: waybill.v1.HistoryRequest
+	(*Event)(nil),            // 31: waybill.v1.Event
+	(*HistoryPage)(nil),      // 32: waybill.v1.HistoryPage
+	(*ChangesRequest)(nil),   // 33: waybill.v1.ChangesRequest
+	(*Change)(nil),           // 34: waybill.v1.Change
+	(*ChangePage)(nil),       // 35: waybill.v1.ChangePage
+	(*Route)(nil),            // 36: waybill.v1.Route
+	(*Empty)(nil),            // 37: waybill.v1.Empty
+	(*Time)(nil),             // 38: waybill.v1.Time
+	(*QueuedFollowUp)(nil),   // 39: waybill.v1.QueuedFollowUp
+	(*Lock)(nil),             // 40: waybill.v1.Lock
+	(*DeliveryMark)(nil),     // 41: waybill.v1.DeliveryMark
+	(*Delivery)(nil),         // 42: waybill.v1.Delivery
+	(*Delivered)(nil),        // 43: waybill.v1.Delivered
+	(*RefusedRequest)(nil),   // 44: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil),  // 45: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),      // 46: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),      // 47: waybill.v1.RefusedPage
+	(*Hint)(nil),             // 48: waybill.v1.Hint
+	(*NodeAddress)(nil),      // 49: waybill.v1.NodeAddress
+	(*MapRequest)(nil),       // 50: waybill.v1.MapRequest
+	(*ShardMap)(nil),         // 51: waybill.v1.ShardMap
+	(*Request)(nil),          // 52: waybill.v1.Request
+	(*Pong)(nil),             // 53: waybill.v1.Pong
+	(*Response)(nil),         // 54: waybill.v1.Response
+	nil,                      // 55: waybill.v1.Record.CountersEntry
+	nil,                      // 56: waybill.v1.Record.StatesEntry
+	nil,                      // 57: waybill.v1.Record.HistoriesEntry
+	nil,                      // 58: waybill.v1.KeyedRecord.CountersEntry
+	nil,                      // 59: waybill.v1.KeyedRecord.StatesEntry
+	nil,                      // 60: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                      // 61: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	9,  // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	8,  // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
-	4,  // 2: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
-	19, // 3: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
-	18, // 4: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
-	9,  // 5: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
-	10, // 6: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	11, // 7: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	12, // 8: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	13, // 9: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	14, // 10: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
-	15, // 11: waybill.v1.Op.set:type_name -> waybill.v1.Set
-	16, // 12: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
-	0,  // 13: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	17, // 14: waybill.v1.Answer.results:type_name -> waybill.v1.Result
-	1,  // 15: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	18, // 16: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	20, // 17: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
-	4,  // 18: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
-	52, // 19: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	53, // 20: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	54, // 21: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	55, // 22: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	56, // 23: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	57, // 24: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	58, // 25: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
-	18, // 26: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
-	24, // 27: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	24, // 28: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
-	29, // 29: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	2,  // 30: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
-	9,  // 31: waybill.v1.Change.ops:type_name -> waybill.v1.Op
-	17, // 32: waybill.v1.Change.results:type_name -> waybill.v1.Result
-	3,  // 33: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
-	22, // 34: waybill.v1.Change.record:type_name -> waybill.v1.Record
-	32, // 35: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
-	8,  // 36: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	38, // 37: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	19, // 38: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
-	38, // 39: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	8,  // 40: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	43, // 41: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	42, // 42: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	46, // 43: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	4,  // 44: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	19, // 45: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	19, // 46: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	21, // 47: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	28, // 48: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	21, // 49: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	47, // 50: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	35, // 51: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	39, // 52: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	41, // 53: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	45, // 54: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	18, // 55: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	22, // 56: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	30, // 57: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	34, // 58: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	48, // 59: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	35, // 60: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	50, // 61: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	40, // 62: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	44, // 63: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	24, // 64: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	30, // 65: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	4,  // 66: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	19, // 67: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	19, // 68: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	5,  // 69: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	6,  // 70: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	21, // 71: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	23, // 72: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	26, // 73: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	28, // 74: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	21, // 75: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	35, // 76: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	31, // 77: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	18, // 78: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	18, // 79: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	18, // 80: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	7,  // 81: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	7,  // 82: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	22, // 83: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	25, // 84: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	27, // 85: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	30, // 86: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	34, // 87: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	36, // 88: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	33, // 89: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	78, // [78:90] is the sub-list for method output_type
-	66, // [66:78] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	11, // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	10, // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	5,  // 2: waybill.v1.WriteRequest.with:type_name -> waybill.v1.Part
+	11, // 3: waybill.v1.Part.ops:type_name -> waybill.v1.Op
+	19, // 4: waybill.v1.PartResults.results:type_name -> waybill.v1.Result
+	4,  // 5: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
+	21, // 6: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
+	20, // 7: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
+	11, // 8: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	12, // 9: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	13, // 10: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	14, // 11: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	15, // 12: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	16, // 13: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	17, // 14: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	18, // 15: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	0,  // 16: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
+	19, // 17: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	1,  // 18: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
+	20, // 19: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
+	6,  // 20: waybill.v1.Answer.with:type_name -> waybill.v1.PartResults
+	22, // 21: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
+	4,  // 22: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
+	55, // 23: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	56, // 24: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	57, // 25: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	58, // 26: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	59, // 27: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	60, // 28: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	61, // 29: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	20, // 30: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	26, // 31: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	26, // 32: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
+	31, // 33: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	2,  // 34: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
+	11, // 35: waybill.v1.Change.ops:type_name -> waybill.v1.Op
+	19, // 36: waybill.v1.Change.results:type_name -> waybill.v1.Result
+	3,  // 37: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
+	24, // 38: waybill.v1.Change.record:type_name -> waybill.v1.Record
+	34, // 39: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
+	10, // 40: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	40, // 41: waybill.v1.QueuedFollowUp.lock:type_name -> waybill.v1.Lock
+	41, // 42: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	21, // 43: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
+	39, // 44: waybill.v1.Delivery.prepare:type_name -> waybill.v1.QueuedFollowUp
+	40, // 45: waybill.v1.Delivery.ask:type_name -> waybill.v1.Lock
+	41, // 46: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	6,  // 47: waybill.v1.Delivered.vote:type_name -> waybill.v1.PartResults
+	10, // 48: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	46, // 49: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	45, // 50: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	49, // 51: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	4,  // 52: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	21, // 53: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	21, // 54: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	23, // 55: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	30, // 56: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	23, // 57: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	50, // 58: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	37, // 59: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	42, // 60: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	44, // 61: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	48, // 62: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	20, // 63: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	24, // 64: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	32, // 65: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	36, // 66: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	51, // 67: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	37, // 68: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	53, // 69: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	43, // 70: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	47, // 71: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	26, // 72: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	32, // 73: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	4,  // 74: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	21, // 75: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	21, // 76: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	7,  // 77: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	8,  // 78: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	23, // 79: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	25, // 80: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	28, // 81: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	30, // 82: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	23, // 83: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	37, // 84: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	33, // 85: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	20, // 86: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	20, // 87: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	20, // 88: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	9,  // 89: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	9,  // 90: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	24, // 91: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	27, // 92: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	29, // 93: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	32, // 94: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	36, // 95: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	38, // 96: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	35, // 97: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	86, // [86:98] is the sub-list for method output_type
+	74, // [74:86] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -4976,7 +5279,7 @@ func file_waybill_proto_init() {
 	if File_waybill_proto != nil {
 		return
 	}
-	file_waybill_proto_msgTypes[5].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[7].OneofWrappers = []any{
 		(*Op_Add)(nil),
 		(*Op_Append)(nil),
 		(*Op_Move)(nil),
@@ -4985,8 +5288,8 @@ func file_waybill_proto_init() {
 		(*Op_Set)(nil),
 		(*Op_Delete)(nil),
 	}
-	file_waybill_proto_msgTypes[6].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[13].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[8].OneofWrappers = []any{}
+	file_waybill_proto_msgTypes[15].OneofWrappers = []any{
 		(*Result_Total)(nil),
 		(*Result_Position)(nil),
 		(*Result_State)(nil),
@@ -4994,7 +5297,8 @@ func file_waybill_proto_init() {
 		(*Result_First)(nil),
 		(*Result_Existed)(nil),
 	}
-	file_waybill_proto_msgTypes[45].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[16].OneofWrappers = []any{}
+	file_waybill_proto_msgTypes[48].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -5006,7 +5310,7 @@ func file_waybill_proto_init() {
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
 	}
-	file_waybill_proto_msgTypes[47].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[50].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -5024,7 +5328,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   55,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

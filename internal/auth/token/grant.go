@@ -80,9 +80,7 @@ func (g *Grant) ForbidsBrief(b *call.Brief) *api.Answer {
 		return outOfScope("the token allows only the operations %s, and not %s", strings.Join(g.Ops.Names(), ", "), strings.Join(extra.Names(), ", "))
 	}
 	var refusal *api.Answer
-	if b.Kind == call.WriteThen {
-		b.EachFollowUp(func(key []byte) { refusal = cmp.Or(refusal, g.forbidsRecord(codec.ViewString(key))) })
-	}
+	b.EachOtherKey(func(key []byte) { refusal = cmp.Or(refusal, g.forbidsRecord(codec.ViewString(key))) })
 	return refusal
 }
 
@@ -116,6 +114,12 @@ func (g *Grant) forbidsID(id *api.WriteID) *api.Answer {
 func (g *Grant) TellsOnlyFate(request *api.Request) bool {
 	id := cmp.Or(request.GetCancel(), request.GetOutcome())
 	return id != nil && g.ForbidsKey(id.Key) != nil
+}
+
+// HidesParts reports whether the answer to a request that was allowed must show no results of a write's parts.
+// A look-up or a cancel does not name the parts' keys, so nothing shows that the token covers them.
+func (g *Grant) HidesParts(request *api.Request) bool {
+	return len(g.Prefixes) > 0 && cmp.Or(request.GetCancel(), request.GetOutcome()) != nil
 }
 
 // ForbidsKey returns the refusal if a key is out of the holder's reach. The claims of its own outboxes never are.

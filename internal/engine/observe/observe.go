@@ -99,9 +99,7 @@ func (o *Observer) current() *second { return &o.seconds[o.now/time.Second%Secon
 func sampleOf(c *call.Call) Sample {
 	brief := c.Brief()
 	keys := []string{string(brief.Key())}
-	if brief.Kind == call.WriteThen {
-		brief.EachFollowUp(func(key []byte) { keys = append(keys, string(key)) })
-	}
+	brief.EachOtherKey(func(key []byte) { keys = append(keys, string(key)) })
 	return Sample{Keys: keys, Client: string(brief.Client()), Sender: c.Sender}
 }
 

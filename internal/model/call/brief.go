@@ -23,9 +23,10 @@ type Kind uint8
 
 // The zero Kind is that of a brief not yet made.
 const (
-	// Write is a write without follow-ups, and WriteThen one with some.
+	// Write is a write without follow-ups, and WriteThen one with some. WriteWith has parts, and may have follow-ups.
 	Write Kind = iota + 1
 	WriteThen
+	WriteWith
 	Cancel
 	// Read is a read of a record.
 	Read
@@ -40,16 +41,16 @@ type Brief struct {
 	Kind Kind
 	// Strict is a write's: it must not pass the one in After.
 	Strict bool
-	// Kinds are those of a write's operations, and of its follow-ups'.
+	// Kinds are those of a write's operations, and of its follow-ups' and parts'.
 	Kinds operation.Kinds
-	// The parts of text are the client's name, the key, the operations, and the follow-ups.
+	// The parts of text are the client's name, the key, the operations, the follow-ups, and the write's parts.
 	keyAt, opsAt, opsEnd uint32
 
 	KeyID KeyID
 	// The rest is for requests with an id. After is 0 for all but writes.
 	ClientID   digest.Sum
 	Seq, After uint64
-	// Fingerprint covers the key, the operations and the follow-ups. `after` is left out because a retry may change it.
+	// Fingerprint covers the key, the operations, the follow-ups and the parts. `after` is left out because a retry may change it.
 	Fingerprint uint64
 	// Lineage is zero if the client keeps none in its ids.
 	Lineage cluster.LineageName
@@ -133,6 +134,11 @@ func (b *Brief) takeWrite(write *api.WriteRequest) {
 		b.text = appendFollowUpKey(b.text, codec.View(followUp.Key))
 		b.takeOps(followUp.Ops)
 	}
+	for _, part := range write.GetWith() {
+		b.Kind = WriteWith
+		b.text = codec.AppendBytes(append(b.text, partMark), part.Key)
+		b.takeOps(part.Ops)
+	}
 	b.Fingerprint = fingerprint(b.text[b.keyAt:])
 }
 
@@ -145,8 +151,8 @@ func (b *Brief) takeOps(ops []*api.Op) {
 	}
 }
 
-// followUpMark is no operation's kind.
-const followUpMark = '>'
+// Neither of these marks is an operation's kind.
+const followUpMark, partMark = '>', '&'
 
 func appendFollowUpKey(text, key []byte) []byte {
 	return codec.AppendBytes(append(text, followUpMark), key)
@@ -154,8 +160,8 @@ func appendFollowUpKey(text, key []byte) []byte {
 
 func fingerprint(content []byte) uint64 { return max(xxhash.Sum64(content), AnyFingerprint+1) }
 
-// IsWrite reports whether the request is a write, with or without follow-ups.
-func (b *Brief) IsWrite() bool { return b.Kind == Write || b.Kind == WriteThen }
+// IsWrite reports whether the request is a write, with or without follow-ups and parts.
+func (b *Brief) IsWrite() bool { return Write <= b.Kind && b.Kind <= WriteWith }
 
 // Client returns the name in a request's id. Like Key and Ops, it is good until the reply.
 func (b *Brief) Client() []byte { return b.text[:b.keyAt] }
@@ -169,12 +175,15 @@ func (b *Brief) Key() []byte {
 // Ops returns a write's operations, as package operation packs them.
 func (b *Brief) Ops() []byte { return b.text[b.opsAt:b.opsEnd] }
 
-// EachFollowUp visits the keys of a write's follow-ups.
-func (b *Brief) EachFollowUp(visit func(key []byte)) {
+// EachOtherKey visits the keys of a write's follow-ups and parts. Any other request has none.
+func (b *Brief) EachOtherKey(visit func(key []byte)) {
+	if b.Kind != WriteThen && b.Kind != WriteWith {
+		return
+	}
 	var op operation.Op
 	text := b.text[b.opsEnd:]
 	for r := codec.NewReader(text); r.Len() > 0; {
-		if text[len(text)-r.Len()] == followUpMark {
+		if mark := text[len(text)-r.Len()]; mark == followUpMark || mark == partMark {
 			r.Uint()
 			visit(r.Bytes())
 		} else {

@@ -5,9 +5,16 @@ import "github.com/parcelwise/waybill/api"
 // LeaveOnlyFate takes all out of an answer that shows its record. It still says what became of the id.
 func LeaveOnlyFate(answer *api.Answer) {
 	for ; answer != nil; answer = answer.Original {
-		answer.Results = nil
+		answer.Results, answer.With = nil, nil
 		if answer.Cause == api.Cause_CONDITION_FAILED {
 			answer.Reason = "a condition failed, in a record that this request may not see"
 		}
+	}
+}
+
+// LeaveOutParts takes the results of a write's parts out of its answer.
+func LeaveOutParts(answer *api.Answer) {
+	for ; answer != nil; answer = answer.Original {
+		answer.With = nil
 	}
 }

@@ -48,9 +48,9 @@ func appendAnswers(buf []byte, batch *api.AnswerBatch) (_ []byte, err error) {
 	return append(strconv.AppendUint(append(buf, `,"shards":`...), uint64(batch.Shards), 10), '}'), nil
 }
 
-// appendApplied reports whether the answer is an APPLIED with only totals, positions and states.
+// appendApplied reports whether the answer is an APPLIED with only totals, positions and states, and no parts.
 func appendApplied(buf []byte, answer *api.Answer) (_ []byte, usual bool) {
-	if answer.Outcome != api.Outcome_APPLIED || len(answer.Results) == 0 {
+	if answer.Outcome != api.Outcome_APPLIED || len(answer.Results) == 0 || len(answer.With) > 0 {
 		return nil, false
 	}
 	buf = append(buf, `{"outcome":"APPLIED","results":[`...)

@@ -42,7 +42,7 @@ func kindOf(request *api.Request) kind {
 
 func kindOfCall(c *call.Call) kind {
 	switch c.Brief().Kind {
-	case call.Write, call.WriteThen:
+	case call.Write, call.WriteThen, call.WriteWith:
 		return kindWrite
 	case call.Read:
 		return kindRead

@@ -62,17 +62,24 @@ func (p *pass) allows(b *call.Brief) bool {
 
 // replier returns the way back for a request that was allowed.
 func (p *pass) replier(request *api.Request, to call.Replier) call.Replier {
-	if p.grant != nil && p.grant.TellsOnlyFate(request) {
-		return fateOnly{to}
+	switch {
+	case p.grant == nil:
+	case p.grant.TellsOnlyFate(request):
+		return censored{to, call.LeaveOnlyFate}
+	case p.grant.HidesParts(request):
+		return censored{to, call.LeaveOutParts}
 	}
 	return to
 }
 
-// fateOnly passes on what became of an id, and nothing of its record.
-type fateOnly struct{ to call.Replier }
+// censored passes on an answer without what the token may not see.
+type censored struct {
+	to     call.Replier
+	censor func(*api.Answer)
+}
 
-func (f fateOnly) Reply(response *api.Response) {
+func (c censored) Reply(response *api.Response) {
 	response = response.CloneVT() // The backend may share one answer among the copies of a request.
-	call.LeaveOnlyFate(response.GetAnswer())
-	f.to.Reply(response)
+	c.censor(response.GetAnswer())
+	c.to.Reply(response)
 }

@@ -1,0 +1,37 @@
+package api
+
+import "slices"
+
+// partKeys checks the number of a write's parts, and that each is for a record of its own.
+// It compares the keys' hashes, because a lock knows its record only by that hash.
+func (c *checker) partKeys(w *WriteRequest) {
+	if len(w.GetWith()) > MaxWith {
+		c.refuse(Cause_TOO_LARGE, "with has %d parts, and the limit is %d", len(w.With), MaxWith)
+		return
+	}
+	var hashes [MaxWith]uint64
+	for i, p := range w.GetWith() {
+		hashes[i] = HashOf(p.GetKey())
+		if hashes[i] == HashOf(w.Key) || slices.Contains(hashes[:i], hashes[i]) {
+			c.refuse(Cause_MALFORMED, "with[%d] repeats the key %.128q: put all operations on one record in one place", i, p.GetKey())
+		}
+	}
+}
+
+// part returns the size of the part's events.
+func (c *checker) part(key string, ops []*Op) (size int) {
+	c.name("a part's key", key, MaxKeySize)
+	if IsClaim(key) {
+		c.refuse(Cause_MALFORMED, "a part can't change an outbox's claims")
+	}
+	if len(ops) == 0 {
+		c.refuse(Cause_MALFORMED, "a part's ops is empty: give at least one, such as add, append or move")
+	}
+	if size = c.ops(ops); size > MaxFollowUpSize {
+		c.refuse(Cause_TOO_LARGE, "a part's events come to %d bytes, and the limit is %d", size, MaxFollowUpSize)
+	}
+	if slices.ContainsFunc(ops, func(op *Op) bool { return op.GetExpire() != nil }) {
+		c.refuse(Cause_MALFORMED, "a part can't have expire: set that record's time to live in a follow-up, or in a write of its own")
+	}
+	return size
+}
