@@ -108,6 +108,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [blanked-tail-loses-writes](blanked-tail-loses-writes.md)
 - [blocked-log-stops-node](blocked-log-stops-node.md)
 - [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
+- [braided-link-test-sends-once](braided-link-test-sends-once.md)
 - [brief-fast-clocks-end-all-tokens](brief-fast-clocks-end-all-tokens.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)

@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -115,11 +116,30 @@ func TestABraidedLinkTellsOfSilenceAndOfDeath(t *testing.T) {
 	})
 	require.Empty(t, a.gone)
 	regions.CutOff(1, false)
-	for a.Send(2, nil); len(await(t, b.packets)) > 0; {
-	}
+	drain(t, a, b)
 	braid()
 	b.stop()
 	require.EqualValues(t, 2, await(t, a.gone))
+}
+
+// drain returns once a link that was cut carries packets again, and all that were sent on it have come or been dropped.
+// A dial that takes long drops what was queued, so each drop is followed by a new last packet.
+func drain(t *testing.T, a, b *node) {
+	var last string
+	for end := time.Now().Add(patience); ; {
+		if mark := fmt.Sprint("after drop ", a.Stats().DroppedUnreachable); mark != last {
+			last = mark
+			a.Send(2, []byte(last))
+		}
+		select {
+		case packet := <-b.packets:
+			if string(packet) == last {
+				return
+			}
+		case <-time.After(10 * time.Millisecond):
+			require.True(t, time.Now().Before(end), "nothing came: %+v", a.Stats())
+		}
+	}
 }
 
 func TestANearLinkIsNeverBraided(t *testing.T) {

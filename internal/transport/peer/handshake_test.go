@@ -221,7 +221,8 @@ func TestALostHandshakeGivesWayToTheNodesOwnLink(t *testing.T) {
 	t.Parallel()
 	var w network
 	var tries atomic.Int64
-	a, b := w.start(t, 1), w.start(t, 2, func(n *node) {
+	// The second handshake outlasts the test, so a packet can leave only if that handshake gives way.
+	a, b := w.start(t, 1, func(n *node) { n.slowDialFor = time.Hour }), w.start(t, 2, func(n *node) {
 		n.server.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			tries.Add(1)
 			<-r.Context().Done()
@@ -233,10 +234,8 @@ func TestALostHandshakeGivesWayToTheNodesOwnLink(t *testing.T) {
 		return tries.Load() >= 2
 	})
 	connect(t, b, a)
-	heardAt := time.Now()
 	eventually(t, func() bool {
 		a.Send(2, []byte("hello"))
 		return a.Stats().PacketsSent > 0
 	})
-	require.Less(t, time.Since(heardAt), timeout.Handshake-timeout.Dial)
 }

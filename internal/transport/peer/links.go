@@ -81,6 +81,7 @@ type Links struct {
 	streamIdle  time.Duration
 	spareFor    time.Duration
 	muteFor     time.Duration
+	slowDialFor time.Duration
 	names       *byname.Book
 
 	ctx       context.Context // ends at Close
@@ -116,6 +117,7 @@ func New(config Config) *Links {
 		streamIdle:  timeout.Stuck,
 		spareFor:    spareFor,
 		muteFor:     timeout.Dial,
+		slowDialFor: timeout.Handshake,
 		names:       byname.System,
 		streams:     make(chan struct{}, maxStreams),
 		slowDials:   make(chan struct{}, maxSlowDials),

@@ -143,7 +143,7 @@ func (o *outbound) open() (*link, error) {
 		select {
 		case l.slowDials <- struct{}{}:
 			defer func() { <-l.slowDials }()
-			patience = timeout.Handshake
+			patience = l.slowDialFor
 		case <-o.wake:
 		case <-l.ctx.Done():
 			return nil, l.ctx.Err()
