@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -180,12 +182,17 @@ func TestCatalogMemberOnAnOldDiskWaitsAndIsReplaced(t *testing.T) {
 	require.NoError(t, lagging.Restart())
 	c.awaitWait(victim, witness)
 	members := netip.MustParseAddrPort(strings.TrimPrefix(victim.URL(), "http://"))
-	require.Never(t, func() bool {
+	dialMember := func() error {
 		conn, err := net.Dial("tcp", netip.AddrPortFrom(members.Addr(), members.Port()+2).String())
-		return err == nil && conn.Close() == nil
-	}, time.Second, 100*time.Millisecond, "the old member runs")
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}
+	devtest.Throughout(time.Second, func() { require.ErrorIs(t, dialMember(), syscall.ECONNREFUSED, "the old member runs") })
 
 	c.restart(witness)
 	c.awaitLogged(victim, "this node's catalog member has caught up")
+	require.Eventually(t, func() bool { return dialMember() == nil }, patience, 50*time.Millisecond, "that is not the member's port")
 	c.requireOriginal(lagging, w, original)
 }

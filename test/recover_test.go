@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -103,7 +104,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	require.NoError(t, c.WaitReady(t.Context()))
 	check()
 	// Other data that is set aside goes as soon as every shard is whole.
-	require.Never(t, func() bool { return len(setAsideIn(n2)) == 0 }, 5*time.Second, 50*time.Millisecond)
+	devtest.Throughout(5*time.Second, func() { require.NotEmpty(t, setAsideIn(n2)) })
 
 	// The backup has the lost writes too, and must not join them to what came after.
 	awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))

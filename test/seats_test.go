@@ -15,6 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -45,7 +46,7 @@ func TestAllClearWaitsForEverySeat(t *testing.T) {
 	c.spoilIdentity(n4)
 	require.NoError(t, n4.Restart())
 	require.NoError(t, n4.WaitReady(t.Context()))
-	require.Never(t, func() bool { return len(setAsideIn(n4)) == 0 }, 6*time.Second, 50*time.Millisecond, "the data that was set aside is gone")
+	devtest.Throughout(6*time.Second, func() { require.NotEmpty(t, setAsideIn(n4), "the data that was set aside is gone") })
 	shard := awaitShard(func(s admin.Shard) bool { return s.Placed && len(slices.Concat(s.Missing, s.Searching)) == 0 })
 	require.Contains(t, shard.Seating, "n3")
 	require.False(t, shard.Settled)

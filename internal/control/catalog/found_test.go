@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/transport/peer"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -129,10 +130,11 @@ func TestEmptyDisksWaitForTheFounderThatIsDown(t *testing.T) {
 	nodes[1].wipe()
 	nodes[0].launch()
 	nodes[1].launch()
-	require.Never(t, func() bool {
-		_, err := nodes[0].Found(context.Background())
-		return err == nil || nodes[0].Map() != nil
-	}, 4*foundingPause, 20*time.Millisecond)
+	devtest.Throughout(4*foundingPause, func() {
+		_, err := nodes[0].Found(t.Context())
+		require.ErrorContains(t, err, "every founder must answer")
+		require.Nil(t, nodes[0].Map())
+	})
 
 	start(nodes[2])
 	for _, n := range nodes[:2] {

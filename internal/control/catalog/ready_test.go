@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -20,7 +21,7 @@ func requireWaitForVotes(t *testing.T, first *testNode, others []*testNode) {
 	first.voterID()
 	for _, n := range others {
 		first.awaitReady(errGrowing)
-		require.Never(t, func() bool { return first.Ready() == nil }, time.Second, 20*time.Millisecond)
+		devtest.Throughout(time.Second, func() { require.Error(t, first.Ready()) })
 		require.NotEqual(t, errGrowing, n.Ready())
 		me, _ := n.self(n.State())
 		eventually(t, func(c *assert.CollectT) {

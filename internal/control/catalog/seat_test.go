@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/identity"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -149,7 +150,7 @@ func TestMembersThatAreBehindDoNotElectEachOther(t *testing.T) {
 
 func TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart(t *testing.T) {
 	forgetful, away, holder, _ := forgetAnEdit(t, time.Millisecond, time.Millisecond)
-	require.Never(t, func() bool { return forgetful.seat.runs.Load() || away.seat.runs.Load() }, 3*time.Second, 20*time.Millisecond)
+	devtest.Throughout(3*time.Second, func() { require.False(t, forgetful.seat.runs.Load() || away.seat.runs.Load()) })
 	require.NoError(t, holder.DisownMember())
 	eventually(t, func(t *assert.CollectT) { require.True(t, forgetful.seat.runs.Load() && away.seat.runs.Load()) })
 }
