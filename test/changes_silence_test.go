@@ -12,16 +12,17 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// Each node's first query of the paused one would take a whole timeout.Dial. A crowded machine may slow some of them, so one that is quicker will do.
+// A query of the paused node would take a whole timeout.Dial. The counter rises only for a query that ends before that.
 func TestChangesDoNotWaitForANodeThatIsKnownToBeSilent(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 5, Shards: 20})
 	paused := c.Nodes()[0]
 	require.NoError(t, paused.Pause())
 	defer paused.Kill()
 	time.Sleep(timeout.Contact)
-	require.True(t, slices.ContainsFunc(c.Nodes()[1:], func(node *devcluster.Node) bool {
-		began := time.Now()
-		try(node, api.ChangesPath, struct{}{})
-		return time.Since(began) < timeout.Dial
-	}))
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(c.Nodes()[1:], func(node *devcluster.Node) bool {
+			try(node, api.ChangesPath, struct{}{})
+			return readMetric(node, "waybill_changes_queries_abandoned_total") > 0
+		})
+	}, patience, 50*time.Millisecond)
 }

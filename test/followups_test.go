@@ -113,6 +113,7 @@ func TestARecoveryCountsLostFollowUpsThoughAShardIsGone(t *testing.T) {
 	list.says("1 from shard 2 to shard 1")
 }
 
+// TestTheRefusedListGivesADeadShardSecondsOnly in cmd/waybill judges how long this takes, in virtual time.
 func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 3, Shards: 3, Replicas: 1})
 	for shard, node := range c.Nodes() {
@@ -133,10 +134,8 @@ func TestTheListOfRefusedFollowUpsPassesOverADeadShard(t *testing.T) {
 	}
 
 	c.Node("n3").Kill()
-	began := time.Now()
 	list := begin(t, nil, "refused", "list", "--addr", c.Node("n1").Listen)
 	list.fails("leaves out shards [2]")
-	require.Less(t, time.Since(began), 15*time.Second, "it gives a failover only 4 s")
 	for _, driver := range drivers {
 		list.says(driver)
 	}

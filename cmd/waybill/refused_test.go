@@ -4,11 +4,16 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
@@ -30,4 +35,41 @@ func TestTheRefusedListPassesOverAShardThatDiesAfterItsLook(t *testing.T) {
 	_, lost, err := listRefused(t.Context(), &admin.Client{Addr: node.URL})
 	require.NoError(t, err)
 	require.Equal(t, []int{0}, lost)
+}
+
+// inMemory answers requests without a socket, so that a test can run in virtual time.
+type inMemory http.HandlerFunc
+
+func (serve inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	serve(answer, r)
+	return answer.Result(), r.Context().Err()
+}
+
+// The node lists its shards and answers for the one that has an owner. Every other request waits for good.
+func TestTheRefusedListGivesADeadShardSecondsOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := inMemory(func(w http.ResponseWriter, r *http.Request) {
+			switch strings.TrimPrefix(r.URL.Path, admin.Prefix) {
+			case "shards":
+				_ = json.NewEncoder(w).Encode([]admin.Shard{{Owner: "n1"}, {}})
+			case "refused/0":
+				_, _ = w.Write([]byte("{}"))
+			default:
+				<-r.Context().Done()
+			}
+		})
+		// The search for lost replicas uses a clone of this transport. The clone lacks the protocol, and waits before it can dial.
+		transport := &http.Transport{Proxy: func(r *http.Request) (*url.URL, error) {
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		}}
+		transport.RegisterProtocol("http", node)
+		began := time.Now()
+		_, lost, err := listRefused(t.Context(), &admin.Client{Addr: "127.0.0.1:1", HTTP: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		require.Equal(t, []int{1}, lost)
+		require.GreaterOrEqual(t, time.Since(began), timeout.Longest, "it must leave time for a failover")
+		require.Less(t, time.Since(began), 15*time.Second)
+	})
 }

@@ -35,6 +35,8 @@ type consumers struct {
 	owners func() changes.Owners
 	given  atomic.Uint64
 	lags   lags
+	// abandoned counts the queries that were given up because their node was out of contact.
+	abandoned atomic.Uint64
 }
 
 func (c *consumers) init(n *Node) {

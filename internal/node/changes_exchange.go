@@ -149,17 +149,23 @@ func (n *Node) relayQuery(ctx context.Context, name string, query []byte, send f
 	return err
 }
 
+var errOutOfContact = errors.New("the node has stopped answering heartbeats")
+
 // postWhileInContact gives up as soon as the heartbeats do. A pass may meet a lost region's nodes one after another, or in the middle of a reply.
 func (n *Node) postWhileInContact(ctx context.Context, to cluster.Node, path string, query []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		for sleep.For(ctx, timeout.SecondLook) == nil {
 			// If asking fails, the query ends too.
 			if lost, _ := ask(ctx, n, func(c *core.Core) bool { return c.OutOfContact(to.ID) }); lost {
-				cancel()
+				cancel(errOutOfContact)
 			}
 		}
 	}()
-	return n.postQuery(ctx, to.PeerAddr+path, query, queryTime)
+	reply, err := n.postQuery(ctx, to.PeerAddr+path, query, queryTime)
+	if errors.Is(err, errOutOfContact) {
+		n.consumers.abandoned.Add(1)
+	}
+	return reply, err
 }

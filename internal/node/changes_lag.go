@@ -74,6 +74,8 @@ func (l *lags) current() map[string]progress {
 
 func (n *Node) collectChanges(m metricSink) {
 	m.counter("changes_given", "Changes that this node has sent to consumers.", n.consumers.given.Load())
+	m.counter("changes_queries_abandoned", "Queries for changes that were given up early, as the node asked was out of contact.",
+		n.consumers.abandoned.Load())
 	const help = "How far a named consumer of changes is behind, if it has got no further since it last asked here. The least of all nodes is its lag."
 	lag := prometheus.NewDesc("waybill_changes_lag_seconds", help, []string{"consumer"}, nil)
 	now := n.Now()

@@ -14,3 +14,4 @@
 The test of real nodes met that once it also checked the other shards' lists. The verb now goes on looking while it asks, and begins again without any shard that it finds so.
 
 **Test.** `TestTheListOfRefusedFollowUpsPassesOverADeadShard` in `test`, and `TestTheRefusedListPassesOverAShardThatDiesAfterItsLook` in `cmd/waybill`.
+`TestTheRefusedListGivesADeadShardSecondsOnly` there holds the verb to 15 s, in virtual time.
