@@ -19,4 +19,4 @@ Until then the node says why it waits, and tries the folder again. It asks only 
 **Cost.** A start lists the long log's folder. What is left behind keeps its room and its bytes, also erased ones, until the disk is mended or replaced.
 
 **Tests.** `TestFolderOnABadSectorCostsOnlyWhatWasInIt` in `node`, and `TestAnUnreadableInodeKeepsNoOtherVolume` in `storage/longlog`.
-CI also tries all four folders with real nodes on ext4, as by `WHERE=catalog test/known/unreadable-data-folder`.
+`TestNodeMendsAFolderWithABadSector` in `test` tries all four folders with real nodes on ext4.

@@ -13,4 +13,4 @@ If those take no room either, it does not try again in that run, or it would wri
 
 **Cost.** Up to 16 MiB of writes, on such file systems only.
 
-**Test.** `TestExpectedFailures/answer/ballast-without-fallocate` in `test/known`, which must pass: a real node starts on full ext3.
+**Test.** `TestNodeStartsOnAFullDiskWithoutFallocate` in `test`: a real node starts on full ext3.

@@ -1,18 +1,13 @@
-// Package known has a script for each open bug, which shows it on the real programs. See README.md here.
 package known
 
 import (
-	"context"
-	"errors"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,28 +16,20 @@ import (
 
 var runScripts = flag.Bool("scripts", false, "run the script of each open bug")
 
-const (
-	root = "../.."
-	// patience is for a script that hangs. The slowest takes five minutes on a core of its own,
-	// but in CI the simulator's get only the time that the other stages leave.
-	patience = 55 * time.Minute
+const root = "../.."
+
+var (
+	simulates = regexp.MustCompile(`probes/(simulator|story)\.sh`)
+	// timingMark is the line by which a script says that it may miss its bug, and why.
+	timingMark = regexp.MustCompile(`(?m)^# Depends on timing: \S`)
 )
-
-// A script's exit status.
-const (
-	passed = 0
-	showed = 1
-)
-
-// lacksMeans matches the verdict of a script that needs root, or a tool. CI has them all.
-var lacksMeans = regexp.MustCompile(`^COULD NOT RUN: (\S+ is missing|no (\w+ namespace|folder in memory|firewall|small disk)|this needs)`)
-
-var simulates = regexp.MustCompile(`probes/(simulator|story)\.sh`)
 
 type bug struct {
 	name string
 	// kind is "simulator" if the script runs no real node, "wait" if its verdict depends on how long something took, and otherwise "answer".
 	kind string
+	// dependsOnTiming is set if the bug shows only in some runs, or only on some machines.
+	dependsOnTiming bool
 }
 
 func openBugs(t *testing.T) (bugs []bug) {
@@ -57,7 +44,9 @@ func openBugs(t *testing.T) (bugs []bug) {
 			if simulates.Match(script) {
 				words[1] = "simulator"
 			}
-			bugs = append(bugs, bug{words[0], words[1]})
+			marked := timingMark.Match(script)
+			require.False(t, marked && words[1] == "simulator", "%s runs in virtual time, so it can't depend on timing", words[0])
+			bugs = append(bugs, bug{words[0], words[1], marked})
 		}
 	}
 	return bugs
@@ -74,6 +63,7 @@ func TestEachOpenBugIsWrittenDown(t *testing.T) {
 }
 
 // TestExpectedFailures fails for a script that shows something other than its bug, or that comes to no verdict.
+// It also fails for a script that does not show its bug, unless the script is marked as depending on timing.
 func TestExpectedFailures(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	if !*runScripts {
@@ -89,13 +79,9 @@ func TestExpectedFailures(t *testing.T) {
 				if bug.kind == kind {
 					t.Run(bug.name, func(t *testing.T) {
 						t.Parallel()
-						expectFailure(t, bug.name, programs)
+						expectFailure(t, bug, programs)
 					})
 				}
-			}
-			if kind == "answer" {
-				requireMendedFolders(t, programs)
-				requirePass(t, "ballast-without-fallocate", "root-takes-the-ballast", programs, "FS=ext3", "AS=0")
 			}
 		})
 	}
@@ -108,51 +94,14 @@ func build(t *testing.T, folder string, verb ...string) (program string) {
 	return program
 }
 
-// requireMendedFolders has the cases of an open bug's script that are fixed, and must pass.
-func requireMendedFolders(t *testing.T, programs []string) {
-	for _, folder := range []string{"long-log", "long-log/copies", "catalog", "catalog/etcd"} {
-		requirePass(t, "bad-sector-in-"+filepath.Base(folder), "unreadable-data-folder", programs, "WHERE="+folder)
-	}
-}
-
-func requirePass(t *testing.T, name, script string, programs []string, settings ...string) {
-	t.Run(name, func(t *testing.T) {
-		t.Parallel()
-		status, verdict := runScript(t, script, append(settings, programs...))
-		require.Equal(t, passed, status, verdict)
-	})
-}
-
-func expectFailure(t *testing.T, name string, programs []string) {
-	if status, verdict := runScript(t, name, programs); status == showed {
+func expectFailure(t *testing.T, b bug, programs []string) {
+	switch bugShowed, verdict := Run(t, root, b.name, programs...); {
+	case bugShowed:
 		t.Logf("failed, as expected. %s", verdict)
-	} else {
-		t.Logf("NOTE: %s did not show its bug. If that is fixed, give it an ordinary test. %s", name, verdict)
-	}
-}
-
-// runScript returns only if the script has passed, or shown its bug.
-func runScript(t *testing.T, name string, programs []string) (status int, verdict string) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	script := exec.CommandContext(ctx, "test/known/"+name)
-	script.Dir = root
-	script.Env = append(os.Environ(), programs...)
-	// A script that gets SIGTERM stops its cluster.
-	script.Cancel = func() error { return script.Process.Signal(syscall.SIGTERM) }
-	script.WaitDelay = time.Minute
-	output, err := script.CombinedOutput()
-	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) && !errors.Is(err, exec.ErrWaitDelay) {
-		t.Fatal(err)
-	}
-	text := strings.TrimSpace(string(output))
-	status, verdict = script.ProcessState.ExitCode(), text[strings.LastIndex(text, "\n")+1:]
-	switch {
-	case status == showed, status == passed:
-	case lacksMeans.MatchString(verdict) && os.Getenv("CI") == "":
-		t.Skip(verdict)
+	case b.dependsOnTiming:
+		t.Logf("NOTE: %s, which depends on timing, did not show its bug. %s", b.name, verdict)
 	default:
-		t.Fatalf("test/known/%s exited %d:\n%s", name, status, text)
+		t.Errorf("%s no longer shows its bug. If the bug is fixed, give it an ordinary test. If not, mend the script. %s",
+			b.name, verdict)
 	}
-	return status, verdict
 }
