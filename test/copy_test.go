@@ -166,7 +166,7 @@ func TestRehearsedDiskOverrulesNobody(t *testing.T) {
 		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".real"), os.Rename(memory(node), memory(node)+".real")))
 	}
 	c.loseDisks(sound)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 
 	for _, node := range sound {
 		node.Kill()

@@ -250,7 +250,7 @@ func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
 		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".old"), os.Rename(memory(node), memory(node)+".old")))
 	}
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	others[0].Kill() // So the survivor's disk has this write too.
 	c.collect(survivor, "parcel")
 	generation := c.whereabouts().Shards[0].Generation
@@ -267,7 +267,7 @@ func TestOldMachinesStopServingOnceTheyReachTheSurvivor(t *testing.T) {
 			return getJSON(node.URL()+admin.Prefix+"whereabouts", &view) && view.Shards[0].Generation == generation
 		}, patience, 50*time.Millisecond)
 	}
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
 }
 

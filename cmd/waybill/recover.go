@@ -15,7 +15,7 @@ import (
 
 func newShardRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover [--accept-loss] [--drop-in-doubt]",
+		Use:   "recover [--accept-loss] [--old-machines-off] [--drop-in-doubt]",
 		Short: "Revive the shards that have lost most of their disks",
 		Long: "Recover revives each shard that has lost its majority for good, from its most advanced replica.\n" +
 			"Acknowledged writes that only the lost disks had are gone. Without --accept-loss it only says what it would do.\n\n" +
@@ -29,6 +29,10 @@ func newShardRecoverCommand() *cobra.Command {
 	// This keeps a write that was refused from turning out applied. It is off because most writes in doubt were acknowledged.
 	// Give it if the survivor was cut off while the lost disks went on: journal/bugs/recovery-applies-a-refused-write.md.
 	drop := cmd.Flags().Bool("drop-in-doubt", false, "also give up the writes that no survivor knows to have committed")
+	// This lets a recovery go on though other machines have taken the place of half of the nodes. It is off because old
+	// machines that still run would serve on. Give it once they are off: journal/bugs/old-disks-serve-after-recovery.md.
+	oldAreOff := cmd.Flags().Bool("old-machines-off", false, "state that the machines which others have replaced are off")
+	_ = cmd.Flags().SetAnnotation("old-machines-off", onlyTyped, nil) // It fails only for an unknown flag.
 	var wasAhead *time.Duration
 	wasAheadFlag(cmd, &wasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -49,6 +53,12 @@ func newShardRecoverCommand() *cobra.Command {
 			printLoss(out, loss)
 		}
 		printDoubts(out, losses, inDoubt)
+		if err := backup.CheckOldMachines(losses); err != nil && !*oldAreOff {
+			if *accept {
+				return fmt.Errorf("%w\nNo shard was revived", err)
+			}
+			fmt.Fprintln(out, err)
+		}
 		switch {
 		case len(losses) == 0:
 			fmt.Fprintln(out, "no shard has lost its majority")

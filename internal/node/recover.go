@@ -18,9 +18,11 @@ import (
 )
 
 func (t *transfer) sendRemains() error {
-	var held feed.Held
+	held := feed.Held{MachineDisks: t.node.mark.Disks()}
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
+		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)
+		held.FoundingDisk = self.FoundingDisk
 		held.Replicas, known = c.Remains()
 		return known
 	})

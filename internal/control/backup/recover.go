@@ -39,8 +39,9 @@ type Loss struct {
 	founded uint64
 	// committed is the last index that is not in doubt.
 	committed uint64
-	// by is the same for all the losses of one look.
-	by *admin.Answers
+	// by and machines are the same for all the losses of one look.
+	by       *admin.Answers
+	machines machineCount
 }
 
 // InDoubt is what a recovery does with the writes in doubt. Nothing that is left can tell which is right.
@@ -130,9 +131,17 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		return nil, fmt.Errorf("no answer from %s. Every node must say what it holds: if its disk is gone, start it on an empty directory, "+
 			"also on another machine. If it runs, see its log", strings.Join(silent, ", "))
 	}
-	remains, by, err := r.gatherRemains(ctx, view)
+	answers, err := r.gatherAnswers(ctx, view)
 	if err != nil {
 		return nil, err
+	}
+	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
+	remains := make([][]shard.Remains, len(view.Shards))
+	for node, held := range answers {
+		by.Runs[node] = held.Run
+		for _, replica := range held.Replicas {
+			remains[replica.Shard] = append(remains[replica.Shard], replica)
+		}
 	}
 	for i, all := range remains {
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation, by: by}
@@ -151,13 +160,16 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 			losses = append(losses, loss)
 		}
 	}
+	machines := countMachines(view.Names, answers, remains, losses)
+	for i := range losses {
+		losses[i].machines = machines
+	}
 	return losses, nil
 }
 
-// gatherRemains returns each shard's, from nodes that all act on the view's map. A stranded map never spreads, so its losses are only good for listing.
-func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([][]shard.Remains, *admin.Answers, error) {
-	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
-	remains := make([][]shard.Remains, len(view.Shards))
+// gatherAnswers needs nodes that all act on the view's map. A stranded map never spreads, so its losses are only good for listing.
+func (r *remote) gatherAnswers(ctx context.Context, view *admin.Whereabouts) (map[cluster.NodeID]*feed.Held, error) {
+	answers := map[cluster.NodeID]*feed.Held{}
 	var mu sync.Mutex
 	var group errgroup.Group
 	for node, name := range view.Names {
@@ -172,14 +184,11 @@ func (r *remote) gatherRemains(ctx context.Context, view *admin.Whereabouts) ([]
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			by.Runs[node] = held.Run
-			for _, replica := range held.Replicas {
-				remains[replica.Shard] = append(remains[replica.Shard], replica)
-			}
+			answers[node] = &held
 			return nil
 		})
 	}
-	return remains, by, group.Wait()
+	return answers, group.Wait()
 }
 
 // Gone has the shards with no replica left, in order. Recover fails with it once all others serve.

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // A mark shows that a disk has lost nothing, but not that the cluster still counts on it. If another disk has
@@ -39,4 +41,20 @@ func (m *Mark) RunAs(clusterID, node string) error {
 		return err
 	}
 	return os.Symlink(filepath.Base(m.path), place)
+}
+
+// Disks returns the disks that are known to have run on this machine since it was booted.
+func (m *Mark) Disks() []cluster.DiskID {
+	disks := []cluster.DiskID{m.Kept().Mark.Disk}
+	if m.path == "" {
+		return disks
+	}
+	entries, _ := os.ReadDir(filepath.Dir(m.path)) // A disk too few only makes a recovery ask the operator.
+	for _, e := range entries {
+		var disk cluster.DiskID
+		if _, err := fmt.Sscanf(e.Name(), markPrefix+"%x-", &disk); err == nil {
+			disks = append(disks, disk)
+		}
+	}
+	return disks
 }

@@ -50,6 +50,9 @@ type Held struct {
 	Lineage  string          `json:"lineage"`
 	Revision uint64          `json:"revision"`
 	Replicas []shard.Remains `json:"replicas"`
+	// MachineDisks have run on the node's machine since it was booted. FoundingDisk is as in the map.
+	MachineDisks []cluster.DiskID `json:"machine_disks,omitempty"`
+	FoundingDisk cluster.DiskID   `json:"founding_disk,omitempty"`
 }
 
 // ImageHead says which state of a shard a snapshot holds.
