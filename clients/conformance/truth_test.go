@@ -130,13 +130,12 @@ func restoredClusterLosesAnAddress(t *testing.T, r *rig) {
 
 // requireFollows makes a write, which must be the first in the other cluster.
 func requireFollows(t *testing.T, r *rig, d *driver) {
-	moved := d.write(parcel, collect("moved")...)
-	if r.language == "go" && moved.Cause == "NEVER_ARRIVED" {
-		// It was put on a stream to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.
-		require.Equal(t, "NOT_APPLIED", moved.Outcome)
-		moved = d.write(parcel, collect("moved")...)
+	if r.language == "go" {
+		// A write could be put on a stream to the old cluster that has just broken. The other cluster was not restored
+		// from that one, and can't settle the write's id. So a read finds the way first.
+		require.Empty(t, d.do("get", object{"key": parcel}).Counters)
 	}
-	requireApplied(t, moved, collected(1)...)
+	requireApplied(t, d.write(parcel, collect("moved")...), collected(1)...)
 }
 
 // garbledOnTheWay has a proxy drop the bodies of requests, so that a node calls them INVALID.

@@ -29,12 +29,14 @@ type LineageName struct {
 
 // LineageName returns the name of the map's lineage.
 func (m *Map) LineageName() LineageName {
-	name := LineageName{Cluster: xxhash.Sum64String(m.ID) | 1}
+	name := LineageName{Cluster: digestOf(m.ID)}
 	if n := len(m.Recoveries); n > 0 {
 		name.Recovery = m.Recoveries[n-1].ID
 	}
 	return name
 }
+
+func digestOf(clusterID string) uint64 { return xxhash.Sum64String(clusterID) | 1 }
 
 // IsZero reports whether n names no lineage.
 func (n LineageName) IsZero() bool { return n.Cluster == 0 }

@@ -61,6 +61,8 @@ type Map struct {
 	Answered map[NodeID]RunID `json:"answered,omitempty"`
 	// Restore is set from when the cluster begins to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`
+	// Predecessors is set from format 9 on. Read it through Replaced.
+	Predecessors Predecessors `json:"predecessors,omitzero"`
 	// Retired closes the cluster to clients, as another takes its place.
 	Retired bool `json:"retired,omitempty"`
 }

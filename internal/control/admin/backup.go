@@ -16,6 +16,8 @@ type Whereabouts struct {
 	Settings cluster.Settings `json:"settings"`
 	Restore  *cluster.Restore `json:"restore,omitempty"`
 	Retired  bool             `json:"retired,omitempty"`
+	// Predecessors is nil unless format 9 is in use.
+	Predecessors *cluster.Predecessors `json:"predecessors,omitempty"`
 	// Protocol is that between the nodes. A verb that has another might misread what it copies.
 	Protocol string `json:"protocol"`
 	// Now is the latest cluster time that any node reported.
@@ -53,6 +55,9 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 		Cluster: state.ID, Lineage: state.LineageName().String(), Settings: state.Settings, Restore: state.Restore, Retired: state.Retired, Protocol: peer.Protocol, Seats: state.Seats,
 		Revision: state.Revision, Now: seen.Now(), Ahead: seen.Ahead(), Names: map[cluster.NodeID]string{}, Addrs: map[cluster.NodeID]string{},
 		Stranded: h.catalog.IsStranded(state),
+	}
+	if state.Formats.Uses(cluster.Format9) {
+		w.Predecessors = new(state.Replaced())
 	}
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {

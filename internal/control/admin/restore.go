@@ -29,6 +29,8 @@ type Origin struct {
 	Generation uint64 `json:"generation"`
 	// Skip is for the catalog's record.
 	Skip cluster.Skip `json:"skip,omitzero"`
+	// Replaced becomes the map's Predecessors. It is sent only to a cluster that has format 9.
+	Replaced cluster.Predecessors `json:"replaced,omitzero"`
 }
 
 // Began reports whether a catalog's record is of restoring o.
@@ -184,6 +186,9 @@ func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
 		}
 		if restore.Last = issued.Generation; anew {
 			restore.Source, restore.Cut, restore.Skip, restore.First = o.Cluster, o.Cut, o.Skip, issued.Generation
+			if s.Formats.Uses(cluster.Format9) {
+				s.Predecessors = o.Replaced
+			}
 		}
 		s.Restore = &restore
 		return nil

@@ -96,6 +96,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	if m.Boot = dateByBoot(view); view.Restore != nil {
 		m.RestoredFrom = view.Restore.Source
 	}
+	m.Predecessors = view.Predecessors
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading what is revoked: %w", err)
 	}

@@ -175,6 +175,9 @@ func (r *restorer) check(ctx context.Context) (err error) {
 	for _, c := range m.Cursors {
 		r.origin.Generation = max(r.origin.Generation, c.Generation)
 	}
+	if r.cluster.view().Predecessors != nil { // Nodes of format 8 refuse a field that they do not know.
+		r.origin.Replaced = r.replaced()
+	}
 	if err := r.step(ctx, "check", nil, new(struct{})); err != nil {
 		return err
 	}

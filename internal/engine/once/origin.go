@@ -25,17 +25,23 @@ const (
 	UnknownRecovery
 	// ComingRecovery: the same, but peers have shown that it is real, and that its map is on its way.
 	ComingRecovery
+	// Stranger: it is of a cluster that this one does not replace, and its write may live on there.
+	Stranger
 )
+
+// isUnknown reports whether the lineage is of a history that this node knows nothing of, and that may still go on.
+func (o Origin) isUnknown() bool { return o == UnknownRecovery || o == Stranger }
 
 // mayBeLost reports whether an unrecorded id may have applied in a history that this shard lacks.
 func (a Attempt) mayBeLost(t entry.Times) bool {
-	return a.Origin == BeforeRecovery || a.Origin == UnknownRecovery || a.Origin != Here && a.Seq < t.Lost
+	return a.Origin == BeforeRecovery || a.Origin.isUnknown() || a.Origin != Here && a.Seq < t.Lost
 }
 
 // Origins finds the origins of ids under one map.
 type Origins struct {
-	layout *cluster.Map
-	name   cluster.LineageName
+	layout   *cluster.Map
+	name     cluster.LineageName
+	replaced cluster.Predecessors
 	// Coming is the id of the last recovery that a peer had before this node.
 	Coming uint64
 }
@@ -43,19 +49,19 @@ type Origins struct {
 // Use changes the map.
 func (o *Origins) Use(layout *cluster.Map) {
 	if layout != o.layout {
-		o.layout, o.name = layout, layout.LineageName()
+		o.layout, o.name, o.replaced = layout, layout.LineageName(), layout.Replaced()
 	}
 }
 
-// Of returns the origin of an id with the given lineage.
-func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
+// Of returns the origin of an id with the given lineage and seq.
+func (o *Origins) Of(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
 	switch lineage {
 	case cluster.LineageName{}:
 		return Untold
 	case o.name:
 		return Here
 	}
-	return o.ofOther(lineage, shard)
+	return o.ofOther(lineage, seq, shard)
 }
 
 // ClaimsLost returns a time before which a forced recovery may have lost the claims of an outbox's stream, or 0.
@@ -70,12 +76,14 @@ func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
 	return p.FenceAt(recovered)
 }
 
-func (o *Origins) ofOther(lineage cluster.LineageName, shard uint32) Origin {
+func (o *Origins) ofOther(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
 	steps := o.layout.Recoveries
 	last := slices.IndexFunc(steps, func(r cluster.Recovery) bool { return r.ID == lineage.Recovery })
 	switch {
-	case lineage.Cluster != o.name.Cluster:
+	case lineage.Cluster != o.name.Cluster && o.replaced.MayHaveMade(lineage, seq):
 		return OtherCluster
+	case lineage.Cluster != o.name.Cluster:
+		return Stranger
 	case last < 0 && lineage.Recovery != 0 && lineage.Recovery == o.Coming:
 		return ComingRecovery
 	case last < 0 && lineage.Recovery != 0:

@@ -57,7 +57,7 @@ const (
 	Expired Verdict = iota + 1
 	// Recorded: the id has a completion record, which holds its answer.
 	Recorded
-	// Elsewhere: its lineage has a recovery that this node lacks, so only other replicas may know of it.
+	// Elsewhere: its lineage is a stranger's or has a recovery that this node lacks, so only others may know of it.
 	Elsewhere
 	// Lost: it may have applied in entries that a forced recovery gave up. A later write's record proves nothing then.
 	Lost
@@ -81,7 +81,7 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Expired
 	case found.Record != nil:
 		return Recorded
-	case a.Origin == UnknownRecovery, a.Origin == ComingRecovery:
+	case a.Origin.isUnknown(), a.Origin == ComingRecovery:
 		return Elsewhere
 	case a.mayBeLost(t):
 		return Lost
@@ -109,7 +109,8 @@ func (v Verdict) Answer() *api.Answer {
 	case Superseded:
 		return api.Refusal(api.Cause_SUPERSEDED, "superseded: a later write of this client reached the shard first")
 	case Elsewhere:
-		return api.Refusal(api.Cause_RESTORING, "the id's lineage has a recovery that this node does not know of: retry it, also at other nodes")
+		return api.Refusal(api.Cause_RESTORING, "the id's lineage is that of another cluster, which this one was not "+
+			"restored from, or has a recovery that this node does not know of: check the addresses, and retry it")
 	case Lost:
 		return api.Refusal(api.Cause_LOST, "the shard was recovered with a loss of writes, and this one may be among them")
 	case Fenced:
@@ -130,8 +131,10 @@ func LookUp(a Attempt, found state.Found, t entry.Times, keptFrom uint64) *api.A
 		return &api.Answer{Outcome: api.Outcome_EXPIRED, Reason: "the outcome of this id is no longer kept"}
 	case found.Record != nil:
 		return call.DecodeAnswer(found.Record.Answer)
-	case a.Origin == UnknownRecovery && seq >= t.Horizon, a.Origin == ComingRecovery:
+	case a.Origin.isUnknown() && seq >= t.Horizon, a.Origin == ComingRecovery:
 		return Elsewhere.Answer()
+	case a.Origin == Stranger:
+		return api.Refusal(api.Cause_LOST, "the id is of another cluster, and may have applied there: look it up there")
 	case a.mayBeLost(t):
 		// An outbox whose files went back in time must learn of a later record, which SUPERSEDED would tell it of.
 		answer := Lost.Answer()

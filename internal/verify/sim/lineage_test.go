@@ -51,12 +51,17 @@ func TestLineageFencesIDsFromAnyClock(t *testing.T) {
 			return s.newWrite(request)
 		}
 		founded := s.layout().LineageName()
-		writes := []*write{ahead(founded), ahead(cluster.LineageName{Cluster: 1}), ahead(cluster.LineageName{Cluster: founded.Cluster, Recovery: 2})}
+		replaced := &cluster.Map{ID: "replaced"}
+		s.edit(func(layout *cluster.Map) { layout.Predecessors = layout.Predecessors.With(replaced.ID) })
+		writes := []*write{
+			ahead(founded), ahead(replaced.LineageName()),
+			ahead(cluster.LineageName{Cluster: founded.Cluster, Recovery: 2}), ahead(cluster.LineageName{Cluster: 1}),
+		}
 		due := s.now + time.Minute
 		s.recoverFrom(owner)
 		s.rest()
 		s.runFor(due - s.now)
-		for i, cause := range []api.Cause{api.Cause_LOST, api.Cause_NEVER_ARRIVED, api.Cause_RESTORING} {
+		for i, cause := range []api.Cause{api.Cause_LOST, api.Cause_NEVER_ARRIVED, api.Cause_RESTORING, api.Cause_RESTORING} {
 			wr := writes[i]
 			for _, request := range []*api.Request{wr.copy(), wr.cancel(), wr.lookUp()} {
 				s.Equal(cause, s.ask(owner, request, wr).Cause)

@@ -60,6 +60,8 @@ type Manifest struct {
 	Settings cluster.Settings `json:"settings"`
 	// RestoredFrom is the cluster whose backup this one was filled from, if any. Backups below format 7 don't say.
 	RestoredFrom string `json:"restored_from,omitempty"`
+	// Predecessors are all the clusters that this one has replaced. Backups below format 9 don't say.
+	Predecessors *cluster.Predecessors `json:"predecessors,omitempty"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
 	Addrs []string `json:"addrs,omitempty"`
 	// Cut is a shard time. The cut holds the entries with a time up to it.

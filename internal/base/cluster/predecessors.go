@@ -1,0 +1,44 @@
+package cluster
+
+import "slices"
+
+// Predecessors are the clusters that a cluster has replaced, by one restore or several. An operator has accepted the
+// loss of their latest writes, so their ids can be settled here. Any other cluster's write may live on in that cluster.
+// See journal/bugs/stranger-refuses-for-good.md.
+type Predecessors struct {
+	// Clusters has their IDs.
+	Clusters []string `json:"clusters,omitempty"`
+	// UnlistedBefore is set if the list may lack some, because a restore before format 9 recorded only its source.
+	// Their ids were made before this cluster time.
+	UnlistedBefore uint64 `json:"unlisted_before,omitempty"`
+	// HasOriginal means that the list has the one predecessor which was not itself filled by a restore.
+	HasOriginal bool `json:"has_original,omitempty"`
+}
+
+// Replaced returns the cluster's predecessors, also if its map does not list them.
+func (m *Map) Replaced() Predecessors {
+	if m.Restore == nil || len(m.Predecessors.Clusters) > 0 {
+		return m.Predecessors
+	}
+	// A restore issues a generation above its source's, so only a source that was never restored gives generation 1.
+	return Predecessors{
+		Clusters: []string{m.Restore.Source}, UnlistedBefore: m.Restore.Fence, HasOriginal: m.Restore.First == 1,
+	}
+}
+
+// With returns the list with one more cluster.
+func (p Predecessors) With(id string) Predecessors {
+	if !slices.Contains(p.Clusters, id) {
+		p.Clusters = append(slices.Clip(p.Clusters), id)
+	}
+	return p
+}
+
+// MayHaveMade reports whether a request id may be a predecessor's, given its lineage and its seq.
+func (p Predecessors) MayHaveMade(lineage LineageName, seq uint64) bool {
+	if slices.ContainsFunc(p.Clusters, func(id string) bool { return digestOf(id) == lineage.Cluster }) {
+		return true
+	}
+	// A restore extends the lineage, so among the predecessors only the original can have one without a recovery.
+	return seq < p.UnlistedBefore && (lineage.Recovery != 0 || !p.HasOriginal)
+}

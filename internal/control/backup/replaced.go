@@ -1,0 +1,24 @@
+package backup
+
+import "github.com/parcelwise/waybill/internal/base/cluster"
+
+// namesItsSource is the first format whose manifests have RestoredFrom.
+const namesItsSource cluster.Format = 7
+
+// replaced lists the clusters that a restore replaces: the one that was backed up, that one's own predecessors,
+// and those that have been restored from it before.
+func (r *restorer) replaced() cluster.Predecessors {
+	var all cluster.Predecessors
+	switch m := r.plan.Manifest; {
+	case m.Predecessors != nil:
+		all = *m.Predecessors
+	case m.RestoredFrom != "":
+		all = cluster.Predecessors{Clusters: []string{m.RestoredFrom}, UnlistedBefore: r.plan.Time}
+	case m.Format < namesItsSource && r.origin.Generation > 0:
+		all.UnlistedBefore = r.plan.Time
+	}
+	for _, successor := range r.successors {
+		all = all.With(successor.Cluster)
+	}
+	return all.With(r.origin.Cluster)
+}
