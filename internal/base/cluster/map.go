@@ -63,6 +63,8 @@ type Map struct {
 	Restore *Restore `json:"restore,omitempty"`
 	// Predecessors is set from format 9 on. Read it through Replaced.
 	Predecessors Predecessors `json:"predecessors,omitzero"`
+	// Keepers is zero before format 9.
+	Keepers Keepers `json:"keepers,omitzero"`
 	// Retired closes the cluster to clients, as another takes its place.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -158,6 +158,7 @@ func (c *Core) relapse() {
 	d := &c.doubt
 	d.relapses++
 	c.dropHeld()
+	c.resetStatements()
 	c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
 		return c.peers.Agreed(node) != 0 || c.knocks(node)
 	}))
@@ -299,16 +300,20 @@ func (c *Core) waits() (waits []cluster.Wait) {
 // unheard returns the peers that have yet to show the mark that they remember of this disk.
 func (c *Core) unheard() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
-		return c.peers.Answered(node) || slices.Contains(c.doubt.waived, node)
+		return c.peers.Answered(node) || slices.Contains(c.doubt.waived, node) || slices.Contains(c.statements.spared, node)
 	})
 }
 
 // Witnesses returns the peers that may yet show that a disk in doubt has gone back, or that ignore it as a copy's.
 func (c *Core) Witnesses() []cluster.NodeID {
-	if !c.config.Identity.Doubted() {
+	id := c.config.Identity
+	if !id.Doubted() && len(id.Spared) == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.standing.watched), func(node cluster.NodeID) bool {
+		if !id.Doubted() && !slices.Contains(id.Spared, node) {
+			return true
+		}
 		return c.peers.Answered(node) && c.peers.Accepted(node) || slices.Contains(c.doubt.waived, node)
 	})
 }
@@ -319,7 +324,8 @@ func (c *Core) WentBack() bool { return len(c.config.Identity.Witnesses) > 0 }
 // DoWithout is an operator's leave to go on without a node's word, until that is back or this process
 // ends. It reports whether the node was waited for, and otherwise changes nothing.
 func (c *Core) DoWithout(node cluster.NodeID) bool {
-	if !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
+	spared := slices.Contains(c.config.Identity.Spared, node) // The catalog's member may wait for it.
+	if !spared && !slices.ContainsFunc(c.waits(), func(w cluster.Wait) bool { return w.For == node }) {
 		return false
 	}
 	for _, s := range c.slots {

@@ -133,6 +133,7 @@ func (c *Core) takeMap(next *cluster.Map) {
 	c.dropHeldAcross(next)
 	c.layout, c.standing.rewatch = next, true
 	c.clock.TakeMap(next)
+	c.statements.table.TakeKeepers(next.Keepers, c.config.Identity.Doubted())
 	c.retireSuperseded()
 }
 
@@ -197,7 +198,7 @@ func (c *Core) runLanes() error {
 // sendPackets sends one packet to each node that has messages waiting or is due a heartbeat.
 func (c *Core) sendPackets() {
 	to := append(c.clock.Due(c.peers.Due(c.round.to[:0])), c.round.held...)
-	c.round.held = c.round.held[:0]
+	to, c.round.held = c.statements.table.Due(to), c.round.held[:0]
 	for i := range c.outboxes {
 		to = append(to, c.outboxes[i].To...)
 		for _, node := range c.outboxes[i].Dropped {
@@ -215,6 +216,7 @@ func (c *Core) sendPackets() {
 		heartbeat.Clock = c.clock.NoteFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired
 		heartbeat.Lineage = c.layout.Greet(node)
+		heartbeat.Keepers, heartbeat.Mail = c.layout.Keepers.Revision, c.statements.table.TakeMail(node)
 		packet := wire.Pack(node, &heartbeat, c.outboxes)
 		c.peers.Sent(node, len(packet))
 		c.host.Send(node, packet)

@@ -6,6 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
+	"github.com/parcelwise/waybill/internal/engine/statement"
 )
 
 // A replica in doubt needs the word of every other voter. All but one would not do: that one may be
@@ -16,8 +17,9 @@ type inquiry struct {
 	roster
 	words map[cluster.NodeID]Word
 	// group is the latest that anybody has applied. The replica's own may be as old as its disk.
-	group  membership.Group
-	asking bool
+	group   membership.Group
+	groupAt raftlog.EntryID
+	asking  bool
 }
 
 func (d *doubt) inquiry() inquiry {
@@ -27,6 +29,7 @@ func (d *doubt) inquiry() inquiry {
 			q.group, at = w.Group, w.Applied
 		}
 	}
+	q.groupAt = at
 	return q
 }
 
@@ -37,6 +40,8 @@ type verdict struct {
 	awaited []cluster.NodeID
 	// early means that some words came before their nodes had weighed all voters.
 	early bool
+	// stated has the absent voters' nodes, if statements stand in for their words: see statement.go.
+	stated map[cluster.NodeID]statement.Position
 }
 
 func (q inquiry) verdict() verdict {
@@ -79,7 +84,10 @@ func (q inquiry) verdict() verdict {
 	sound := func(m membership.Member) bool {
 		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Identity.InDoubt
 	}
-	early, cut := q.early(), q.cutWithUs()
+	early, cut, stated := q.early(), q.cutWithUs(), q.statements(absent)
+	if stated != nil {
+		absent = nil
+	}
 	switch {
 	case len(absent) > 0:
 		return verdict{awaited: absent}
@@ -88,7 +96,7 @@ func (q inquiry) verdict() verdict {
 	case len(cut) > 0:
 		return verdict{awaited: cut}
 	case len(gone) == 0 || q.group.HasMajority(sound):
-		return verdict{enough: true, excused: len(gone) > 0}
+		return verdict{enough: true, excused: len(gone) > 0, stated: stated}
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
 		return verdict{awaited: gone}
 	}

@@ -25,6 +25,9 @@ const (
 	drawnNote
 	linkNote
 	reachNote
+	keepersNote
+	mailNote
+	closedNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -108,7 +111,7 @@ func (o *Outbox) Size(to cluster.NodeID) int {
 // Pack returns a packet for a node, in memory from package recycle, and takes its messages out of the outboxes.
 // No two of those may have messages of one section.
 func Pack(to cluster.NodeID, heartbeat *liveness.Heartbeat, outboxes []Outbox) []byte {
-	size := headerRoom + len(heartbeat.Clock.Table) + Sections*(1+binary.MaxVarintLen32)
+	size := headerRoom + len(heartbeat.Clock.Table) + len(heartbeat.Mail) + Sections*(1+binary.MaxVarintLen32)
 	for i := range outboxes {
 		size += outboxes[i].Size(to)
 	}
@@ -143,6 +146,15 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	}
 	if h.Clock.Drawn {
 		buf = append(buf, drawnNote)
+	}
+	if h.Keepers != 0 {
+		buf = codec.AppendUint(append(buf, keepersNote), h.Keepers)
+	}
+	if len(h.Mail) > 0 {
+		buf = codec.AppendBytes(append(buf, mailNote), h.Mail)
+	}
+	if h.Closed {
+		buf = append(buf, closedNote)
 	}
 	return buf
 }
@@ -196,6 +208,12 @@ func Unpack(data []byte) (Packet, error) {
 			h.Clock.Table = r.Bytes()
 		case part == drawnNote:
 			h.Clock.Drawn = true
+		case part == keepersNote:
+			h.Keepers = r.Uint()
+		case part == mailNote:
+			h.Mail = r.Bytes()
+		case part == closedNote:
+			h.Closed = true
 		default:
 			r.Fail()
 		}

@@ -32,6 +32,7 @@ func (w *world) found() {
 			w.after(w.dice.upTo(time.Second), m.start)
 		}
 	}
+	w.foundKeepers(layout)
 	w.layouts = []*cluster.Map{layout}
 	for shard := range uint32(s.shards) {
 		nodes := w.drawPlacement()

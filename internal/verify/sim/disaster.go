@@ -112,6 +112,7 @@ func (w *world) newGeneration(shards []uint32, also func(layout *cluster.Map, ge
 		}
 		layout.Generations = generations
 		layout.Extend(cluster.Recovery{ID: w.dice.Uint64() | 1, Generation: generation}, answered)
+		w.giveUpLostKeepers(layout)
 		also(layout, generation)
 	})
 	w.awaitMap()

@@ -168,7 +168,7 @@ func (w *world) noteFork() {
 const maxUnapplied = 8
 
 func runFork(seed uint64, log io.Writer) Result {
-	d := newDice(^seed)
+	d := newShapeDice(seed)
 	shape := drawShape(d)
 	shape.nodes, shape.shards = max(shape.nodes, 3), min(shape.shards, 3)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults

@@ -91,7 +91,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-waits-in-silence", breaks: Liveness, script: "TestLongestLogAnswersAndIsLost",
 		file: "engine/shard/doubt.go",
-		old:  "r.raft.Last()), q.verdict().awaited...)", new: "r.raft.Last()), []cluster.NodeID{}...)",
+		old:  "q.outOfTheRace(last), v.awaited,", new: "q.outOfTheRace(last),",
 	},
 	{
 		name: "reboot-ignores-the-operator", breaks: Liveness, script: "TestOperatorEndsTheWait",

@@ -78,6 +78,8 @@ type shape struct {
 	strict bool
 	// format says whether the cluster uses the newest format, and from when.
 	format formatPlan
+	// away is for MinorityAway and MinorityAwayInUpgrade.
+	away bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }
@@ -131,6 +133,9 @@ func drawShape(d dice) shape {
 				s.faults = append(s.faults, f.name)
 			}
 		}
+	}
+	if s.format > upgradedFormat {
+		s.takeMinorityAway(d)
 	}
 	if d.dark {
 		s.darken(d)

@@ -220,6 +220,7 @@ func (w *world) play(story func(*world)) (result Result) {
 	w.logf("%+v", w.shape)
 	w.found()
 	w.planUpgrade()
+	w.startAway()
 	w.every(time.Second/2, w.checkOverdue)
 	if w.load == nil {
 		w.every(watchPeriod, w.watchContacts)
@@ -327,6 +328,13 @@ type dice struct {
 
 func newDice(seed uint64) dice {
 	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed)}
+}
+
+// newShapeDice is for a story that is played twice from the seed's own dice, and so needs others to draw its shape.
+func newShapeDice(seed uint64) dice {
+	d := newDice(^seed)
+	d.format = formatPlanOf(seed)
+	return d
 }
 
 func (d dice) chance(p float64) bool { return p > 0 && d.Float64() < p }

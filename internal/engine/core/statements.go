@@ -1,0 +1,127 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/statement"
+	"github.com/parcelwise/waybill/internal/storage/identity"
+)
+
+// This file connects package statement to the node's packets, replicas and log.
+
+type statements struct {
+	table statement.Table
+	// stateAt and askAt are when the replicas are next searched for what to state, and for whom to ask about.
+	stateAt, askAt time.Duration
+	// spared are the nodes that some replica has gone on without, by a statement, since the doubt began.
+	spared []cluster.NodeID
+}
+
+func (c *Core) startStatements() {
+	self := cluster.Keeper{Node: c.config.Self, Disk: c.config.Identity.Disk}
+	c.statements.table = *statement.New(self, c.config.Nonce, c.layout.Keepers)
+	c.peers.ListenIf(c.statements.table.Listens)
+}
+
+// resetStatements is for a relapse.
+func (c *Core) resetStatements() {
+	c.statements.table.Reset()
+	c.statements.spared = nil
+}
+
+// receiveMail takes the part of a packet that is for the table.
+func (c *Core) receiveMail(from cluster.NodeID, h *liveness.Heartbeat, trusted bool) {
+	if err := c.statements.table.Receive(cluster.Keeper{Node: from, Disk: h.Mark.Disk}, trusted, h.Mail); err != nil {
+		c.warnMalformed(from, err)
+	}
+}
+
+// mayHaveOldKeepers reports whether a disk in doubt must wait for its map before it heeds a peer's replicas. It may
+// have gone back to before the present keepers, or to before there were any, and would not know whom to withdraw from.
+func (c *Core) mayHaveOldKeepers(h *liveness.Heartbeat) bool {
+	return h.Keepers > c.layout.Keepers.Revision && c.config.Identity.Doubted()
+}
+
+// tendLinks runs when timers are due or some node's standing has changed, and before the lanes.
+func (c *Core) tendLinks() {
+	if c.layout.Keepers.Revision == 0 {
+		return
+	}
+	s, now := &c.statements, c.now.Mono
+	if c.round.beat && now >= s.stateAt {
+		c.state() // This comes first, as a link that closes in this round may have let messages in for the lanes.
+	}
+	c.peers.EachFellow(func(node cluster.NodeID, able bool) { s.table.Tend(node, able, now) })
+	if c.config.Identity.Doubted() && c.hasWaited() && now >= s.askAt {
+		s.askAt = now + timeout.Tick
+		for _, wait := range c.waits() {
+			if wait.Silent {
+				s.table.Ask(wait.For)
+			}
+		}
+	}
+}
+
+// state adds to the statement about each lost peer the replicas that it does not cover yet.
+func (c *Core) state() {
+	table, now := &c.statements.table, c.now.Mono
+	if !slices.ContainsFunc(c.standing.watched, func(node cluster.NodeID) bool { return table.Lost(node, now) }) {
+		return
+	}
+	c.statements.stateAt = now + timeout.Heartbeat
+	added := map[cluster.NodeID]map[uint32]statement.Position{}
+	for _, s := range c.slots {
+		if s.replica == nil {
+			continue
+		}
+		for _, m := range s.replica.Summary().Group.Members {
+			node := m.ID.Node()
+			if !table.Lost(node, now) || table.Covers(node, s.shard, s.lastReplica) {
+				continue
+			}
+			if position, known := s.replica.Position(); known {
+				if added[node] == nil {
+					added[node] = map[uint32]statement.Position{}
+				}
+				added[node][s.shard] = position
+			}
+		}
+	}
+	for _, node := range c.standing.watched {
+		if added[node] != nil {
+			c.afterSync(table.State(node, added[node]))
+		}
+	}
+}
+
+// noteSpared has the disk remember the nodes that were spared, until they have shown their marks. The replicas no longer
+// need those, but the node's member of the catalog does. It must come before the doubt can be lifted.
+func (c *Core) noteSpared() {
+	s, id := &c.statements, c.config.Identity
+	for _, l := range c.lanes {
+		for _, node := range l.shards.Spared {
+			if !slices.Contains(s.spared, node) {
+				s.spared = append(s.spared, node)
+				c.config.Logger.Info(SparedNotice, "peer", c.layout.NameOf(node))
+			}
+		}
+		l.shards.Spared = nil
+	}
+	if c.doubt.saving || len(s.spared)+len(id.Spared) == 0 {
+		return
+	}
+	next := c.Witnesses()
+	if id.Doubted() {
+		next = slices.Compact(slices.Sorted(slices.Values(slices.Concat(id.Spared, s.spared))))
+	}
+	if !slices.Equal(next, id.Spared) {
+		c.amend(func(id *identity.Identity) { id.Spared = next }, func() {})
+	}
+}
+
+// SparedNotice is logged when a replica in doubt first goes on without a peer, by a statement.
+const SparedNotice = "a peer is away, but the keepers' statements show how far it can have got, so replicas go on without it"

@@ -1,0 +1,149 @@
+package statement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/membership"
+)
+
+// closeAfter is how long a peer may be out of contact, or unfit, before its link closes.
+// A shorter time would make each hiccup cost a withdrawal. Until it has passed, a reboot still has to wait for the peer.
+const closeAfter = timeout.Contact
+
+type state uint8
+
+const (
+	closed state = iota
+	// An opening link is still closed to Raft, but its statement is being withdrawn.
+	opening
+	open
+)
+
+// link is the author's side of its link to one peer.
+type link struct {
+	state state
+	// lostAt is when the peer was first seen not to be able, or 0 while it is.
+	lostAt time.Duration
+	// id names the withdrawal while the link is opening, and the latest version of the statement while it is closed.
+	id uint64
+	// sendAt is when the withdrawal or the offer is next repeated.
+	sendAt time.Duration
+
+	// dropped has the nodes that have answered the withdrawal.
+	dropped []cluster.Keeper
+	// stated is the statement. Covered also has what will be added to it once the log is synced.
+	stated, covered positions
+}
+
+func (t *Table) lookUp(peer cluster.NodeID) *link {
+	if int(peer) < len(t.links) {
+		return t.links[peer]
+	}
+	return nil
+}
+
+// Listens reports whether a node's Raft messages may be heard.
+func (t *Table) Listens(peer cluster.NodeID) bool {
+	if l := t.lookUp(peer); l != nil {
+		return l.state == open
+	}
+	return t.startOpen
+}
+
+// Tend opens or closes the link to a peer, which is able if it is in contact and fit. It must be called often for
+// each node that may share a shard with this one, and only after the Raft messages that Listens let in have been handled.
+func (t *Table) Tend(peer cluster.NodeID, able bool, now time.Duration) {
+	if !t.hasKeepers() {
+		return
+	}
+	l := t.lookUp(peer)
+	if l == nil {
+		if l = new(link); t.startOpen {
+			l.state = open
+		}
+		t.links = append(t.links, make([]*link, max(int(peer)+1-len(t.links), 0))...)
+		t.links[peer] = l
+	}
+	if l.lostAt = cmp.Or(l.lostAt, now); able {
+		l.lostAt = 0
+	}
+	switch {
+	case able && l.state == closed:
+		*l = link{state: opening, id: t.newID()}
+	case l.isLost(now) && l.state != closed:
+		*l = link{lostAt: l.lostAt}
+	}
+	switch {
+	case now < l.sendAt:
+	case l.state == opening:
+		l.sendAt = now + timeout.Heartbeat
+		t.withdraw(peer, l)
+	case len(l.stated) > 0:
+		l.sendAt = now + timeout.Tick // That refills a keeper that has restarted.
+		t.tellKeepers(message{kind: offer, peer: peer, id: l.id})
+	}
+}
+
+func (l *link) isLost(now time.Duration) bool { return l.lostAt != 0 && now-l.lostAt >= closeAfter }
+
+func (t *Table) withdraw(peer cluster.NodeID, l *link) {
+	var asked []cluster.NodeID
+	for _, k := range slices.Concat(t.keepers.List, t.keepers.Next) {
+		if !t.isEnd(k, peer) && !slices.Contains(l.dropped, k) && !slices.Contains(asked, k.Node) {
+			asked = append(asked, k.Node)
+			t.send(k.Node, message{kind: withdraw, peer: peer, id: l.id})
+		}
+	}
+}
+
+func (t *Table) noteWithdrawn(from cluster.Keeper, m message) {
+	l := t.lookUp(m.peer)
+	if l == nil || l.state != opening || l.id != m.id || slices.Contains(l.dropped, from) {
+		return
+	}
+	l.dropped = append(l.dropped, from)
+	holdsNone := func(k cluster.Keeper) bool { return t.isEnd(k, m.peer) || slices.Contains(l.dropped, k) }
+	if t.keepers.List.Half(holdsNone) && t.keepers.Next.Half(holdsNone) {
+		*l = link{state: open, lostAt: l.lostAt}
+	}
+}
+
+// Lost reports whether the node should have a statement about its link to a peer.
+func (t *Table) Lost(peer cluster.NodeID, now time.Duration) bool {
+	l := t.lookUp(peer)
+	return l != nil && l.state == closed && l.isLost(now) && t.keepers.InForce()
+}
+
+// Covers reports whether the statement about a Lost peer has a replica. A position that it has needs no renewal,
+// as the link has been closed since.
+func (t *Table) Covers(peer cluster.NodeID, shard uint32, replica membership.ReplicaID) bool {
+	return t.links[peer].covered[shard].Replica == replica
+}
+
+// State adds replicas' positions, by shard, to the statement about a Lost peer. The caller runs the result once all that the
+// node has logged is synced. Until then no keeper is told, since a crash could leave it a position that nobody has.
+func (t *Table) State(peer cluster.NodeID, added map[uint32]Position) (synced func()) {
+	l := t.links[peer]
+	if l.covered == nil {
+		l.stated, l.covered = positions{}, positions{}
+	}
+	maps.Copy(l.covered, added)
+	stated := l.stated // If the link opens or the keepers change meanwhile, this map is no longer the link's.
+	return func() {
+		maps.Copy(stated, added)
+		if l.state == closed {
+			l.id, l.sendAt = t.newID(), 0
+		}
+	}
+}
+
+func (t *Table) deposit(keeper cluster.NodeID, wanted message) {
+	if l := t.lookUp(wanted.peer); l != nil && len(l.stated) > 0 {
+		t.send(keeper, message{kind: deposit, peer: wanted.peer, id: l.id, ticket: wanted.ticket, own: l.stated})
+	}
+}

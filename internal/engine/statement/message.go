@@ -1,0 +1,60 @@
+package statement
+
+import (
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+type kind uint8
+
+const (
+	// offer tells a keeper the id of the author's statement about peer. One that lacks it answers with want, which has
+	// a ticket, and the author then sends deposit, with the id, the ticket and the statement.
+	offer kind = iota + 1
+	want
+	deposit
+	// withdraw has a keeper drop the author's statement about peer. The answer is withdrawn, with the same id.
+	withdraw
+	withdrawn
+	// ask is for the statements that the sender and peer have made about each other. The answer is tell, with the same id.
+	ask
+	tell
+)
+
+// message is about the link between a peer and whichever of sender and receiver is not the keeper.
+type message struct {
+	kind       kind
+	peer       cluster.NodeID
+	id, ticket uint64
+	// own is by the node that talks with the keeper, and peers by its peer.
+	own, peers positions
+}
+
+func (m *message) append(buf []byte) []byte {
+	buf = codec.AppendFixed(codec.AppendUint(append(buf, byte(m.kind)), m.peer), m.id)
+	switch m.kind {
+	case want:
+		return codec.AppendFixed(buf, m.ticket)
+	case deposit:
+		return m.own.append(codec.AppendFixed(buf, m.ticket))
+	case tell:
+		return m.peers.append(m.own.append(buf))
+	}
+	return buf
+}
+
+func readMessage(r *codec.Reader) message {
+	m := message{kind: kind(r.Uint()), peer: cluster.NodeID(r.Uint()), id: r.Fixed()}
+	switch m.kind {
+	case offer, withdraw, withdrawn, ask:
+	case want:
+		m.ticket = r.Fixed()
+	case deposit:
+		m.ticket, m.own = r.Fixed(), readPositions(r)
+	case tell:
+		m.own, m.peers = readPositions(r), readPositions(r)
+	default:
+		r.Fail()
+	}
+	return m
+}
