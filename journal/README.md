@@ -12,7 +12,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 5. [The store](store.md). From 24 µs a write to 3, by not giving Pebble a key for each thing. [A store that has grown old](old-store.md) replaced Pebble by cells and levels.
 6. [Raft's fast path](steady-replicas.md). The ordinary case without the library, and the library for all else.
 7. [Failover](failover.md). Heartbeats between nodes, and elections that do not collide.
-8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy. [Sidelining](sidelining.md) lets a machine reboot while another is long away.
+8. [Old and empty disks](old-disks.md). What Raft assumes, and operators break. [Ancestry](ancestry.md) tells an old disk from a copy.
 9. [Retry storms](storms.md). Why a request waits at a node and is not refused.
 10. [The simulator](simulator.md). What it takes as the truth, and what made it find bugs.
 
@@ -81,6 +81,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Follow-ups](follow-ups.md) | Exactly once across shards, in records that were there already |
 | [Upgrades](upgrades.md) | Why finalizing takes two steps, and why one upgrade stops all nodes |
+| [Format 9](format-9.md) | One gate for all that 1.3.0 would not understand, and a switch while it is a draft |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |
 | [Backups of 48 TB](backup-workers.md) | Workers, a log in sections, encryption, and the export of a cut |

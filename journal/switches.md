@@ -13,6 +13,7 @@ The switches that are left trade one good thing for another, and only their user
 | `serve --insecure` | No keys, and that 9% | Anyone could write | [Security](security.md) |
 | `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
 | `serve --upgrade-without` | An upgrade with a dead node | A silent node may only be late | [Upgrades](upgrades.md) |
+| `WAYBILL_DRAFT_FORMAT=9` | The features of the next format | A draft may change, and no later program need read its data | [Format 9](format-9.md) |
 | `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
 | `backup --job` | Workers share a backup | It needs a name | [Workers](backup-workers.md) |
 | `backup --key-file` | The destination's readers learn nothing | A lost key is a lost backup | [Workers](backup-workers.md#encryption) |

@@ -53,6 +53,7 @@ func startProgram(t *testing.T, program string, config devcluster.Config) cluste
 			if log, err := os.ReadFile(node.Log); err == nil && t.Failed() {
 				t.Logf("%s:\n%s", node.Name, log)
 			}
+			requireNoNewFields(t, node)
 		}
 	})
 	return cluster{Cluster: running, t: t, lastSeq: new(uint64)}

@@ -70,7 +70,7 @@ func unpackSample(t *testing.T, format any, ending string) (dir string, writes [
 func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
 	formats := []any{firstOfFormat2}
-	for format := basics.OldestFormat; format < basics.BaseFormat; format++ {
+	for format := basics.OldestFormat; format <= basics.BaseFormat; format++ {
 		formats = append(formats, format)
 	}
 	for _, format := range formats {

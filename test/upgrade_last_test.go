@@ -2,7 +2,6 @@ package test
 
 import (
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,25 +9,24 @@ import (
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-// lastRelease has format 5.
-const lastRelease = "11942f21"
+// releaseOfFormat5 can't run beside this program.
+const releaseOfFormat5 = "11942f21"
 
-func buildLastRelease(t *testing.T) string {
-	dir := t.TempDir()
-	build := exec.Command("bash", "-euo", "pipefail", "-c", `git -C .. archive "$1" | tar -x -C "$0"; CGO_ENABLED=0 go build -C "$0" -buildvcs=false ./cmd/waybill`, dir, lastRelease)
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(dir, "waybill")
+func buildCommit(t *testing.T, commit string) string {
+	program, err := devtest.BuildCommit(t.Context(), t.TempDir(), commit)
+	require.NoError(t, err)
+	return program
 }
 
 // This follows docs/operators/upgrade.md with the real old program.
-func TestAClusterOfTheLastReleaseUpgrades(t *testing.T) {
+func TestAClusterOfFormat5Upgrades(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	old, archive := buildLastRelease(t), t.TempDir()
+	old, archive := buildCommit(t, releaseOfFormat5), t.TempDir()
 	c := startProgram(t, old, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	runOld := func(args ...string) (string, error) {

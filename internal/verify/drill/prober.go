@@ -52,10 +52,7 @@ func (p *prober) complain(format string, args ...any) {
 func (p *prober) run(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(maxProbes)
-	probes := probes
-	if p.OldBinary == "" { // An older program may take neither.
-		probes = append(slices.Clip(probes), (*probe).sendBatches, (*probe).readStale)
-	}
+	probes := append(slices.Clip(probes), (*probe).sendBatches, (*probe).readStale)
 	if p.FollowUps {
 		probes = slices.Concat(probes, feedProbes)
 	}

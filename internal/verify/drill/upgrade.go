@@ -1,16 +1,27 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
+
+// upgradeEnv lets the nodes of an upgrade's drill use the newest format, even while that is a draft.
+func (c *Config) upgradeEnv() []string {
+	if c.OldBinary == "" {
+		return nil
+	}
+	return []string{cluster.DraftSwitch + "=" + cluster.NewestFormat.Name()}
+}
 
 // upgrade takes a cluster that the old program founded to this one, back, and forward for good.
 func (s *strike) upgrade() error {
@@ -25,6 +36,9 @@ func (s *strike) upgrade() error {
 				return err
 			}
 		}
+	}
+	if err := s.checkUnderstood(); err != nil {
+		return err
 	}
 	s.cluster.JoinWith(s.Binary)
 	if err := s.admin(s.members(), "upgrade", "finalize"); err != nil {
@@ -42,6 +56,21 @@ func (s *strike) upgrade() error {
 		return fmt.Errorf("the old program did not refuse a finalized directory: %s", said)
 	}
 	return s.restartWith(n, s.Binary)
+}
+
+// checkUnderstood fails if a node has dropped a packet that it could not read. The cluster
+// can survive that by sending again, so no answer need show that the new program sent something new too early.
+func (s *strike) checkUnderstood() error {
+	for _, n := range s.members() {
+		log, err := os.ReadFile(n.Log)
+		if err != nil {
+			return err
+		}
+		if bytes.Contains(log, []byte("dropped a packet that makes no sense")) {
+			return fmt.Errorf("%s could not read a peer's packet before the upgrade was finalized: see %s", n.Name, n.Log)
+		}
+	}
+	return nil
 }
 
 func (s *strike) restartWith(n *node, program string) error {

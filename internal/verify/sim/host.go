@@ -18,6 +18,7 @@ import (
 
 // Send implements core.Host.
 func (p *process) Send(to cluster.NodeID, packet []byte) {
+	p.world.checkFormat(p.machine, packet)
 	p.world.send(p.machine, p.world.machine(to), packet)
 }
 

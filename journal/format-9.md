@@ -1,0 +1,43 @@
+# Format 9, and the gate before it
+
+Several changes of 1.4.0 need nodes to write or send something that 1.3.0 does not understand. They share one new format, 9.
+The upgrade to it goes node by node, and a node can go back to 1.3.0 until the operator runs `waybill upgrade finalize`.
+[Upgrades](upgrades.md) explains why finalizing is the operator's step. That machinery had only been tested against a build whose format number was raised by one, with no feature behind it.
+
+## The rule
+
+**Nothing of format 9 is written or sent until the map says that 9 is in use.** Code asks `Formats.Uses(cluster.Format9)`.
+
+Only writing and sending are gated. Nodes learn of the finalization at different times, so a node whose map still says 8 must read and obey entries and messages of format 9.
+That is safe, because the map says "in use" only after every node has reported that it runs the new program and has marked its disk.
+
+## Why a switch, while the format is a draft
+
+The format is built in many steps, and users may run any commit. [Revisions of a draft](bugs/next-build-refuses-todays-data.md) were tried for format 5, and made builds refuse each other's data.
+So a draft never reaches a user's disk by default. A node accepts it only if `WAYBILL_DRAFT_FORMAT=9` is in its environment.
+
+| Where the switch could be | Verdict |
+|---|---|
+| A flag of `init` and `upgrade finalize` | Rejected. Nodes would have to report that they read format 9, and then a node of 1.3.0 or its command would ask to finalize the draft. |
+| A build tag | Rejected. Tests would compile the program twice, and the released program would not be the one that was tested. |
+| **The node's environment** | Chosen. A node without the switch reports that it reads only format 8, so neither `init` nor `finalize` needed a change. It also refuses a draft's directory, and changes nothing there. |
+
+To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it to `test/testdata`, and make it the format of the simulator's plain seeds.
+
+## What format 9 adds
+
+| Addition | Where it is | Page |
+|---|---|---|
+
+## What guards the gate
+
+| Leak | What would catch it |
+|---|---|
+| A new kind of message between nodes | The simulator reads every packet of a run in format 8 (`sim/check_format.go`). The drill searches the logs of real nodes of 1.3.0 for packets that they could not read. |
+| A new field of the map, which a node of 1.3.0 would silently drop | Each cluster in `test/` ends by checking its saved maps against the fields of format 8 (`test/format_gate_test.go`). |
+| New bytes in a log or a store | `TestUpgradeDrill` takes every node back to 1.3.0 under load, and audits each answer. |
+| New bytes in a backup | 1.3.0 restores a backup that this program took before finalizing (`test/upgrade_rolling_test.go`). |
+| A library that needs a new node | The conformance suite can run on nodes of 1.3.0: `go test ./clients/conformance -program PATH`. |
+| A feature that fails while the nodes disagree about the format | Add `Upgrading` to a seed of any family. The upgrade is then finalized in the middle of the faults, and some nodes hear of it 10 s late. `InNewestFormat` runs the whole seed in format 9. |
+
+Nothing checks a new kind of private record directly. A node of 1.3.0 would carry such a record along without acting on it, so each feature needs a test that it logs nothing in format 8.

@@ -1,0 +1,88 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// mapOfFormat8 has every field that a map of format 8 may have. Never add one: a node of 1.3.0
+// would drop the new field without a word when it next edited the map.
+type mapOfFormat8 struct {
+	ID, Revision, Shards, Replicas, Window, Founding, Generations, Answered, Retired, Seats, Pins, Series any
+
+	KeepOutcomes   any `json:"keep_outcomes"`
+	OwnerZones     any `json:"owner_zones"`
+	KeepLog        any `json:"keep_log"`
+	CopyRate       any `json:"copy_rate"`
+	EraseWithin    any `json:"erase_within"`
+	ReplicasBefore any `json:"replicas_before"`
+	LastNode       any `json:"last_node"`
+	LastCut        any `json:"last_cut"`
+
+	Formats struct {
+		Required any
+		InUse    any `json:"in_use"`
+	}
+	Nodes []struct {
+		ID, Name, Zone, Draining, Gone, Joining any
+
+		ClientAddr   any `json:"client_addr"`
+		PeerAddr     any `json:"peer_addr"`
+		FoundingDisk any `json:"founding_disk"`
+	}
+	Placements []struct{ Nodes, Revision any }
+	Recoveries []struct{ ID, Generation any }
+	Restore    struct{ Source, Cut, Skip, First, Last, Fence, Revokes any }
+	Charter    struct{ ID, Revision, Peers, Tickets, Earlier any }
+	Stamps     []struct{ Revision, Series any }
+}
+
+// requireNoNewFields checks the map that a stopped node has saved, if the map is of format 8.
+// Every cluster of these tests ends with this check, so all their stories guard the rolling upgrade.
+func requireNoNewFields(t *testing.T, node *devcluster.Node) {
+	var text json.RawMessage
+	var saved struct{ Formats basics.Formats }
+	err := sealed.ReadJSON(mapPath(node), &text)
+	if err != nil || json.Unmarshal(text, &saved) != nil || saved.Formats.InUse != 8 {
+		return // Some tests wipe or damage a disk.
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	require.NoError(t, decoder.Decode(new(mapOfFormat8)), "the map of %s", node.Name)
+}
+
+// draftFormat is the environment of nodes that may use the draft of the next format.
+var draftFormat = []string{basics.DraftSwitch + "=" + basics.NewestFormat.Name()}
+
+func TestOnlyTheSwitchTurnsTheDraftFormatOn(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	n1 := c.Node("n1")
+	w, original := c.collect(n1, parcel)
+	begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
+	c.awaitFormat(basics.FrozenFormat)
+	require.FileExists(t, mapPath(n1))
+
+	n1.Env = append(n1.Env, draftFormat...)
+	c.restart(n1)
+	c.awaitFormat(basics.FrozenFormat)
+	begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
+	c.awaitFormat(basics.NewestFormat)
+	c.requireOriginal(n1, w, original)
+
+	require.NoError(t, n1.Stop())
+	before := contentOf(t, n1.Dir)
+	begin(t, nil, n1.Argv[1:]...).fails("Nothing was changed")
+	require.Equal(t, before, contentOf(t, n1.Dir))
+
+	startProgram(t, binary, devcluster.Config{Nodes: 1, Shards: 2, Env: draftFormat}).awaitFormat(basics.NewestFormat)
+}
+
+func mapPath(node *devcluster.Node) string { return filepath.Join(node.Dir, "data", "catalog", "map") }
