@@ -80,6 +80,12 @@ const (
 	// WaitingReads bounds the reads that wait for an event at a node's owners, through whichever nodes they came. More are refused.
 	WaitingReads
 
+	// Locks bounds a shard's locks, and HomeLocks those of them that one shard's writes have. More prepares are refused.
+	Locks
+	HomeLocks
+	// AsideCalls bounds the calls at one shard's owner that wait for a lock, for votes or for commits. More are refused.
+	AsideCalls
+
 	// Count is the number of limits.
 	Count
 )
@@ -120,6 +126,9 @@ var limits = [Count]struct {
 	DeliveryBytes:    {"delivery_bytes", 64 << 10},
 	RefusedFollowUps: {"refused_follow_ups", 1024},
 	WaitingReads:     {"waiting_reads", 100 << 10},
+	Locks:            {"locks", 1024},
+	HomeLocks:        {"home_locks", 256},
+	AsideCalls:       {"aside_calls", 2048},
 }
 
 func (n Name) String() string { return limits[n].name }

@@ -45,7 +45,7 @@ func (p *privateRecords) add(key, head []byte) (err error) {
 	return err
 }
 
-// underWay finds the follow-ups that a source has queued and their target has not done. Shards come in
+// underWay finds the follow-ups and the commits of parts that a source has queued and their target has not done. Shards come in
 // any order, so both sides wait in a spool, by target: first all targets' marks, then what is queued for them.
 type underWay struct {
 	mu     sync.Mutex
@@ -73,7 +73,9 @@ func (u *underWay) add(shard uint32, p *privateRecords) error {
 		if slot.Number <= p.spent[slot.Target] {
 			continue
 		}
-		if err := u.spool.add(u.shards+slot.Target, codec.AppendBytes(codec.AppendUints(nil, uint64(shard), slot.Number), slot.Data)); err != nil {
+		line := shard | slot.Target&followup.Ends // The target's marks number the line by its source.
+		queued := codec.AppendBytes(codec.AppendUints(nil, uint64(line), slot.Number), slot.Data)
+		if err := u.spool.add(u.shards+followup.ShardOf(slot.Target), queued); err != nil {
 			return err
 		}
 	}
@@ -99,8 +101,8 @@ func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 				return r.Err()
 			}
 			queued := new(api.QueuedFollowUp)
-			if err := queued.UnmarshalVT(r.Bytes()); err != nil {
-				return err
+			if err := queued.UnmarshalVT(r.Bytes()); err != nil || queued.FollowUp == nil {
+				return err // One without operations only releases a lock.
 			}
 			return visit(queued)
 		})

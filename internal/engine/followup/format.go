@@ -19,6 +19,8 @@ const (
 	kindReceipt = 'a'
 	kindRefused = 'r'
 	kindEnd     = 'e'
+	// These two are for package lock.
+	kindLock, kindLockSlots = 'l', 'L'
 
 	// refusedPlaces is the size of the ring that holds the refused, and so at least
 	// limit.RefusedFollowUps. It is part of the format.

@@ -36,7 +36,7 @@ func (m Mark) Fill(message *api.DeliveryMark) *api.DeliveryMark {
 // Gap describes the follow-ups that are in a later mark, and not in m.
 func (m Mark) Gap(later Mark, d *api.Delivery) *api.FollowUpGap {
 	count := max(0, int32(later.Count-m.Count))
-	return &api.FollowUpGap{Source: d.Source, Target: d.Target, After: m.Number, Through: later.Number, Count: uint32(count)}
+	return &api.FollowUpGap{Source: d.Source, Target: d.Target, After: m.Number, Through: later.Number, Count: uint32(count), Parts: d.Ends}
 }
 
 // Receipt is what a source has logged of a target's answers.

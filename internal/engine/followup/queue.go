@@ -108,6 +108,8 @@ type uncommitted struct {
 type Found struct {
 	Item
 	Target uint32
+	// End is what Slot.End returns.
+	End *api.QueuedFollowUp
 }
 
 // NewQueue returns the queue of a shard with this state and all the slots that it counts.

@@ -44,13 +44,13 @@ func (q *Queue) Withdraw(target uint32) (slot uint32) {
 
 // Adopt goes on from a foreign mark, once nothing is doubtful. The caller must list the gap, and log the receipt, in one entry.
 func (q *Queue) Adopt(d *api.Delivery, foreign Mark) *api.FollowUpGap {
-	l, ours := q.lines[d.Target], q.marks[d.Target]
+	l, ours := q.lines[LineTo(d)], q.marks[LineTo(d)]
 	for len(l.items) > 0 && l.items[0].Term == foreign.Term && l.items[0].Number <= foreign.Number {
 		// The gap still starts before these. After two recoveries, what is lost may be there.
 		ours.Count++
 		q.spent = append(q.spent, spent{slot: q.shift(l)})
 	}
-	q.marks[d.Target] = foreign
+	q.marks[l.target] = foreign
 	return ours.Gap(foreign, d)
 }
 

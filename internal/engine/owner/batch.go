@@ -45,6 +45,8 @@ type batchState struct {
 	replies []reply
 	// queued is the number of the last follow-up that it queues, or 0.
 	queued uint64
+	// unlocked has the hashes of the keys whose locks it ends.
+	unlocked []uint64
 }
 
 // answer is a final answer or a record, encoded. Its call is nil if that could not wait.

@@ -34,8 +34,8 @@ type earlyWrite struct {
 	task  *task
 }
 
-// answerTime is the `now` of an answer. The log's time may be a little ahead, from another node.
-func (o *Owner) answerTime() uint64 { return max(o.applied.Times.Time, o.env.Now.Cluster) }
+// answerTime is the `now` of an answer. The log's time may be a little ahead, from another node, and so may that of a part's commit.
+func (o *Owner) answerTime() uint64 { return max(o.applied.Times.Time, o.env.Now.Cluster, o.endedAt) }
 
 // isEarly reports whether a write's seq may be from an answer whose time this shard has not reached.
 func (o *Owner) isEarly(t *task) bool {

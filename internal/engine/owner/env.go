@@ -73,6 +73,9 @@ type Env struct {
 	early   []earlyWrite
 	created created
 
+	// lastAttempt is the number of the latest attempt at a write with parts.
+	lastAttempt uint64
+
 	ownerships uint64
 	warmUps    int
 	nextWarmUp time.Duration
@@ -109,4 +112,6 @@ type Stats struct {
 	ReadersVisited uint64
 
 	FollowUpsQueued, FollowUpsApplied uint64
+	// These count the attempts at writes with parts, those of them that had to give way, and the parts that were committed.
+	Attempts, AttemptsWounded, PartsApplied uint64
 }

@@ -11,6 +11,10 @@ import (
 // evaluate puts a fresh write's effect and its completion record into the open entry.
 func (o *Owner) evaluate(t *task) {
 	brief, underToken := t.call.Brief(), t.call.Sender != 0
+	if brief.Kind == call.WriteWith && t.predecessor != failed {
+		o.evaluateWithParts(t)
+		return
+	}
 	var then [][]byte
 	if brief.Kind == call.WriteThen && t.predecessor != failed {
 		then = t.call.FollowUps(o.env.then[:0])
@@ -28,6 +32,8 @@ func (o *Owner) evaluate(t *task) {
 		decided.Answer = api.AppendMessage(nil, once.Cancelled())
 	} else if t.predecessor == failed {
 		decided.Fingerprint, decided.Answer = call.AnyFingerprint, api.AppendMessage(nil, once.AfterFailed())
+	} else if o.parts != nil && o.meetsLock(t, brief.KeyID) {
+		return
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		o.eraseIfExpired(head)
 		written = head
@@ -57,6 +63,9 @@ func (o *Owner) evaluate(t *task) {
 	}
 	o.recent.Add(brief.ClientID, brief.Seq, number, decided.Completion, &o.env.Records)
 	o.env.Stats.Decided++
+	if o.parts != nil {
+		o.parts.home.clientRecorded(brief.ClientID)
+	}
 	o.releaseHeld(brief.ClientID)
 }
 

@@ -30,9 +30,9 @@ func (o *Owner) hasExpired(head []byte) bool {
 	return record.Marked(head) && record.Expired(head, o.times().Odometer())
 }
 
-// eraseIfExpired logs the erasure of a record whose time is up.
+// eraseIfExpired logs the erasure of a record whose time is up, unless the record is locked.
 func (o *Owner) eraseIfExpired(h *head) {
-	if o.hasExpired(h.latest) {
+	if o.hasExpired(h.latest) && !o.isLocked(h.id) {
 		o.erase(h, record.Erasure(h.latest), record.ExpiryChange)
 	}
 }

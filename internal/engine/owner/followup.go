@@ -69,7 +69,7 @@ func (o *Owner) needFollowUps() (known bool) {
 	return o.followUps.known()
 }
 
-// awaitFollowUps is needFollowUps for a task, which is otherwise decided again when they are known.
+// awaitFollowUps is needFollowUps for a task, which is otherwise taken up again when they are known.
 func (o *Owner) awaitFollowUps(t *task) (known bool) {
 	if !o.needFollowUps() {
 		o.followUps.waiting = append(o.followUps.waiting, t)
@@ -80,7 +80,6 @@ func (o *Owner) awaitFollowUps(t *task) (known bool) {
 
 // loadFollowUps reads the state and then the slots. Nothing changes them meanwhile.
 func (o *Owner) loadFollowUps() {
-	o.followUps = newFollowUps(o)
 	var kept followup.State
 	o.load(func(store state.Reader) (err error) {
 		kept, err = readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
@@ -100,8 +99,12 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 			if err != nil {
 				return err
 			}
+			end, err := slot.End()
+			if err != nil {
+				return err
+			}
 			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data)), Sender: followup.SenderOf(slot.Data)}
-			found = append(found, followup.Found{Item: item, Target: slot.Target})
+			found = append(found, followup.Found{Item: item, Target: slot.Target, End: end})
 		}
 		return nil
 	}, func() { o.loadSlots(kept, found) })
@@ -114,9 +117,12 @@ func (o *Owner) startFollowUps(kept followup.State, found []followup.Found) {
 	f.source.queue = followup.NewQueue(o.env.Limits, &o.env.queueMemory, &f.source, kept, found, f.target.allMarks)
 	f.source.sweepAt, f.source.orphaned = o.env.Now.Mono+sweepSlotsPeriod, kept.Orphaned
 	f.source.orphanedIn, f.source.orphansBelow = kept.OrphanedIn, kept.OrphansBelow
+	if o.parts != nil {
+		o.parts.ends.start(found)
+	}
 	f.source.send()
 	for _, t := range f.waiting {
-		o.decide(t)
+		o.resume(t)
 	}
 	f.waiting = nil
 }
@@ -134,8 +140,14 @@ func (o *Owner) decidePrivate(t *task) {
 	case !o.awaitFollowUps(t):
 	case delivery.GetSought() != nil:
 		o.followUps.target.seek(t, delivery)
+	case delivery.GetPrepare() != nil:
+		o.needParts().locks.takePrepare(t, delivery)
+	case delivery.GetAsk() != nil:
+		o.needParts().home.takeAsk(t, delivery)
 	case delivery != nil:
-		o.followUps.target.take(t, delivery)
+		if o.followUps.target.take(t, delivery); delivery.Ends {
+			o.needParts().locks.wake()
+		}
 	case len(targets) > 0:
 		o.followUps.source.reconcile(t, targets)
 	default:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 )
 
@@ -29,38 +30,39 @@ func (tg *target) listMissing(t *task, gap *api.FollowUpGap) (done bool) {
 
 // listForeign is for a source whose target has done follow-ups that the source has lost.
 func (s *source) listForeign(d *api.Delivery, foreign followup.Mark) {
-	o := s.owner
+	o, line := s.owner, followup.LineTo(d)
 	if s.refused.isFull() || !o.HasRoom() {
-		s.queue.Failed(d.Target)
+		s.queue.Failed(line)
 		if s.refused.isFull() {
 			s.stopReconciling(d.Target, s.refused.fullAnswer())
 		}
 		return
 	}
 	o.inOneEntry(func() {
-		if doubtful := s.queue.Doubtful(d.Target, foreign, o.applied.FirstTerm); doubtful > 0 {
-			s.listDoubtful(d.Target, d.FollowUps[:min(doubtful, len(d.FollowUps))])
+		if doubtful := s.queue.Doubtful(line, foreign, o.applied.FirstTerm); doubtful > 0 {
+			s.listDoubtful(line, d.FollowUps[:min(doubtful, len(d.FollowUps))])
 		} else {
 			gap := s.queue.Adopt(d, foreign)
 			s.orphaned = max(s.orphaned, foreign.Number)
-			if !slices.Contains(s.orphanedIn, d.Target) {
-				s.orphanedIn = append(s.orphanedIn, d.Target)
+			if !slices.Contains(s.orphanedIn, line) {
+				s.orphanedIn = append(s.orphanedIn, line)
 			}
 			s.refused.add(&api.RefusedFollowUp{Gap: gap, Reason: "these follow-ups were done, and this shard lost their writes in a forced recovery"})
-			s.LogReceipt(d.Target, s.queue.Receipt(d.Target))
+			s.LogReceipt(line, s.queue.Receipt(line))
 		}
 		o.logFollowUpState()
 		s.listedBy = o.open().number
 	})
-	s.queue.Rest(d.Target)
+	s.queue.Rest(line)
 }
 
 // listDoubtful moves the first of a target's follow-ups from the queue to the list, as far as there is room.
 func (s *source) listDoubtful(target uint32, encoded [][]byte) {
 	for ; len(encoded) > 0 && !s.refused.isFull(); encoded = encoded[1:] {
 		doubtful := refusedOf(encoded[0], "a forced recovery kept its write, and it may have applied before that or not")
-		doubtful.InDoubt = true
-		s.refused.add(doubtful)
+		if doubtful.InDoubt = true; doubtful.FollowUp != nil { // The release of a lock concerns no operator.
+			s.refused.add(doubtful)
+		}
 		s.owner.logBlank(followup.SlotKey(s.queue.Withdraw(target)))
 	}
 }
@@ -68,14 +70,26 @@ func (s *source) listDoubtful(target uint32, encoded [][]byte) {
 // reconcile has t answered once each of these targets has agreed with this shard.
 func (s *source) reconcile(t *task, targets []uint32) {
 	for _, target := range targets {
-		s.queue.Reconcile(target)
+		s.reconcileWith(target)
 	}
 	s.reconciling = append(s.reconciling, t)
 	s.send()
 }
 
+// reconcileWith has a target asked for its marks, in both lines if the cluster may have used the second.
+func (s *source) reconcileWith(target uint32) {
+	s.queue.Reconcile(target)
+	if s.owner.env.Formats.Uses(cluster.Format9) {
+		s.queue.Reconcile(target | followup.Ends)
+	}
+}
+
+func (s *source) agreesWith(target uint32) bool {
+	return s.queue.Reconciled(target) && s.queue.Reconciled(target|followup.Ends)
+}
+
 func (s *source) answerReconciled() {
-	disagrees := func(target uint32) bool { return !s.queue.Reconciled(target) }
+	disagrees := func(target uint32) bool { return !s.agreesWith(target) }
 	for _, t := range s.reconciling {
 		if !t.answered() && !slices.ContainsFunc(t.call.Request().GetRefused().Reconcile, disagrees) {
 			s.owner.reply(t, &api.Response{Response: &api.Response_Refused{Refused: &api.RefusedPage{}}})

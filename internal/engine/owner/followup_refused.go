@@ -101,14 +101,19 @@ func (o *Owner) listRefused(t *task, request *api.RefusedRequest) {
 
 // addOrphans describes all that a target has done for sources that are gone. That is not logged, as their disks may yet turn up.
 func addOrphans(page *api.RefusedPage, store state.Reader, target uint32, gone []uint32) error {
+	var lines []uint32
 	for _, source := range gone {
-		mark, err := readPrivate(store, target, followup.MarkKey(source), followup.ReadMark)
+		lines = append(lines, source, source|followup.Ends)
+	}
+	for _, line := range lines {
+		mark, err := readPrivate(store, target, followup.MarkKey(line), followup.ReadMark)
 		if err != nil {
 			return err
 		}
 		if mark.Number != 0 {
+			between := &api.Delivery{Source: followup.ShardOf(line), Target: target, Ends: line&followup.Ends != 0}
 			page.Refused = append(page.Refused, &api.RefusedFollowUp{
-				Time: mark.Number, Gap: followup.Mark{}.Gap(mark, &api.Delivery{Source: source, Target: target}),
+				Time: mark.Number, Gap: followup.Mark{}.Gap(mark, between),
 				Reason: "these follow-ups were done, and the shard of their writes has no replica left",
 			})
 		}

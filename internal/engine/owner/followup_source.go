@@ -66,20 +66,29 @@ func (s *source) targetOf(followUp []byte) uint32 {
 
 // add puts the follow-ups of a write that applies into the open entry.
 func (s *source) add(write *call.Brief, then [][]byte) {
-	o := s.owner
-	queue, open := s.queue, o.open()
-	slots := queue.Slots()
+	slots := s.queue.Slots()
 	_, full := s.fullFor(write, then)
 	for _, f := range then {
-		target, data := s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f)
-		item := queue.Add(target, data, open.times.Time, o.applied.Term, full)
-		slot := followup.Slot{Number: item.Number, Term: item.Term, Target: target, Data: data}
-		o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
-		open.queued = item.Number
-		o.env.Stats.FollowUpsQueued++
+		s.enqueue(s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f), full)
+		s.owner.env.Stats.FollowUpsQueued++
 	}
-	if queue.Slots() != slots {
-		o.logFollowUpState()
+	s.logSlotsAbove(slots)
+}
+
+// enqueue puts an encoded api.QueuedFollowUp into a line and into the open entry, and returns its number. LogSlotsAbove must follow.
+func (s *source) enqueue(line uint32, data []byte, apart bool) (number uint64) {
+	o, open := s.owner, s.owner.open()
+	item := s.queue.Add(line, data, open.times.Time, o.applied.Term, apart)
+	slot := followup.Slot{Number: item.Number, Term: item.Term, Target: line, Data: data}
+	o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
+	open.queued = item.Number
+	return item.Number
+}
+
+// logSlotsAbove logs the state, if the queue no longer has the given number of slots.
+func (s *source) logSlotsAbove(slots uint32) {
+	if s.queue.Slots() != slots {
+		s.owner.logFollowUpState()
 	}
 }
 
@@ -102,6 +111,7 @@ func (s *source) LoadReceipt(target uint32) {
 	}, func() {
 		s.queue.Resume(target, receipt)
 		s.send()
+		s.advanceEnds(target)
 	})
 }
 
@@ -114,8 +124,8 @@ func (s *source) Deliver(target uint32, after followup.Mark, items []followup.It
 		number, term [1]uint64
 		followUp     [1][]byte
 	}{}
-	o, d := s.owner, &space.Delivery
-	d.Source, d.Target, d.Term, d.After = o.shard, target, o.applied.Term, after.Fill(&space.after)
+	o, d := s.owner, followup.Address(&space.Delivery, target)
+	d.Source, d.Term, d.After = o.shard, o.applied.Term, after.Fill(&space.after)
 	d.Numbers, d.Terms, d.FollowUps = space.number[:0], space.term[:0], space.followUp[:0]
 	var missing []uint32
 	for _, item := range items {
@@ -148,7 +158,17 @@ func fillDelivery(store state.Reader, d *api.Delivery, slots []uint32) error {
 
 // Delivered takes the response to one of the owner's deliveries. It reports whether it may have logged or answered anything.
 func (o *Owner) Delivered(d *api.Delivery, response *api.Response) (acted bool) {
-	return !o.resigned && o.followUps.source.delivered(d, response)
+	switch {
+	case o.resigned:
+		return false
+	case d.Prepare != nil:
+		o.parts.home.takeVote(d, response)
+	case d.Ask != nil:
+		o.parts.locks.asked(d, response)
+	default:
+		return o.followUps.source.delivered(d, response)
+	}
+	return true
 }
 
 func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool) {
@@ -158,23 +178,33 @@ func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool)
 		s.takeSign(d.Sought, done)
 		return true
 	}
-	mark, reconciling := followup.MarkOf(done.GetMark()), len(s.reconciling) > 0
+	mark, line, reconciling := followup.MarkOf(done.GetMark()), followup.LineTo(d), len(s.reconciling) > 0
+	if d.Ends {
+		o.endedAt = max(o.endedAt, done.GetTime())
+	}
 	o.notBefore = max(o.notBefore, done.GetTime())
 	switch {
 	case done == nil:
-		s.queue.Failed(d.Target)
+		s.queue.Failed(line)
 		s.stopReconciling(d.Target, response.GetAnswer())
 	case mark.Term > o.applied.Term:
 		// Another owner has taken over. What this one logged on that could not commit, but a recovery could revive it.
-		s.queue.Failed(d.Target)
-	case s.queue.Acknowledged(d.Target, mark):
+		s.queue.Failed(line)
+	case s.queue.Acknowledged(line, mark):
 		s.send()
+		s.advanceEnds(line)
 		s.answerReconciled()
 	default:
 		s.listForeign(d, mark)
 		return true
 	}
-	return reconciling
+	return reconciling || d.Ends
+}
+
+func (s *source) advanceEnds(line uint32) {
+	if parts := s.owner.parts; parts != nil && line&followup.Ends != 0 {
+		parts.ends.advance(line)
+	}
 }
 
 // tick sends again what has failed, and now and then blanks the spent slots.

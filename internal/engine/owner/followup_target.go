@@ -6,6 +6,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
+	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -20,8 +21,8 @@ type target struct {
 
 // take goes as far as it can now. Whatever the task then waits for, it comes back here and starts from the mark.
 func (tg *target) take(t *task, d *api.Delivery) {
-	o := tg.owner
-	if !tg.awaitMark(t, d.Source) {
+	o, line := tg.owner, followup.LineFrom(d)
+	if !tg.awaitMark(t, line) {
 		return
 	}
 	after := followup.MarkOf(d.After)
@@ -30,11 +31,11 @@ func (tg *target) take(t *task, d *api.Delivery) {
 		o.notBefore = max(o.notBefore, d.Numbers[n-1])
 	}
 	o.inOneEntry(func() {
-		before := tg.marks[d.Source]
+		before := tg.marks[line]
 		mark, finished := tg.advanceMark(t, d, before)
 		if mark != before {
-			tg.marks[d.Source] = mark
-			o.logPrivate(followup.MarkKey(d.Source), mark.Append(o.env.privateHead))
+			tg.marks[line] = mark
+			o.logPrivate(followup.MarkKey(line), mark.Append(o.env.privateHead))
 		}
 		if finished {
 			// Even a copy waits for a commit, as the mark may be in a pending entry.
@@ -69,7 +70,7 @@ func (tg *target) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ f
 		if theirs = theirs.Next(number, d.Terms[i]); !isNext {
 			continue
 		}
-		if !tg.takeFollowUp(t, d.Source, d.FollowUps[i:]) {
+		if !tg.takeFollowUp(t, followup.LineFrom(d), d.FollowUps[i:]) {
 			return mark, false
 		}
 		mark = theirs
@@ -99,6 +100,9 @@ func (tg *target) awaitMark(t *task, source uint32) (known bool) {
 
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
 func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done bool) {
+	if source&followup.Ends != 0 {
+		return tg.takeEnd(t, source, encoded[0])
+	}
 	o := tg.owner
 	var queued api.Plain
 	if !tg.decode(encoded[0], &queued) {
@@ -110,6 +114,9 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		return false
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
+	if o.meetsLock(t, head.id) {
+		return false
+	}
 	if !ok {
 		tg.loadHeads(head, t, encoded[1:])
 		return false
@@ -117,13 +124,19 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	o.eraseIfExpired(head)
 	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times(), o.applied.Lineage)
 	if err != nil {
-		if done = tg.refuse(t, encoded[0], err); done {
-			o.noteFollowUp(source, queued.Client, queued.Seq, true)
-		}
-		return done
+		return tg.refuseNoted(t, source, encoded[0], queued.Client, queued.Seq, err)
 	}
-	o.noteFollowUp(source, queued.Client, queued.Seq, len(effect.Events) > 0)
-	w := entry.Write{Client: queued.Client, Seq: queued.Seq}
+	w := tg.applyEffect(source, queued.Client, queued.Seq, head, effect)
+	o.add(&w)
+	o.env.Stats.FollowUpsApplied++
+	return true
+}
+
+// applyEffect gives a head the effect of the operations in Env.packedOps, under the id of a write in another record. It returns what to log.
+func (tg *target) applyEffect(source uint32, client []byte, seq uint64, head *head, effect *record.Effect) entry.Write {
+	o := tg.owner
+	o.noteFollowUp(source, client, seq, len(effect.Events) > 0)
+	w := entry.Write{Client: client, Seq: seq}
 	if len(effect.Patch) > 0 {
 		o.change(head, effect, &w)
 	} else if len(head.latest) > 0 {
@@ -132,9 +145,15 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		o.noteEnds(head, effect)
 	}
 	o.env.evaluator.LogChange(&w, head.key, o.env.packedOps)
-	o.add(&w)
-	o.env.Stats.FollowUpsApplied++
-	return true
+	return w
+}
+
+// refuseNoted is refuse, with the note that a look-up of the write's id needs.
+func (tg *target) refuseNoted(t *task, source uint32, encoded, client []byte, seq uint64, err error) (done bool) {
+	if done = tg.refuse(t, encoded, err); done {
+		tg.owner.noteFollowUp(source, client, seq, true)
+	}
+	return done
 }
 
 // decode gives queued the id and the key, and leaves the operations in Env.packedOps. It

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/parcelwise/waybill/internal/base/digest"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -41,7 +42,7 @@ func noteID(n once.Note) once.ClientKey { return digest.Bytes(n[:]) }
 
 // noteFollowUp is for each that is done or refused, as orphans.go needs to know of those too that show nothing.
 func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64, shown bool) {
-	if source == o.shard {
+	if followup.ShardOf(source) == o.shard {
 		return
 	}
 	o.noteWith(once.FollowUpsOf(client, source), seq, entry.Completion{Answer: binary.BigEndian.AppendUint64(o.env.notedSeq[:0], seq)})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -55,8 +56,8 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 	}
 	id = id.CloneVT()
 	s.inquiries[id] = &inquiry{task: t, answer: answer, open: len(s.orphanedIn)}
-	for _, target := range s.orphanedIn {
-		o.env.Deliver(&api.Delivery{Source: o.shard, Target: target, Term: o.applied.Term, Sought: id}, o)
+	for _, line := range s.orphanedIn {
+		o.env.Deliver(followup.Address(&api.Delivery{Source: o.shard, Term: o.applied.Term, Sought: id}, line), o)
 	}
 }
 
@@ -85,7 +86,7 @@ func (s *source) takeSign(id *api.WriteID, done *api.Delivered) {
 // seek answers only on a commit, as a deposed owner may lack notes.
 func (tg *target) seek(t *task, d *api.Delivery) {
 	o, done := tg.owner, new(api.Delivered)
-	note, floor := once.FollowUpsOf([]byte(d.Sought.Client), d.Source), d.Sought.Seq
+	note, floor := once.FollowUpsOf([]byte(d.Sought.Client), followup.LineFrom(d)), d.Sought.Seq
 	o.load(func(store state.Reader) error {
 		// A note's own seq is above its write's, and both rise from one to the next.
 		for at := floor; done.Sign < floor; {

@@ -8,7 +8,8 @@
 // Start with Submit. A write is judged by its id (write.go), against what its client has
 // recorded (recall.go). If it is new it is evaluated (evaluate.go) on its record's head (heads.go),
 // and waits in a pending entry until that commits (pending.go). Reads are in read.go, and
-// those of histories in history.go and readers.go. Follow-ups start at followup.go.
+// those of histories in history.go and readers.go. Follow-ups start at followup.go,
+// and writes with parts at parts.go.
 package owner
 
 import (
@@ -40,6 +41,8 @@ type Applied struct {
 	Expiring bool
 	// Private is set once the shard has a private record.
 	Private bool
+	// Locking is set once it has had a lock, or has queued the end of one.
+	Locking bool
 	// Lineage differs between a shard and any that was restored or recovered from it. Parent is the one before, or 0.
 	Lineage, Parent uint64
 	// Term is the owner's, and FirstTerm at or below all of its generation's.
@@ -66,6 +69,10 @@ type Owner struct {
 	notBefore uint64
 	// erasedAt is at or above the seq of every erasure's note so far, and below those to come.
 	erasedAt uint64
+	// endedAt is the latest time at which another shard is known to have logged the end of a lock for this one.
+	endedAt uint64
+	// parts is nil while the shard has had nothing to do with a write that has any.
+	parts *parts
 	// unconfirmed has the reads that no entry will confirm.
 	unconfirmed batches
 
@@ -117,7 +124,10 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 	if applied.Highest != 0 || applied.Private {
 		o.inheritedUntil = env.created.covered()
 	}
-	if applied.Private {
+	if applied.Locking {
+		o.loadParts()
+	} else if applied.Private {
+		o.followUps = newFollowUps(o)
 		o.loadFollowUps()
 	}
 	return o
@@ -194,6 +204,7 @@ func (o *Owner) Tick() {
 	}
 	if o.followUps.known() {
 		o.followUps.source.tick()
+		o.parts.tick()
 	}
 	o.makeRolls()
 	if !o.rolling.reading && o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.

@@ -58,10 +58,11 @@ func (o *Owner) closeIfFull(open *batch) {
 // inOneEntry has all that log adds commit together, or none of it.
 func (o *Owner) inOneEntry(log func()) {
 	o.times() // This closes an entry that is too old.
+	nested := o.pending.joining
 	o.pending.joining = true
 	log()
-	o.pending.joining = false
-	if open := o.pending.open(); open != nil {
+	o.pending.joining = nested
+	if open := o.pending.open(); open != nil && !nested {
 		o.closeIfFull(open)
 	}
 }
@@ -110,6 +111,9 @@ func (o *Owner) Applied() {
 	o.grow(-e.size)
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 
+	for _, keyHash := range e.unlocked {
+		o.parts.locks.endApplied(keyHash)
+	}
 	o.applyChanges(e)
 	o.giveAnswers(e)
 	for _, r := range e.replies {

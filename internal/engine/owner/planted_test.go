@@ -17,9 +17,9 @@ var plant = flag.Bool("planted", false, "build the owner with each planted bug, 
 // Without -planted this only checks that each edit still applies.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
-		{"only-shown-follow-ups-noted", "notes.go", "if source == o.shard {", "if source == o.shard || !shown {"},
+		{"only-shown-follow-ups-noted", "notes.go", "if followup.ShardOf(source) == o.shard {", "if followup.ShardOf(source) == o.shard || !shown {"},
 		{"note-without-its-client", "../once/note.go", "uint64(source)), client...)", "uint64(source)), client[:0]...)"},
-		{"target-not-listed", "followup_reconcile.go", "append(s.orphanedIn, d.Target)", "nil"},
+		{"target-not-listed", "followup_reconcile.go", "append(s.orphanedIn, line)", "nil"},
 		{"targets-forgotten-by-the-next-owner", "followup.go", "kept.OrphanedIn,", "nil,"},
 		{"search-before-all-agree", "orphans.go", " && s.allAgree()", ""},
 		{"sign-below-the-floor", "orphans.go", "done.Sign < floor;", "done.Sign == 0;"},

@@ -23,7 +23,7 @@ func (o *Owner) readOnArrival(t *task) {
 	if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		applied = o.appliedHead(head)
 	}
-	if len(applied) == 0 || o.looksExpired(applied) {
+	if len(applied) == 0 || o.looksExpired(applied) || o.mayBeLocked(brief.KeyID) {
 		o.awaitConfirmation(t)
 	} else {
 		o.addAnswer(o.confirmer(), t, o.encodeRecord(applied))
@@ -122,6 +122,7 @@ func (o *Owner) readRecord(t *task) {
 		return
 	}
 	switch applied := o.appliedHead(head); {
+	case o.readMeetsLock(t, applied):
 	case o.looksExpired(applied):
 		// Either its erasure or a later deadline must commit first.
 		o.eraseIfExpired(head)
@@ -159,10 +160,10 @@ func (o *Owner) lookUp(t *task) {
 				}
 				o.answerDoubted(t, o.traced(t, found, once.LookUp(attempt, found, applied, o.applied.Times.KeptFrom)))
 			}
-			if found.Record != nil {
-				answer()
-			} else {
+			if found.Record == nil {
 				o.unlessFollowedUp(t, found, answer)
+			} else if !o.awaitsCommits(t) {
+				answer()
 			}
 		})
 	}

@@ -23,6 +23,11 @@ type task struct {
 	// heldUntil is set while a write waits for its predecessor, or for the time to reach its seq.
 	heldUntil time.Duration
 
+	// aside is set while the task waits for a lock, for votes or for commits, and its charge does not count.
+	aside bool
+	// passedLock is set once a read has waited for a lock.
+	passedLock bool
+
 	// predecessor is what became of the one that a strict write names.
 	predecessor fate
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
@@ -49,6 +54,8 @@ type tasks struct {
 	// charge is that of all but the held, and served the work of those that lately got a real answer.
 	charge call.Charge
 	served int
+	// aside counts the tasks that are set aside, and so are not in charge either.
+	aside int
 	// list has the tasks that have had to wait, in order of arrival. Open counts those not yet answered.
 	open int
 	list []*task
@@ -79,6 +86,7 @@ func (ts *tasks) finish(t *task) *call.Call {
 		return nil
 	}
 	c := t.call
+	ts.takeBack(t)
 	ts.charge = ts.charge.Minus(c.Charge())
 	*t = task{}
 	if ts.open--; ts.open == 0 && len(ts.list) > 0 {

@@ -40,11 +40,11 @@ func (s *source) allAgree() bool {
 	if !s.tracing {
 		s.tracing = true
 		for target := range targets {
-			s.queue.Reconcile(target)
+			s.reconcileWith(target)
 		}
 		s.send()
 	}
-	for s.agreed < targets && s.queue.Reconciled(s.agreed) {
+	for s.agreed < targets && s.agreesWith(s.agreed) {
 		s.agreed++
 	}
 	return s.agreed == targets

@@ -30,7 +30,7 @@ func (o *Owner) judge(t *task) {
 	if o.env.Policy.IsYoung(attempt.Seq, &times) {
 		var known bool
 		found, known = o.recall(t, since)
-		if !known {
+		if !known || found.Record != nil && o.awaitsCommits(t) {
 			return
 		}
 		if brief.Kind == call.Cancel && found.Record == nil && !t.notFollowedUp {
@@ -46,6 +46,7 @@ func (o *Owner) judge(t *task) {
 	case once.Expired:
 		answer := once.ExpiredWith(found.Record, brief.Fingerprint)
 		once.Refill(answer.Original, opsOf(brief))
+		refillParts(answer.Original, t.call)
 		if once.ShowFor(answer, brief.Key()); attempt.Seq < o.applied.Times.Horizon {
 			o.answer(t, answer)
 		} else {
@@ -55,7 +56,8 @@ func (o *Owner) judge(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		if once.IsRetry(found.Record, brief.Fingerprint) {
-			o.respondEncoded(o.tasks.finish(t), once.EncodedFor(found.Record.Answer, brief.Key(), opsOf(brief)))
+			answer := withPartsRefilled(once.EncodedFor(found.Record.Answer, brief.Key(), opsOf(brief)), t.call)
+			o.respondEncoded(o.tasks.finish(t), answer)
 		} else {
 			o.answer(t, once.Reused())
 		}

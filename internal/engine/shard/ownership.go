@@ -52,7 +52,7 @@ func (o *ownership) begin() {
 	start := owner.Applied{Times: o.state.Times, Highest: o.state.Highest, Expiring: o.state.Expiring, Private: o.state.Private}
 	generation := o.state.Replica.Generation()
 	start.Lineage, start.Term, start.FirstTerm = o.lineage(generation), o.raft.Term(), membership.FirstTerm(generation)
-	start.Parent, start.Got = o.state.Parent, *o.got
+	start.Parent, start.Got, start.Locking = o.state.Parent, *o.got, o.state.Locking
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
 	o.env.Stats.Ownerships++

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -13,6 +15,9 @@ import (
 
 // Formats 2 to 4 have summaries of oldVersion.
 const oldVersion, summaryVersion = 1, 2
+
+// privateWithLocks is stored in place of the flag Private, if Locking is set.
+const privateWithLocks = 2
 
 // Summary is a replica's applied state, less its data. It is stored with the
 // data and travels with it in a snapshot.
@@ -25,8 +30,10 @@ type Summary struct {
 	Highest uint64
 	// Expiring is set once any record has had a time to live.
 	Expiring bool
-	// Private is set once the shard has a private record, which only follow-ups give it.
+	// Private is set once the shard has a private record, which only follow-ups and locks give it.
 	Private bool
+	// Locking is set once it has had a lock or has queued the end of one, which takes format 9. Private is then set too.
+	Locking bool
 	// Parent is the lineage that this generation was founded from, or 0 if that is not known.
 	Parent uint64
 	Group  membership.Group
@@ -54,7 +61,10 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 	for reader.Next(w) {
 		s.Highest = max(s.Highest, w.Seq)
 		s.Expiring = s.Expiring || record.Marked(w.Head)
-		s.Private = s.Private || entry.IsPrivate(w.Key)
+		if entry.IsPrivate(w.Key) {
+			lockSlots := followup.LockSlotsKey()
+			s.Private, s.Locking = true, s.Locking || bytes.Equal(w.Key, lockSlots[:])
+		}
 	}
 	s.Times = reader.Times
 	return reader.Err()
@@ -64,7 +74,11 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 func (s *Summary) Encode() state.Summary {
 	buf := append(make([]byte, 0, 144+10*len(s.terms)), summaryVersion)
 	buf = codec.AppendUints(buf, uint64(s.Shard), uint64(s.Replica), s.Applied.Index, s.Applied.Term, s.Highest, s.Parent)
-	buf = codec.AppendBool(codec.AppendBool(buf, s.Expiring), s.Private)
+	if buf = codec.AppendBool(buf, s.Expiring); s.Locking {
+		buf = codec.AppendUint(buf, privateWithLocks)
+	} else {
+		buf = codec.AppendBool(buf, s.Private)
+	}
 	buf = s.terms.append(s.Group.Append(entry.AppendTimes(buf, s.Times)))
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
@@ -83,8 +97,10 @@ func DecodeSummary(data []byte) (Summary, error) {
 		Shard:   uint32(r.Uint()),
 		Replica: membership.ReplicaID(r.Uint()),
 		Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()},
-		Highest: r.Uint(), Parent: r.Uint(), Expiring: r.Bool(), Private: r.Bool(),
+		Highest: r.Uint(), Parent: r.Uint(), Expiring: r.Bool(),
 	}
+	private := r.Uint()
+	s.Private, s.Locking = private != 0, private == privateWithLocks
 	s.Times.Read(&r)
 	s.Group = membership.ReadGroup(&r)
 	if r.More() { // Format 5 has no terms.

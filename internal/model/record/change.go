@@ -23,6 +23,8 @@ const (
 	// withKey is for a write that leaves no field, and so has no effect of its own.
 	withKey
 	ofExpiry
+	// ofPart goes with ofFollowUp, and means that this is no follow-up but a part of its write.
+	ofPart
 	anyFlags = 1<<iota - 1
 )
 
@@ -130,11 +132,11 @@ func (c *Change) Start(w *entry.Write) bool {
 	answer := w.Answer
 	if flags := w.Change[0]; flags <= anyFlags {
 		r := codec.NewReader(w.Change[1:])
-		c.FollowUp, c.Expiry = flags&ofFollowUp != 0, flags&ofExpiry != 0
+		c.FollowUp, c.Expiry = flags&(ofFollowUp|ofPart) == ofFollowUp, flags&ofExpiry != 0
 		if flags&withKey != 0 {
 			c.Key = r.Bytes()
 		}
-		if c.FollowUp {
+		if flags&ofFollowUp != 0 {
 			answer = r.Bytes()
 		}
 		c.ops, c.failed = w.Change[len(w.Change)-r.Len():], r.Err() != nil

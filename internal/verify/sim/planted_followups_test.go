@@ -11,7 +11,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "mark-not-logged", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "o.logPrivate(followup.MarkKey(d.Source), mark.Append(o.env.privateHead))", new: "",
+		old:  "o.logPrivate(followup.MarkKey(line), mark.Append(o.env.privateHead))", new: "",
 	},
 	{
 		name: "mark-not-read", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
@@ -66,7 +66,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "new-slot-not-counted", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_source.go",
-		old:  "if queue.Slots() != slots {", new: "if queue.Slots() < slots {",
+		old:  "if s.queue.Slots() != slots {", new: "if s.queue.Slots() < slots {",
 	},
 	{
 		name: "failed-delivery-not-retried", breaks: Liveness, seeds: FollowUpSeeds,
@@ -86,12 +86,12 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "refused-follow-up-dropped", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "done = tg.refuse(t, encoded[0], err);", new: "done = true;",
+		old:  "done = tg.refuse(t, encoded, err);", new: "done = true;",
 	},
 	{
 		name: "follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
 		file: "engine/owner/followup_target.go",
-		old:  "queued.Seq, len(effect.Events) > 0)", new: "queued.Seq, false)",
+		old:  "seq, len(effect.Events) > 0)", new: "seq, false)",
 	},
 	{
 		name: "refused-follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
@@ -151,7 +151,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "idle-pairs-not-reconciled", breaks: LossesListed, seeds: RecoveredFollowUpSeeds,
 		file: "engine/owner/followup_reconcile.go",
-		old:  "for _, target := range targets {\n\t\ts.queue.Reconcile(target)\n\t}", new: "defer s.answerReconciled()",
+		old:  "for _, target := range targets {\n\t\ts.reconcileWith(target)\n\t}", new: "defer s.answerReconciled()",
 	},
 	{
 		name: "doubtful-follow-up-stays-queued", breaks: Liveness, seeds: RecoveredFollowUpSeeds,

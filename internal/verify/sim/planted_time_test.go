@@ -198,7 +198,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "answer-is-before-its-entry", breaks: WholeCuts,
 		file: "engine/owner/early.go",
-		old:  "max(o.applied.Times.Time, o.env.Now.Cluster)", new: "o.env.Now.Cluster",
+		old:  "max(o.applied.Times.Time, o.env.Now.Cluster,", new: "max(o.env.Now.Cluster,",
 	},
 
 	// Tokens.

@@ -1,0 +1,54 @@
+package followup
+
+import "github.com/parcelwise/waybill/api"
+
+// Each pair of shards has a second line, for the commits and releases that end locks (see package lock). To the
+// queue, the slots, the marks and the receipts, it is a line to another shard: one whose number has Ends added.
+
+// Ends turns a shard's number into that of its second line. It is part of the format.
+const Ends = 1 << 31
+
+// ShardOf returns the shard at the other end of a line.
+func ShardOf(line uint32) uint32 { return line &^ Ends }
+
+// Address gives a delivery the target and the kind of a line.
+func Address(d *api.Delivery, line uint32) *api.Delivery {
+	d.Target, d.Ends = ShardOf(line), line&Ends != 0
+	return d
+}
+
+// LineTo returns a delivery's line as its source numbers it.
+func LineTo(d *api.Delivery) uint32 { return lineOf(d.Target, d.Ends) }
+
+// LineFrom returns a delivery's line as its target numbers it.
+func LineFrom(d *api.Delivery) uint32 { return lineOf(d.Source, d.Ends) }
+
+func lineOf(shard uint32, ends bool) uint32 {
+	if ends {
+		return shard | Ends
+	}
+	return shard
+}
+
+// End returns the id and the lock of the end in a slot, or nil if the slot holds none. A release has no id.
+func (s Slot) End() (*api.QueuedFollowUp, error) {
+	if s.Target&Ends == 0 {
+		return nil, nil
+	}
+	end := new(api.QueuedFollowUp)
+	err := end.UnmarshalVT(s.Data)
+	end.FollowUp = nil
+	return end, err
+}
+
+// Holds reports whether the item that was queued in a line under a number is still there.
+func (q *Queue) Holds(line uint32, number uint64) bool {
+	l := q.lines[line]
+	return l != nil && len(l.items) > 0 && l.items[0].Number <= number
+}
+
+// LockKey is where the lock in a slot is.
+func LockKey(slot int) Key { return keyOf(kindLock, uint32(slot)) }
+
+// LockSlotsKey is where the number of a shard's slots for locks is. A shard has this record once it has had a lock or queued an end.
+func LockSlotsKey() Key { return keyOf(kindLockSlots, 0) }

@@ -1,0 +1,98 @@
+package owner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/lock"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// Package lock has the rules for a write with parts. An owner has three roles in them. As a home, it makes attempts and
+// decides (parts_home.go), and then queues the ends of the locks (parts_ends.go). As a part's shard, it votes and takes
+// ends (parts_vote.go), and keeps other calls away from the locked records meanwhile (parts_locks.go).
+
+// lockTime is far longer than a sound attempt takes. After it, the attempt is dropped and calls stop waiting for its locks.
+const lockTime = time.Second
+
+// parts is what an owner knows of writes with parts, pending entries included. It is complete once the follow-ups are known.
+type parts struct {
+	home  home
+	ends  ends
+	locks locks
+}
+
+// needParts is for an owner whose follow-ups are known, or that is about to read them.
+func (o *Owner) needParts() *parts {
+	if o.parts == nil {
+		o.parts = &parts{home: newHome(o), ends: newEnds(o), locks: newLocks(o)}
+	}
+	return o.parts
+}
+
+// loadParts reads the locks, and then the follow-ups, among whose slots the ends are.
+func (o *Owner) loadParts() {
+	o.followUps = newFollowUps(o)
+	locks := &o.needParts().locks
+	var found []*lock.Lock
+	o.load(func(store state.Reader) error {
+		slots, err := readPrivate(store, o.shard, followup.LockSlotsKey(), lock.ReadSlots)
+		found = make([]*lock.Lock, slots)
+		for slot := 0; slot < slots && err == nil; slot++ {
+			found[slot], err = readPrivate(store, o.shard, followup.LockKey(slot), lock.Read)
+		}
+		return err
+	}, func() {
+		locks.start(found)
+		o.loadFollowUps()
+	})
+}
+
+// tick does nothing if p is nil.
+func (p *parts) tick() {
+	if p != nil {
+		p.home.tick()
+		p.locks.tick()
+	}
+}
+
+// setAside lets a task wait for other shards without holding a place in admission, where it could keep out the very
+// prepare or commit that it waits for. If too many tasks wait so, it answers the task and returns false.
+func (o *Owner) setAside(t *task) (waits bool) {
+	if o.env.Limits.Reached(limit.AsideCalls, o.tasks.aside) {
+		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "too many calls are waiting for writes with parts"))
+		return false
+	}
+	o.tasks.setAside(t)
+	return true
+}
+
+// resume takes up a task that has waited, whether it logs or reads.
+func (o *Owner) resume(t *task) {
+	if t.answered() {
+		return
+	}
+	if o.tasks.takeBack(t); logs(t.call) {
+		o.decide(t)
+	} else {
+		o.read(t)
+	}
+}
+
+func (ts *tasks) setAside(t *task) {
+	t.aside, ts.aside, ts.charge = true, ts.aside+1, ts.charge.Minus(t.call.Charge())
+}
+
+// takeBack undoes setAside, if t was set aside.
+func (ts *tasks) takeBack(t *task) {
+	if t.aside {
+		t.aside, ts.aside, ts.charge = false, ts.aside-1, ts.charge.Plus(t.call.Charge())
+	}
+}
+
+func lockedAnswer(format string, args ...any) *api.Answer {
+	return api.Refusal(api.Cause_LOCKED, fmt.Sprintf(format, args...))
+}

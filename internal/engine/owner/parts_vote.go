@@ -1,0 +1,116 @@
+package owner
+
+import (
+	"errors"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/lock"
+	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/operation"
+	"github.com/parcelwise/waybill/internal/model/record"
+)
+
+var errLockLost = errors.New("this is a part of a write that applied, but a forced recovery has cost the part its lock, so it was not applied")
+
+// isOwnPart reports whether a home could have sent this part here. Nothing that a node sends may stop another.
+func (o *Owner) isOwnPart(part *api.QueuedFollowUp) bool {
+	hash := api.HashOf(part.GetFollowUp().GetKey())
+	return part.Lock != nil && part.Check() == nil && part.Lock.KeyHash == hash && api.ShardOfHash(hash, o.env.Shards) == o.shard
+}
+
+// takePrepare locks a part's record if the part would apply, and votes.
+func (ls *locks) takePrepare(t *task, d *api.Delivery) {
+	o := ls.owner
+	if !o.isOwnPart(d.Prepare) {
+		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the prepare is not valid for this shard"))
+		return
+	}
+	wanted := lock.Wanted(d.Prepare, d.Source)
+	// A copy of a prepare finds its own lock. The record can't have changed under that lock, so the vote is the same.
+	held := ls.on(wanted.KeyHash)
+	switch {
+	case held != nil && held.Lock != wanted:
+		ls.contest(held, wanted)
+		ls.awaitTurn(t, held, wanted)
+	case held == nil && ls.isFullFor(d.Source):
+		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the shard has too many locks"))
+	case !o.HasRoom():
+		o.awaitRoom(t)
+	default:
+		ls.vote(t, d.Prepare.FollowUp, wanted)
+	}
+}
+
+func (ls *locks) vote(t *task, part *api.FollowUp, wanted lock.Lock) {
+	o := ls.owner
+	head, ok := o.head(part.Key)
+	if !ok {
+		o.loadHead(head, t)
+		return
+	}
+	o.eraseIfExpired(head)
+	o.inOneEntry(func() {
+		done := &api.Delivered{Time: o.open().times.Time}
+		if effect, err := o.evaluatePart(head, part); err != nil {
+			done.FailedOp = o.env.evaluator.FailedOp()
+		} else {
+			done.Vote = lock.Vote(call.DecodeAnswer(effect.Answer).Results)
+			ls.take(wanted)
+		}
+		// A "no" waits for a commit too. It may rest on pending writes, or come from an owner that has been deposed.
+		o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+	})
+}
+
+// evaluatePart leaves the operations in Env.packedOps.
+func (o *Owner) evaluatePart(h *head, part *api.FollowUp) (*record.Effect, error) {
+	o.env.packedOps = operation.Pack(o.env.packedOps[:0], part.Ops...)
+	return o.env.evaluator.Evaluate(h.latest, o.env.packedOps, o.times(), o.applied.Lineage)
+}
+
+// takeEnd is takeFollowUp for the second line. It logs a commit or a release. If it cannot, the task waits or is answered.
+func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
+	o, end := tg.owner, new(api.QueuedFollowUp)
+	if end.UnmarshalVT(encoded) != nil || end.FollowUp != nil && !o.isOwnPart(end) {
+		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has an end that is not valid for this shard"))
+		return false
+	}
+	if !o.HasRoom() {
+		o.awaitRoom(t)
+		return false
+	}
+	locks := &o.needParts().locks
+	held := locks.on(end.Lock.GetKeyHash())
+	isOwn := held != nil && held.Name == lock.NameOf(end.Lock) && held.Home == followup.ShardOf(line)
+	switch {
+	case end.FollowUp == nil:
+	case !isOwn:
+		return tg.refuseNoted(t, line, encoded, []byte(end.Client), end.Seq, errLockLost)
+	case !tg.commit(t, line, end, encoded):
+		return false
+	}
+	if isOwn {
+		locks.end(held)
+	}
+	return true
+}
+
+// commit applies a part that has its lock. The record may have passed its deadline since the vote, and is erased only afterwards.
+func (tg *target) commit(t *task, line uint32, part *api.QueuedFollowUp, encoded []byte) (done bool) {
+	o := tg.owner
+	head, ok := o.head(part.FollowUp.Key)
+	if !ok {
+		o.loadHead(head, t)
+		return false
+	}
+	effect, err := o.evaluatePart(head, part.FollowUp)
+	if err != nil {
+		return tg.refuseNoted(t, line, encoded, []byte(part.Client), part.Seq, err)
+	}
+	w := tg.applyEffect(line, []byte(part.Client), part.Seq, head, effect)
+	record.MarkAsPart(&w)
+	o.add(&w)
+	o.env.Stats.PartsApplied++
+	return true
+}
