@@ -49,6 +49,8 @@ type write struct {
 	recorded *recorded
 	// followsUp is set if this is no request, but stands for a follow-up among a record's changes.
 	followsUp bool
+	// isPart is set as well if that is the commit of a part.
+	isPart bool
 }
 
 func (w *world) newWrite(request *api.WriteRequest) *write {
@@ -84,7 +86,9 @@ func (wr *write) lookUp() *api.Request {
 // reuse returns another write under the same id.
 func (wr *write) reuse() *api.Request {
 	other := wr.request.CloneVT()
-	if len(other.Then) > 0 {
+	if len(other.With) > 0 {
+		other.With = other.With[1:]
+	} else if len(other.Then) > 0 {
 		other.Then = other.Then[1:]
 	} else {
 		alter(other.Ops[0])
@@ -107,6 +111,8 @@ type attempt struct {
 	arrived time.Duration
 	// floor is how many of the shard's writes had been shown to clients by then.
 	floor int
+	// partDue is the record's latest part whose write had been decided by then, or nil.
+	partDue *followUp
 	// times were the shard's by then, and spellFrom is when its spell had begun, or 0.
 	times     entry.Times
 	spellFrom time.Duration
@@ -140,6 +146,8 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	if wr != nil {
 		wr.cancelled = wr.cancelled || request.GetCancel() != nil
 		a.tooOld = w.tooOld(wr)
+	} else {
+		a.partDue = w.partDue(request.Key())
 	}
 	sent := request.CloneVT()
 	sent.Tag = uint64(len(w.attempts))
@@ -175,7 +183,9 @@ func (a *attempt) Reply(response *api.Response) {
 	case a.write != nil:
 		w.checkAnswer(a, response.GetAnswer())
 		w.checkToldAfter(a, response)
+		w.checkPartsTold(a, response)
 	default:
+		w.checkShowsPart(a, response)
 		w.checkRead(a, response)
 	}
 	if a.then != nil {
@@ -193,6 +203,12 @@ func spoil(c *call.Space) {
 		}
 		for _, followUp := range write.Then {
 			*followUp = api.FollowUp{}
+		}
+		for _, part := range write.With {
+			for _, op := range part.Ops {
+				*op = api.Op{}
+			}
+			*part = api.Part{}
 		}
 		*write = api.WriteRequest{}
 	}

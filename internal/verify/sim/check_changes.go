@@ -34,7 +34,7 @@ func (l *ledger) noteChange(e *loggedEntry, change *api.Change) {
 func (l *ledger) noteApplied(e *loggedEntry, wr *write, answer *api.Answer) {
 	r := wr.request
 	change := &api.Change{Key: r.Key, Client: r.Client, Seq: r.Seq, Ops: r.Ops, Results: answer.Results}
-	if wr.followsUp {
+	if wr.followsUp && !wr.isPart {
 		change.Kind = api.Change_FOLLOW_UP
 	}
 	if answer.Outcome == api.Outcome_APPLIED {

@@ -50,6 +50,7 @@ func (m *model) lives(position int) (lives []*model) {
 
 func (w *world) recordErasure(l *ledger, e *loggedEntry, key string) {
 	w.logf("shard %d entry %d erases %s", l.shard, e.index, key)
+	w.checkUnlocked(l, key, "an erasure")
 	old := l.record(key)
 	w.checkErasedOnTime(key, old.deadline(), e)
 	l.noteChange(e, &api.Change{Key: key, Kind: api.Change_EXPIRY})

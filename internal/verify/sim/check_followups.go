@@ -28,13 +28,23 @@ type followUp struct {
 	number, committedAs, doneAs uint64
 	// wasDone means that a recovery of its target has undone it, or kept it. Doubted means that its source lists it so.
 	wasDone, doubted bool
+	// part is set if this is the commit of a part: see check_parts.go.
+	part *part
 }
 
-func (f *followUp) String() string { return "follow-up " + f.text }
+func (f *followUp) String() string {
+	if f.part != nil {
+		return "part " + f.text
+	}
+	return "follow-up " + f.text
+}
+
+// release stands for any release of a lock in a slot. It may leave its slot at any time, since a lock that stays is asked about.
+var release = &followUp{text: "release", wasDone: true}
 
 // books are a ledger's account of follow-ups.
 type books struct {
-	// owed has, by target and in order, those of this shard's applied writes that are not done.
+	// owed has, by line and in order, those of this shard's applied writes that are not done.
 	owed map[uint32][]*followUp
 	// unqueued has those of the present entry that it has not put into a slot yet.
 	unqueued []*followUp
@@ -43,6 +53,17 @@ type books struct {
 	// refused has all that this shard has listed. The first cleared are gone, and an operator has asked that of mayClear.
 	refused           []*api.RefusedFollowUp
 	cleared, mayClear int
+
+	// locks is by the key of the slot. lastDecided has, by key, the latest part for this shard whose write has applied.
+	locks       map[string]*heldLock
+	lastDecided map[string]*followUp
+}
+
+func newBooks() books {
+	return books{
+		owed: map[uint32][]*followUp{}, slots: map[string]*followUp{},
+		locks: map[string]*heldLock{}, lastDecided: map[string]*followUp{},
+	}
 }
 
 func (w *world) named(then *api.FollowUp) *followUp {
@@ -68,6 +89,8 @@ func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
 		w.recordSlot(l, e, logged)
 	case followup.RefusedKey(0, 0)[1]:
 		w.recordRefused(l, e, logged)
+	case followup.LockKey(0)[1]:
+		w.recordLock(l, e, logged)
 	}
 }
 
@@ -92,6 +115,10 @@ func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 	}
 	var queued api.QueuedFollowUp
 	must(queued.UnmarshalVT(slot.Data))
+	if queued.FollowUp == nil && queued.Lock != nil {
+		l.books.slots[string(logged.Key)] = release
+		return
+	}
 	f := w.named(queued.FollowUp)
 	if !slices.Contains(l.books.unqueued, f) {
 		w.violate(FollowUpsOnce, "%v is queued, and its write does not apply in that entry", f)
@@ -117,8 +144,8 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 		f.done = e
 		return
 	}
-	source := w.ledgerOf(f.of.request.Key)
-	switch owed := source.books.owed[l.shard]; {
+	source, line := w.ledgerOf(f.of.request.Key), f.lineTo(l.shard)
+	switch owed := source.books.owed[line]; {
 	case f.done != nil:
 		w.violate(FollowUpsOnce, "%v is done again, after entry %d", f, f.done.index)
 	case !slices.Contains(owed, f):
@@ -135,7 +162,7 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 	if source != l {
 		w.checkNoted(e, f)
 	}
-	f.done, source.books.owed[l.shard] = e, source.books.owed[l.shard][1:]
+	f.done, source.books.owed[line] = e, source.books.owed[line][1:]
 }
 
 // checkNoted demands that the entry which shows a write's id in another shard also has a note of it, where a look-up will search.
@@ -157,13 +184,17 @@ func (w *world) recordFollowUp(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if f.doomed || string(logged.Key) != f.then.Key {
 		w.violate(RightResults, "%v applies to %s", f, logged.Key)
 	}
-	w.reach(FollowUpApplied)
 	l.written++
-	w.evaluate(l, &write{
+	answer, _ := w.evaluate(l, &write{
 		request:   &api.WriteRequest{Client: f.of.request.Client, Seq: f.of.request.Seq, Key: f.then.Key, Ops: f.then.Ops},
 		recorded:  &recorded{entry: e, position: l.written},
-		followsUp: true,
+		followsUp: true, isPart: f.part != nil,
 	}, e)
+	if f.part != nil {
+		w.checkCommit(l, e, f, answer)
+	} else {
+		w.reach(FollowUpApplied)
+	}
 }
 
 func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {
@@ -187,6 +218,10 @@ func (w *world) recordRefused(l *ledger, e *loggedEntry, logged *entry.Write) {
 	}
 	f := w.named(refused.FollowUp)
 	w.settleFollowUp(l, e, f, refused.Client, refused.Seq)
+	if f.part != nil && w.mayBeTorn(f) && f.then.EqualVT(refused.FollowUp) {
+		w.reach(PartTorn)
+		return
+	}
 	if !f.doomed || !f.then.EqualVT(refused.FollowUp) {
 		w.violate(RightResults, "%v is refused: %s", f, refused.Reason)
 	}
@@ -245,11 +280,19 @@ func (w *world) checkCut() {
 	}
 	for _, l := range w.ledgers {
 		inSlots := slices.Collect(maps.Values(l.books.slots))
-		for target := range uint32(len(w.ledgers)) {
-			l.books.owed[target] = slices.DeleteFunc(l.books.owed[target], func(f *followUp) bool {
+		if len(l.books.locks) > 0 {
+			w.reach(LockRestored)
+		}
+		for _, line := range slices.Sorted(maps.Keys(l.books.owed)) {
+			l.books.owed[line] = slices.DeleteFunc(l.books.owed[line], func(f *followUp) bool {
 				switch queued := slices.Contains(inSlots, f); {
 				case f.done != nil:
 					unexplained--
+				case queued && f.part != nil:
+					w.reach(PartRestored)
+					if !w.ledgerOf(f.then.Key).lockOn(f.then.Key).isOf(f.of) {
+						w.violate(WholeCuts, "%v is queued in the backup, which lacks its lock", f)
+					}
 				case queued:
 					w.reach(FollowUpRestored)
 				default:
@@ -267,8 +310,8 @@ func (w *world) checkCut() {
 // undelivered demands that every follow-up is done, that its slot is then given up, and that owners count the refused.
 func (w *world) undelivered() error {
 	for _, l := range w.ledgers {
-		for _, target := range w.ledgers {
-			if owed := l.books.owed[target.shard]; len(owed) > 0 {
+		for _, line := range slices.Sorted(maps.Keys(l.books.owed)) {
+			if owed := l.books.owed[line]; len(owed) > 0 {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}
@@ -280,5 +323,5 @@ func (w *world) undelivered() error {
 			return fmt.Errorf("the owner of shard %d does not count %d refused follow-ups", l.shard, listed)
 		}
 	}
-	return nil
+	return w.stillLocked()
 }

@@ -73,7 +73,8 @@ func (w *world) excused(f *followUp, e *loggedEntry) bool {
 		return false
 	}
 	f.doneAs = f.committedAs
-	source.books.owed[target.shard] = slices.DeleteFunc(source.books.owed[target.shard], func(other *followUp) bool { return other == f })
+	line := f.lineTo(target.shard)
+	source.books.owed[line] = slices.DeleteFunc(source.books.owed[line], func(other *followUp) bool { return other == f })
 	return true
 }
 
@@ -87,7 +88,7 @@ func (w *world) gapOf(f *followUp, lostByTarget bool) *api.FollowUpGap {
 	for _, listed := range list {
 		gap := listed.Gap
 		if gap != nil && gap.LostByTarget == lostByTarget && gap.Source == source.shard && gap.Target == target.shard &&
-			gap.After < f.doneAs && f.doneAs <= gap.Through {
+			gap.Parts == (f.part != nil) && gap.After < f.doneAs && f.doneAs <= gap.Through {
 			return gap
 		}
 	}
@@ -108,7 +109,7 @@ func (w *world) recordLoss(l *ledger, e *loggedEntry, listed *api.RefusedFollowU
 		w.violate(LossesListed, "%v is in no doubt, and is listed as %v", f, listed)
 	}
 	w.reach(FollowUpDoubted)
-	target := w.ledgerOf(f.then.Key).shard
+	target := f.lineTo(w.ledgerOf(f.then.Key).shard)
 	f.doubted, l.books.owed[target] = true, slices.DeleteFunc(l.books.owed[target], func(other *followUp) bool { return other == f })
 }
 
@@ -160,7 +161,8 @@ func (w *world) checkLossesListed() {
 	}
 	for _, l := range w.ledgers {
 		for _, listed := range l.books.refused {
-			if gap := listed.Gap; gap != nil && gap.Count != counts[gap] {
+			// A gap in the second line also counts releases, which the books do not follow.
+			if gap := listed.Gap; gap != nil && (gap.Count < counts[gap] || gap.Count > counts[gap] && !gap.Parts) {
 				w.violate(LossesListed, "shard %d lists %v, which has %d follow-ups", l.shard, gap, counts[gap])
 			}
 		}

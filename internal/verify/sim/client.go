@@ -40,6 +40,7 @@ func (w *world) startClients() {
 	if w.shape.followUps > 0 {
 		w.every(time.Second/2, w.tendRefused)
 	}
+	w.startParts()
 	w.startSubscribers()
 	if w.shape.staleReads {
 		w.startStaleReaders()
@@ -63,9 +64,9 @@ func (c *client) live() {
 	case roll < 194:
 		for range pick(w.dice, 1, 1, 1, 3) {
 			if len(c.open) < maxOpen && w.usesFeed() {
-				c.issue(w.addFollowUps(c.draftForFeed()))
+				c.issue(w.addParts(w.addFollowUps(c.draftForFeed())))
 			} else if len(c.open) < maxOpen {
-				c.issue(w.addFollowUps(c.draft(pick(w.dice, w.keys...))))
+				c.issue(w.addParts(w.addFollowUps(c.draft(pick(w.dice, w.keys...)))))
 			}
 		}
 	case roll < 196:
@@ -128,9 +129,18 @@ func (c *client) draft(key string) *write {
 			request.After = earlier.request.Seq
 		}
 	}
+	request.Ops = w.countingOps(key, idOf(request).String())
+	if w.dice.chance(w.shape.expiry) {
+		request.Ops = append(request.Ops, expireOp(w.anyLife()))
+	}
+	return w.newWrite(request)
+}
+
+// countingOps returns the operations that append a text to a record, count that, and may have a condition.
+func (w *world) countingOps(key, text string) []*api.Op {
 	add := &api.Add{Field: counterField, Amount: 1}
-	request.Ops = []*api.Op{
-		{Op: &api.Op_Append{Append: &api.Append{Field: historyField, Event: idOf(request).String()}}},
+	ops := []*api.Op{
+		{Op: &api.Op_Append{Append: &api.Append{Field: historyField, Event: text}}},
 		{Op: &api.Op_Add{Add: add}},
 	}
 	switch w.dice.IntN(8) {
@@ -138,12 +148,9 @@ func (c *client) draft(key string) *write {
 		add.Max = new(int64(len(w.ledgerOf(key).record(key).events) + w.dice.IntN(3)))
 	case 1, 2:
 		move := &api.Move{Field: stateField, From: pick(w.dice, "", "out", "in"), To: pick(w.dice, "", "out", "in")}
-		request.Ops = append(request.Ops, &api.Op{Op: &api.Op_Move{Move: move}})
+		ops = append(ops, &api.Op{Op: &api.Op_Move{Move: move}})
 	}
-	if w.dice.chance(w.shape.expiry) {
-		request.Ops = append(request.Ops, expireOp(w.anyLife()))
-	}
-	return w.newWrite(request)
+	return ops
 }
 
 func (c *client) issue(wr *write) {

@@ -120,7 +120,7 @@ func newLedger(shard uint32, founders membership.Group) *ledger {
 		records: make(map[string]*model),
 		latest:  make(map[string]uint64),
 		feeds:   make(map[string]*feed),
-		books:   books{owed: make(map[uint32][]*followUp), slots: make(map[string]*followUp)},
+		books:   newBooks(),
 	}
 	l.regroup(0, founders)
 	return l
@@ -235,6 +235,10 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if w.checkStrict(e, wr, answer) && len(logged.Key) == 0 {
 		return
 	}
+	if answer.FailedPart != nil && len(logged.Key) == 0 {
+		w.checkFailedPart(e, wr, answer)
+		return
+	}
 	expected, hasEffect := w.evaluate(l, wr, e)
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != hasEffect {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
@@ -242,12 +246,18 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 	if answer.Outcome == api.Outcome_APPLIED {
 		w.checkLoggedInTurn(wr, e)
 		w.oweFollowUps(l, wr)
+		w.oweParts(l, e, wr)
 	}
 }
 
 // evaluate applies a write or a follow-up to the ledger, and returns what it should have been answered.
 func (w *world) evaluate(l *ledger, wr *write, e *loggedEntry) (answer *api.Answer, hasEffect bool) {
-	w.checkNotEnded(wr, w.deadline(wr.request.Key), e)
+	if d := w.deadline(wr.request.Key); !wr.isPart {
+		w.checkUnlocked(l, wr.request.Key, wr)
+		w.checkNotEnded(wr, d, e)
+	} else if d.due != 0 && d.due <= e.times.Odometer() {
+		w.reach(PartPastDeadline) // Its vote was in time, and the erasure must wait.
+	}
 	if isFeed(wr.request.Key) {
 		answer, hasEffect = w.evaluateOnFeed(wr, e)
 	} else {

@@ -26,7 +26,7 @@ func runRestore(shape shape, dice dice, log io.Writer) Result {
 	w := newWorld(shape, dice, log)
 	w.now, w.time, w.writes, w.reached = old.now, old.time, old.writes, old.reached
 	for text, f := range old.followUps {
-		w.followUps[text] = &followUp{text: text, of: f.of, then: f.then, doomed: f.doomed}
+		w.followUps[text] = &followUp{text: text, of: f.of, then: f.then, doomed: f.doomed, part: f.part}
 	}
 	w.lineages, w.consumers, w.subscribers = old.lineages, old.consumers, old.subscribers
 	for range old.clients {

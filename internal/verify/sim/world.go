@@ -176,6 +176,8 @@ type world struct {
 
 	// followUps has every one that was drafted, by the text of its event.
 	followUps map[string]*followUp
+	// partChance is the chance that a write has parts. Those are among the follow-ups.
+	partChance float64
 	// lineages has the ledger that each was first shown from.
 	lineages    map[lineage]*ledger
 	consumers   []*consumer
