@@ -43,6 +43,9 @@ const (
 // PartMarks are what they must reach without a disaster.
 var PartMarks = append(limitMarks(&partLimits), PartApplied, PartFailed, LockReleased, ToldLocked, ReadAwaitedPart, PartPastDeadline)
 
+// PartDisasterMarks are what they must reach with restores and recoveries.
+var PartDisasterMarks = []Mark{PartRestored, LockRestored, PartTorn}
+
 // startParts picks how many writes have parts, and may shrink the limits on locks.
 func (w *world) startParts() {
 	if w.shape.format < formatPlanOf(WithParts) {

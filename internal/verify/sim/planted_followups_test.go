@@ -61,7 +61,7 @@ var plantedFollowUpBugs = []plantedBug{
 	{
 		name: "queue-forgotten-in-a-summary", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
 		file: "engine/shard/summary.go",
-		old:  "s.Expiring), s.Private)", new: "s.Expiring), false)",
+		old:  "codec.AppendBool(buf, s.Private)", new: "codec.AppendBool(buf, false)",
 	},
 	{
 		name: "new-slot-not-counted", breaks: FollowUpsOnce, seeds: FollowUpSeeds,
