@@ -28,6 +28,7 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 
 | Addition | Where it is | Page |
 |---|---|---|
+| The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
 
 ## What guards the gate
 

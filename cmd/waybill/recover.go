@@ -129,6 +129,9 @@ func printLoss(w io.Writer, loss backup.Loss) {
 func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {
 	count := 0
 	for _, loss := range losses {
+		if loss.Overwritten > 0 {
+			fmt.Fprintf(w, "shard %d: %d writes in the survivor's log never committed, and are left out\n", loss.Shard, loss.Overwritten)
+		}
 		for _, d := range loss.Unsure {
 			if d.Refused {
 				fmt.Fprintf(w, "shard %d: a refusal in doubt is given up as lost: client %q, seq %d\n", loss.Shard, d.Client, d.Seq)

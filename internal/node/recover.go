@@ -24,6 +24,7 @@ func (t *transfer) sendRemains() error {
 		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)
 		held.FoundingDisk = self.FoundingDisk
 		held.Replicas, known = c.Remains()
+		held.Terms = c.WitnessedTerms()
 		return known
 	})
 	if !known {

@@ -20,7 +20,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
-- [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
@@ -67,6 +66,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
+- [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)

@@ -1,6 +1,9 @@
 # recovery-applies-a-refused-write
 
-**State.** Its id now says `LOST`. For the effect no fix is possible without losing acknowledged writes that the survivor holds. The writes are listed, and a flag drops them.
+**State.** Fixed from format 9 on, if a node outside the shard has witnessed the next term. Otherwise the id says `LOST`, the writes are listed, and a flag drops them.
+
+**Verdict** of [the independent check](../proofs.md). The proof below holds only if the survivor is the one node that is left, as in a cluster of three.
+A larger cluster has other nodes that were up when n2 and n3 went on, and they can be told which history it was. That fix is built, and told under "Witnesses".
 
 **Found by** an independent test of disasters, after 1.0.0.
 
@@ -31,6 +34,26 @@ Dropping all that is in doubt would be worse: after a plain loss of power nearly
 | They acknowledge only once a majority *knows* of the commit. | n1 need not be in that majority, so it is as unsure as before. |
 | The verb stops until the operator has chosen. | The operator knows no more than n1, and `--accept-loss` is promised to revive every shard. |
 
-To keep the write doubles nothing. If its client has issued it again under a new id, that was logged after n1's log ends, and is lost with the two disks.
+We once wrote here that to keep the write doubles nothing, as a second issue of it under a new id is lost with the two disks. That is so only if the client was quick.
+One that got `NOT_APPLIED`, and issues the write again after the recovery, has it in the record twice. That is why the verb's list must be checked.
 
-**Test.** `TestRecoveryListsTheWritesInDoubtAndCanDropThem` in `test`. `test/known/recovery-applies-a-refused-write` plays the second history without the flag, and is expected to fail.
+**Witnesses.** Raft never commits an entry of an old term at or after the index at which a later term began. So that one index tells the two histories apart.
+
+- Each new owner tells up to three nodes outside the shard where its last eight terms began (`shard/terms.go`). It repeats that twice a second while a member is not live, which covers a lost packet and a witness that restarts.
+- The witnesses keep the latest word in memory, and `shard recover` gathers it with the replicas' reports.
+- The recovery leaves out the survivor's entries from that index on, and says how many writes those were. None of them can have been acknowledged, so it asks the operator nothing.
+- A word that contradicts what the survivor knows to have committed is from another history, such as a copy's. No witness of that shard is then believed.
+
+| Other way | Why not |
+|---|---|
+| The owner waits for a witness before it refuses an id | A shard would then need more than its own majority to serve. |
+| The witnesses log the word | It would also outlast their restart after the loss, but adds a kind of record to every node's log for that one case. |
+| Tell all nodes | A lost zone would then cost each of hundreds of shards a message to each of hundreds of nodes. |
+
+**Cost.** Three small messages for each change of owner, and six a second for each shard that lacks a member. No write waits for them.
+
+**What is left.** Nobody can tell if every node is a replica of the shard, or if all the witnesses have restarted since the last word. Nor can they if the shard has had over eight terms since the survivor's, and the eighth last began after its log ends.
+
+**Test.** `TestARecoveryLeavesOutAWriteThatALaterOwnerRefused` and `TestARecoveryKeepsAWriteThatALaterOwnerAcknowledged` in `internal/verify/sim` play the two histories on five nodes. The first fails without the witnesses.
+`TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten` in `test` does so on real nodes.
+`TestRecoveryListsTheWritesInDoubtAndCanDropThem` in `test`. `test/known/recovery-applies-a-refused-write` plays the second history without the flag, and is expected to fail.

@@ -61,5 +61,7 @@ func (c *consent) covers(loss Loss) bool {
 	listed, is := c.listed[loss.Shard]
 	lostAgain := loss.founded == loss.generation && loss.founded > listed.founded
 	worse := loss.founded < listed.founded || loss.Time < listed.Time
+	// A witness that has restarted since would leave writes in doubt that the operator has not been shown.
+	worse = worse || loss.Overwritten < listed.Overwritten
 	return is && !lostAgain && !worse
 }

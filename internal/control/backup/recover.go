@@ -32,6 +32,8 @@ type Loss struct {
 	Time uint64
 	// Unsure has the writes that the survivor has, and that none knows to have committed.
 	Unsure []shard.UnsureWrite
+	// Overwritten counts the survivor's writes that another node knows never to have committed. They are left out.
+	Overwritten int
 
 	node       cluster.NodeID
 	generation uint64
@@ -39,6 +41,8 @@ type Loss struct {
 	founded uint64
 	// committed is the last index that is not in doubt.
 	committed uint64
+	// kept is the last index that the recovery keeps, or shard.WholeLog.
+	kept uint64
 	// by and machines are the same for all the losses of one look.
 	by       *admin.Answers
 	machines machineCount
@@ -137,8 +141,12 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 	}
 	by := &admin.Answers{Lineage: view.Lineage, Runs: map[cluster.NodeID]cluster.RunID{}}
 	remains := make([][]shard.Remains, len(view.Shards))
+	terms := map[uint32]shard.TermStarts{}
 	for node, held := range answers {
 		by.Runs[node] = held.Run
+		for id, starts := range held.Terms {
+			terms[id] = append(terms[id], starts...)
+		}
 		for _, replica := range held.Replicas {
 			remains[replica.Shard] = append(remains[replica.Shard], replica)
 		}
@@ -147,12 +155,7 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation, by: by}
 		best, lost := shard.Survivor(all, loss.generation)
 		if best >= 0 {
-			surest, committed := shard.Surest(all, best)
-			loss.committed, loss.founded = committed, all[best].Replica.Generation()
-			if loss.node, loss.Time = all[best].Replica.Node(), all[best].Time; inDoubt == Drop {
-				loss.node, loss.Time = all[surest].Replica.Node(), all[surest].TimeAt(committed)
-			}
-			loss.Unsure = slices.DeleteFunc(all[best].Unsure, func(d shard.UnsureWrite) bool { return d.Index <= committed })
+			loss.reviveFrom(all, best, terms[loss.Shard], inDoubt)
 			loss.Survivor = view.Names[loss.node]
 		}
 		// The nodes answer one after another, and a shard that has an owner may be on the move between them.
@@ -292,8 +295,8 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			query.Set(feed.Committed, fmt.Sprint(loss.committed))
-			if consent.inDoubt == Drop {
-				query.Set(feed.DropAfter, fmt.Sprint(loss.committed))
+			if loss.kept != shard.WholeLog {
+				query.Set(feed.DropAfter, fmt.Sprint(loss.kept))
 			}
 			if wasAhead != nil {
 				query.Set(feed.WasAhead, fmt.Sprint(wasAhead.Nanoseconds()))

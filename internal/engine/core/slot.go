@@ -34,6 +34,8 @@ type slot struct {
 	ownerlessSince time.Duration
 	// behind is set from when the replica may have fallen behind, until it is seen to have caught up.
 	behind bool
+	// witnessed is what an owner on another node has told this one, for a forced recovery.
+	witnessed shard.TermStarts
 }
 
 // hasOwner reports whether the replica owns its shard, or follows another.

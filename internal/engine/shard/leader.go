@@ -71,6 +71,7 @@ func (l *leader) maybeOwn() {
 	}
 	l.ownership.begin()
 	l.move.resume()
+	l.tellTerms()
 }
 
 func (l *leader) hasTimers() bool {
@@ -129,6 +130,7 @@ func (l *leader) tick() {
 	l.ownership.tick()
 	if l.ownership.owns() {
 		l.move.advance(l.ticks)
+		l.repeatTerms()
 	}
 	l.move.tick()
 }

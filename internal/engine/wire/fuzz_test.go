@@ -55,6 +55,7 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.StillLeads, ID: 6, Term: 3},
 		{Kind: wire.LeadsNot, ID: 6, Term: 3},
 		{Kind: wire.Lost, ID: 7},
+		{Kind: wire.Terms, Body: []byte("past")},
 	} {
 		m.Shard = uint32(shard)
 		sent := liveness.Heartbeat{Format: cluster.NewestFormat, Sent: 1, Watching: true, Pace: liveness.Pace{Taken: uint64(shard % 2)}}

@@ -89,6 +89,14 @@ func (w *world) remains() (all [][]shard.Remains) {
 	return all
 }
 
+// witnessedTerms returns what all nodes have been told of a shard's terms.
+func (w *world) witnessedTerms(id uint32) (starts shard.TermStarts) {
+	for _, m := range w.machines {
+		starts = append(starts, m.process.core.WitnessedTerms()[id]...)
+	}
+	return starts
+}
+
 func (w *world) recoverLost() {
 	var lost []uint32
 	for id, all := range w.remains() {
@@ -116,7 +124,7 @@ func (w *world) recoverLost() {
 		survivor := m.process.core.Survivor(id, generation)
 		c := copyOf(m, survivor)
 		_, committed := shard.Surest(all, best)
-		c.entries = survivor.Tail(generation, committed, shard.WholeLog)
+		c.entries = survivor.Tail(generation, committed, w.witnessedTerms(id).Keeps(all[best], committed))
 		w.noteInDoubt(survivor, committed)
 		held := w.heldBySurvivors(was)
 		w.refound(m, c, was, generation, true)

@@ -50,6 +50,8 @@ type Held struct {
 	Lineage  string          `json:"lineage"`
 	Revision uint64          `json:"revision"`
 	Replicas []shard.Remains `json:"replicas"`
+	// Terms are those that the node has witnessed, by shard. There are none before format 9.
+	Terms map[uint32]shard.TermStarts `json:"terms,omitempty"`
 	// MachineDisks have run on the node's machine since it was booted. FoundingDisk is as in the map.
 	MachineDisks []cluster.DiskID `json:"machine_disks,omitempty"`
 	FoundingDisk cluster.DiskID   `json:"founding_disk,omitempty"`
