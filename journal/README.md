@@ -87,6 +87,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Backups of 48 TB](backup-workers.md) | Workers, a log in sections, encryption, and the export of a cut |
 | [The lineage](lineage.md) | Recording which history is real, in place of guessing |
 | [Measured fences](measured-fences.md) | Which clocks can fence old ids, and a hold that was taken out |
+| [A check of the proofs](proofs.md) | Which of the known losses really have no fix |
 | [Security](security.md) | TLS, tokens and strangers |
 | [Access](access.md) | Narrow tokens, and revoked certificates |
 | [The console](console.md) | Its figures, and the static program |

@@ -2,6 +2,11 @@
 
 **State.** Fixed, but for a remnant.
 
+**Verdict** of [the independent check](../proofs.md). Two real attempts have failed, and both are told below. A fix is possible only if the backup holds up writes.
+Two programs that share nothing write to two shards, and no packet passes between the two owners meanwhile. In one history the first owner's clock is ahead, and its write came first.
+In the other the clocks are right, and its write came second. Both logs are the same, whatever they record, so a cut is safe only if it has both writes or neither.
+Under steady load every cut falls between some such pair, unless all owners hold their answers while it is marked. [That was turned down](cut-is-of-no-moment.md), as it stalls all clients every two seconds and does nothing for `--at`.
+
 **Found by** an independent test of [the fix for the order in a cut](cut-is-of-no-moment.md).
 
 **How it showed.** An owner's clocks leap by 1.8 s, or those of the last two nodes by 25 s, and the leap stays in a shard's time. A client writes to that shard and then to another. A restore has the second write without the first.
@@ -29,6 +34,10 @@ If they wait it out before each answer, every write takes as long as the pause, 
 
 **Built, and left out: half a second is a leap.** [This patch](../runs/half-a-second-is-a-leap.patch) mends the story with a step of 0.8 s. But one of 0.4 s still swapped the writes around a cut,
 and real pauses of 0.6 s now put deadlines off by as much, so `TestFaultsOfEachNodeInTurnPutOffNoDeadline` failed. Any bound has a step just below it, which its node can't tell from a slow round.
+
+**Built, and left out: doubt a step of half a second.** [This patch](../runs/doubt-half-a-second.patch) still counts such a step in the node's uptime, so its peers' stopwatches lose nothing.
+Only its own stopwatch leaves out what the vote does not bear out, and so the log shows the leap. That mended steps of 0.6, 0.7, 0.8 and 0.95 s, but not those of 0.3, 0.45 and 0.52 s.
+The same test failed again for real pauses of 0.6 s.
 
 **Cost.** After such a leap the shard takes no new write for up to 2.5 s, or 33 s by default if a cut-off few had gone on. Clients that were told of it wait as long on other shards.
 A client whose own clock is fast waits for a heartbeat or so at each write, and for 3 s while a node is down. While two are unheard, as they usually are in a cluster of over nine, it waits for its `seq`, and gets `CLOCK_AHEAD` after 3.5 s.

@@ -2,6 +2,9 @@
 
 **State.** Fixed, where anything shows that the node is there or has more.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. Only n1 and n2 ever hear of the write, n1 is silent, and n2's disk has gone back.
+In a cluster of three, no other node is left to keep a new record. The nodes wait in both histories, and the loss takes the operator's `--accept-loss`.
+
 **Found by** an independent test of the fix of [witness-moved-once-waits](witness-moved-once-waits.md).
 
 **How it showed.** n2's disk has gone back, and n1 alone has the latest write. n1 is paused. `status` advised `do-without n1 --accept-loss`, and after that the total was 40 of 80. So it was if n1 was killed.

@@ -2,6 +2,10 @@
 
 **State.** Open.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format, as long as a shard must serve while another is down.
+S could send each id to all other shards, but it would have to do so before it answers, and so would wait whenever one of them is down.
+A node could refuse a batch that has one id with two keys. That was not built: both writes apply exactly once today, so it would only break programs that work.
+
 **Found by** the design of request ids, before 1.0.0.
 
 **How it showed.** A client that sends one id with two keys, of different shards, has both applied. No library does that, unless its caller changes a saved write.

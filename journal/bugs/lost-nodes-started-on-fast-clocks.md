@@ -2,6 +2,10 @@
 
 **State.** Open, for ids without a lineage. It is what is left of [recovery-on-mended-clocks](recovery-on-mended-clocks.md).
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format, since the survivor hears nothing after noon.
+The lost nodes could refuse to let their time jump at a start until all nodes agree. But a start on fast clocks looks like the end of an outage to them.
+After any real outage with one dead node, their time would then stay behind, and they would refuse every id from a right clock.
+
 **Found by** reading.
 
 **How it shows.** While a survivor's process is down, or after a backup's last cut, the other nodes all start again on fast clocks. They refuse a write, and are lost. After the recovery or the restore, a late copy applies once the time has reached its `seq`.

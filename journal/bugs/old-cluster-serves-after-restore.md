@@ -2,6 +2,9 @@
 
 **State.** Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. The old nodes receive no packet in either, so a new message or record can't reach them.
+They could only depend on something outside the cluster, or on an operator, at every start. The table below has both.
+
 **Found by** an independent test of disasters, after 1.0.0.
 
 **How it showed.** A cluster is stopped, and restored into a new one, which answers NOT_APPLIED for an id from before. The old machines then

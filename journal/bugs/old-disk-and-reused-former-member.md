@@ -2,6 +2,9 @@
 
 **State.** Fixed, but for the case under Left. 1.0.0 has it.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. Only A, C and D ever learn of the move, and all that they knew is put back, lost or down.
+A new record would have to reach B, which is down throughout. The one other choice, to serve in neither history, was built and failed, as told below.
+
 **Found by** an independent test of the core.
 
 **How it showed.** A shard is on A, B and C, and B is down. A's volume is snapshotted. The shard moves from C to D, and acknowledges a write on A and D. C holds nothing now, and gets a new disk.

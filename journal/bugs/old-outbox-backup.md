@@ -2,6 +2,9 @@
 
 **State.** Fixed for writes that an outbox sends under [a claim](../outbox-claims.md). Fixed for a write of 1.1.0 whose outcome or event is kept. Open for the rest, with two histories: two attempts lost writes of sound files.
 
+**Verdict** of [the independent check](../proofs.md). Both pairs of histories hold in any format. The writes were sent by 1.0.0 or 1.1.0, and the evidence that they were sent is already gone when a newer program first runs.
+A record that the nodes begin to keep now can't describe them.
+
 **Found by** the design of the outbox, before 1.0.0.
 
 **How it showed.** It is what is left of [outbox-goes-back-in-time](outbox-goes-back-in-time.md): files from a backup apply a write again if it was sent longer ago than half of `--keep-outcomes`, or was queued by 1.0.0. So may a copy that sends at the same moment as its original.

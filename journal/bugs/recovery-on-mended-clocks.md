@@ -2,6 +2,9 @@
 
 **State.** Open for ids without a lineage, if the survivor has rebooted. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. No node that is left has heard the lost ones since noon, so no new message can tell it their time.
+The survivor could hold a ceiling that the others' time may not pass, but one dead node would then stop all writes.
+
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
 **How it showed.** A cluster starts on fast clocks, which are mended at once, so its time is ahead of them. One node is down for 35 s while the others decide writes, and those lose their disks.

@@ -2,6 +2,9 @@
 
 **State.** Open for ids without a lineage, in a restore from a directory on another machine or after a reboot. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. Whatever a manifest says was written before the clocks were mended, and is the same in both.
+A ceiling on the old cluster's time is the one thing that it could add, and the second look below says why that fails.
+
 **Found by** an independent test of [the new rules for clocks](../wrong-clocks.md).
 
 **How it showed.** A cluster whose time is ahead of its mended clocks is backed up, cancels a write 15 s later, and is lost. After a restore on right clocks, a late copy of that write applied. 1.0.0 does that too.

@@ -2,6 +2,9 @@
 
 **State.** Open for ids without a lineage, in a restore from a directory on another machine or after a reboot. Otherwise it is fixed. [A fix of the rest](../measured-fences.md) was built and taken out.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. The backup is the same in both, and so is every clock that the restore can read.
+The low digits of a `seq` can't stand in for a lineage either, since the contract lets a client take its `seq` from its own clock.
+
 **Found by** an independent test of backups, after 1.0.0.
 
 **How it showed.** A cluster is backed up, acknowledges a write 15 s later, and is lost. The backup is restored into a cluster whose

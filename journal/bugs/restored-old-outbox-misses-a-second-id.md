@@ -2,6 +2,9 @@
 
 **State.** Open, with two histories. Two fixes were tried, and both gave up writes of sound files.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format. 1.0.0 drew the second identity at random, and wrote it only into the file that the restore has overwritten.
+No later program takes part before that link is lost.
+
 **Found by** an independent test of the latest fixes.
 
 **How it showed.** A Python outbox of 1.0.0 was backed up while its write had an id. That id did not arrive within the window, and the library of 1.0.0 applied the write under a second one. The new library opened the backup, and applied it again.

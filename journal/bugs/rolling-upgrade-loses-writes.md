@@ -2,6 +2,8 @@
 
 **State.** Fixed in part: no upgrade can roll from 1.0.0 any more. To stop one of its nodes under load still meets it, as the fault is in the program that is being replaced.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold. Only the program of 1.0.0 runs until the write is lost, so no later format or message can take part.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The upgrade from 1.0.0 was done as the documents then said, node by node, under load and with no fault. Three acknowledged "collect $40" totalled $80, for good, in 8 of 20 parcels, in 5 runs of 5.

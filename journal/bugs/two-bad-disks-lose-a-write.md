@@ -2,6 +2,10 @@
 
 **State.** Open. No fix is possible that lets a cluster come back by itself from a loss of power.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold in any format, since a snapshot takes back whatever new record we might write.
+More witnesses don't help in the first row, which has only three nodes: the one node that is not put back was away during the write.
+A client that sent the last position that it had seen could only report the loss afterwards. The write would stay lost, and other clients would still read the old total.
+
 **Found by** reasoning about [the rule for restarts](../old-disks.md#the-cases-that-are-left).
 
 **How it showed.** n3 is away. The volumes of n1 and n2 are snapshotted, and the two acknowledge a write. All machines reboot, and both volumes are rolled back. The cluster is healthy, and the write is gone.

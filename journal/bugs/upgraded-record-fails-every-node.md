@@ -2,6 +2,8 @@
 
 **State.** Fixed. 1.0.0 makes the gap, and has the same rule for reads.
 
+**Verdict** of [the independent check](../proofs.md). Fixed. The gap itself belongs to [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** 1.0.0 had [lost a write](same-size-patch-is-lost.md) with a `trim`. After the upgrade, each read of that history failed the owner's node. One reader that retried failed all three nodes, 19 times in 15 s.

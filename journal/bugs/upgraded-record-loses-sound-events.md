@@ -2,6 +2,11 @@
 
 **State.** Open: 1.0.0 does the damage, and the events stay lost. No read passes over them in silence any more.
 
+**Verdict** of [the independent check](../proofs.md). The two histories hold once the outcomes of the lost events' writes have gone, which in 1.0.0 is after a day.
+Before that the proof has a gap. A completion record has no key, but its fingerprint is a hash of the key and all the operations, and its answer has the positions.
+So a tool could prove whose a loose text is, if it can guess the rest of that write. It can guess a write that only appends, but in general not one that also sets other fields.
+That tool was not built. It would help only a cluster that leaves 1.0.0 within a day of the damage, and would bring back only some of the events.
+
 **Found by** an independent test of the fix of [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md).
 
 **How it showed.** In a history of over 32 events, 1.0.0 [lost a write](same-size-patch-is-lost.md) and gave its position out again after a checkpoint. All three replicas then lacked 30 other acknowledged events.

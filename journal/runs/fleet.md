@@ -85,6 +85,7 @@ The last load is a sixth of the one that collapsed, and that one was not tried a
 **[The audit of the last run](fleet/thousand-nodes/audit.txt) reports seven breaches of linearizability.** We believe that the load machines' clocks caused them, and have not proved it.
 The audit was told that no two differed by over 100 ms. But an id holds the cluster's time, and by those the machines were steadily between 60 ms ahead and 47 ms behind.
 The report shows two reversed pairs. Both have the later write on the machine that was furthest ahead, and they are reversed by 101 and 103 ms. Every other promise was kept. The traces were gone before we read the report, so the other cases can't be examined.
+[A later check](../proofs.md#the-seven-breaches) proved, from the totals alone, that the clocks caused the three cases that the report prints.
 We then tried 1,002 nodes on one machine of 32 cores, for its single clock. They swamped it and never all became ready. Its audit found no wrong answer, and waits of up to 97 s, but with only 4,647 writes applied that settles nothing.
 
 **So we repeated the run with one clock, and [its audit was clean](fleet/thousand-nodes/one-clock-audit.txt).** It had the same load and seed, at `f3518ab`, on 1,008 nodes: 21 on each of 48 four-core machines.
