@@ -147,7 +147,12 @@ func (c *Core) tendVerdict() {
 	if id := c.config.Identity; id.TakesPart() && !id.Doubted() && c.Trusted() && !c.standing.health.ownerless && slices.ContainsFunc(c.standing.watched, away) {
 		return
 	}
-	c.amend(func(id *identity.Identity) { id.Accept(verdict, evidence) }, func() {
+	c.amend(func(id *identity.Identity) {
+		if c.layout.Formats.Uses(cluster.Format9) {
+			id.Readmit(evidence.From)
+		}
+		id.Accept(verdict, evidence)
+	}, func() {
 		c.forgetLeads()
 		c.relapse()
 	})

@@ -102,7 +102,9 @@ func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
 		switch {
 		case !m.Votes() || m.ID == r.state.Replica:
 		case r.doubt.agreesWith(m):
-			return nil
+			if !r.isReadmitted(m) {
+				return nil
+			}
 		case r.roster.mayReturn(m.ID.Node()) && !slices.Contains(r.strangers.excused, m.ID.Node()):
 			nodes = append(nodes, m.ID.Node())
 		}

@@ -150,6 +150,13 @@ func without(disks []cluster.DiskID, disk cluster.DiskID) []cluster.DiskID {
 // TakesPart reports whether TakePart was called in the present run.
 func (id *Identity) TakesPart() bool { return !id.Runs[len(id.Runs)-1].Idle }
 
+// Readmit is for before Accept. It notes a peer that was skipped, until the replicas have made up for that.
+func (id *Identity) Readmit(peer cluster.DiskID) {
+	if slices.Contains(id.Skipped, peer) {
+		id.Readmitted = with(id.Readmitted, peer)
+	}
+}
+
 // Accept puts the disk in doubt for the verdict Unsure or Behind, after which the same evidence is sound.
 func (id *Identity) Accept(v Verdict, e Evidence) {
 	if id.Unproven = true; v == Behind {

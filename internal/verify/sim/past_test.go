@@ -82,7 +82,9 @@ func TestLastRealReplicaWithstandsACopysNewMembers(t *testing.T) {
 			s.bringBack(m, copied, true)
 			m.start()
 		}
-		s.awaitThat("n3 does without both", func() bool { return s.doWithout(func(m *machine) bool { return m == n1 || m == n2 }) })
+		s.awaitThat("n3 does without both, or has found the fork", func() bool {
+			return s.doWithout(func(m *machine) bool { return m == n1 || m == n2 }) || n3.accuser() != 0
+		})
 		s.keepsItsHistory(n3)
 		for _, m := range s.machines[3:] {
 			s.giveUp(m)

@@ -195,8 +195,8 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-fits-a-new-members-log", breaks: SyncedOnMajority, script: "TestCopyWithALongerLogAcknowledgesNothingToNewMembers",
-		file: "engine/shard/stranger.go",
-		old:  "return m.Type == pb.MsgApp &&", new: "return m.Type == pb.MsgApp && false &&",
+		file: "engine/shard/stranger.go", maskedByComparison: true,
+		old: "return m.Type == pb.MsgApp &&", new: "return m.Type == pb.MsgApp && false &&",
 	},
 	{
 		name: "missed-move-waits-for-a-drained-node", breaks: Liveness, script: "TestReplicaThatMissedAMoveWaitsForNoDrainedNode",
@@ -230,13 +230,13 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-fits-a-member-on-another-disk", breaks: SyncedOnMajority, script: "TestCopyThatMovedItsShardAcknowledgesNothingToNewMembers",
-		file: "engine/shard/stranger.go",
-		old:  "if !r.isStranger(from) {", new: "if _, is := r.state.Group.Member(from); is || !r.isStranger(from) {",
+		file: "engine/shard/stranger.go", maskedByComparison: true,
+		old: "if !r.isStranger(from) {", new: "if _, is := r.state.Group.Member(from); is || !r.isStranger(from) {",
 	},
 	{
 		name: "fork-fits-a-member-that-seems-removed", breaks: SyncedOnMajority, script: "TestCopyThatMovedItsShardAcknowledgesNothingToNewMembers",
-		file: "engine/shard/stranger.go",
-		old:  "if !r.isStranger(from) {", new: "if !r.isStranger(from) || r.state.Group.Removed(from) {",
+		file: "engine/shard/stranger.go", maskedByComparison: true,
+		old: "if !r.isStranger(from) {", new: "if !r.isStranger(from) || r.state.Group.Removed(from) {",
 	},
 	{
 		name: "fork-of-a-stranger-overwrites-a-real-replica", breaks: SameEntries, script: "TestMemberThatACopyAddedOverrulesNobody", maskedByPast: true,
@@ -260,8 +260,8 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-of-new-disks-overwrites", breaks: SameEntries, script: "TestLastRealReplicaWithstandsACopysNewMembers",
-		file: "engine/core/replace.go",
-		old:  "s.replica != nil && s.replica.Withstands(", new: "false && s.replica.Withstands(",
+		file: "engine/core/replace.go", maskedByComparison: true,
+		old: "s.replica != nil && s.replica.Withstands(", new: "false && s.replica.Withstands(",
 	},
 	{
 		name: "fork-of-new-disks-deletes", breaks: SameEntries, script: "TestCopyThatMeetsOnlyNewDisksKeepsItsHistory",
@@ -269,8 +269,18 @@ var plantedDiskBugs = []plantedBug{
 		old:  "!s.replica.Withstands(owner, from)", new: "(true || !s.replica.Withstands(owner, from))",
 	},
 	{
+		name: "fork-of-a-common-member-unseen", breaks: SameEntries, script: "TestMemberThatBothHistoriesAddedStaysApart",
+		file: "engine/shard/compare.go",
+		old:  "return len(r.state.terms) > 0", new: "return false",
+	},
+	{
+		name: "fork-vouched-for-by-a-skipped-voter", breaks: SameEntries, script: "TestOutrunCopyFollowsNoVoterThatItDidWithout",
+		file: "engine/shard/vouch.go",
+		old:  "!r.isReadmitted(m)", new: "true",
+	},
+	{
 		name: "fork-leaves-a-false-goal", breaks: Liveness, script: "TestLastRealReplicaWithstandsACopysNewMembers",
-		file: "engine/shard/replica.go",
-		old:  "r.forgetFalseGoal()", new: "",
+		file: "engine/shard/replica.go", maskedByComparison: true,
+		old: "r.forgetFalseGoal()", new: "",
 	},
 }
