@@ -92,8 +92,10 @@ type Cause int32
 const (
 	Cause_CAUSE_UNSPECIFIED Cause = 0
 	// With NOT_APPLIED.
+	// A move, min or max failed, a counter would overflow, a field is of another kind, or the record is full or absent.
 	Cause_CONDITION_FAILED Cause = 1
-	Cause_CANCELLED        Cause = 2
+	// A cancel reached the shard before the write did.
+	Cause_CANCELLED Cause = 2
 	// A later write of the same client reached the shard first.
 	Cause_SUPERSEDED Cause = 3
 	// The window closed before any copy arrived, or the cluster was restored to before one did.
@@ -101,11 +103,13 @@ const (
 	// The write is strict, and the one in its `after` neither applied nor failed a condition.
 	Cause_AFTER_FAILED Cause = 5
 	// With UNKNOWN.
+	// The write's seq lies in the future. Retry it later, and make each seq from the cluster's time.
 	Cause_CLOCK_AHEAD Cause = 10
 	// The write named in `after` has not arrived.
 	Cause_WAITING Cause = 11
 	// This node found no owner. Another node may do better.
-	Cause_NO_OWNER   Cause = 12
+	Cause_NO_OWNER Cause = 12
+	// The node is too busy, or the token is over its limits. Back off, and retry at the same node.
 	Cause_OVERLOADED Cause = 13
 	// The owner could not reach a majority in time.
 	Cause_TIMED_OUT Cause = 14
@@ -117,14 +121,19 @@ const (
 	Cause_RESTORING Cause = 17
 	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
 	Cause_QUEUE_FULL Cause = 18
-	// A record is held by a write with parts that has not ended. No other node will do better.
+	// A record is held by a write with parts that has not ended, which needs format 9. No other node will do better.
 	Cause_LOCKED Cause = 19
 	// With INVALID.
-	Cause_MALFORMED       Cause = 20
-	Cause_TOO_LARGE       Cause = 21
-	Cause_ID_REUSED       Cause = 22
+	// The request could not be parsed, or has a field that is unknown or has a bad value.
+	Cause_MALFORMED Cause = 20
+	// The request is over a limit on its size.
+	Cause_TOO_LARGE Cause = 21
+	// This id has already been used for a different write.
+	Cause_ID_REUSED Cause = 22
+	// The token is missing, expired or revoked, or was not signed by this cluster's key. An earlier copy may have applied.
 	Cause_UNAUTHENTICATED Cause = 23
-	Cause_FORBIDDEN       Cause = 24
+	// The token's name, role, prefixes or operations do not allow the request.
+	Cause_FORBIDDEN Cause = 24
 	// A read began below the first event that is kept. The answer's position is that one's. Or a cursor's next changes are no longer kept.
 	Cause_TRIMMED Cause = 25
 	// The history that a cursor was for is gone: deleted, expired, or not in the backup that was restored.

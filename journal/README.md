@@ -1,7 +1,7 @@
 # The journal
 
 One page for each design decision. A page opens with the problem, the options, the choice and the number that decided it, and goes on to what failed and what we guessed wrong.
-It tells how things stood when it was written. The [docs](../docs) say what is true today, and [the glossary](../docs/glossary.md) explains the words, with the older ones that these pages use.
+It tells how things stood when it was written. The [docs](../docs) say what is true today, and [the glossary](../internal/glossary.md) explains the words, with the older ones that these pages use.
 
 ## Ten to read first
 

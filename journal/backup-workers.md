@@ -2,7 +2,7 @@
 
 All of a backup passed through one process, at 66 to 105 MB/s in an independent test: six days for 48 TB, where a restore may take four hours.
 A `--follow` that had missed 0.2 GB copied all 1.6 GB again, and took a full copy each day besides.
-Now any number of workers share the shards. Four are 3.5 times as fast as one in a backup, where links are the limit. [The manual](../docs/operators/large-backups.md#rates) has the figures.
+Now any number of workers share the shards. Four are 3.5 times as fast as one in a backup, where links are the limit. [The manual](details/backups.md#rates) has the figures.
 Nothing larger than 1.4 GB was run, so all that concerns terabytes below is arithmetic.
 
 ## Who does what

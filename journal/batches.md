@@ -20,7 +20,7 @@ A forwarded call is sent as the bytes that it came in, so a raised `after` must 
 
 A write in JSON is turned into protobuf in one pass, by a table made from the schema, on `jsontext`'s tokenizer. It then goes the stream's way: no objects, a pooled call, and one hand-over to the engine for the whole batch. Whatever is unusual in a write (a `null`, `1e3`, an unknown field) sends only that write to `protojson`, which also words the error. A fuzz test holds the two together. We did not measure a batch on `protojson` alone.
 
-`bench/http` has the method, and [the manual](../docs/clients/batches.md#what-a-write-costs) the command. The machine's other cores were overloaded, so compare only within a row. In µs of the nodes' CPU a write, 3 clients of 256:
+`bench/http` has the method, and [the manual](details/requests.md#what-a-write-costs) the command. The machine's other cores were overloaded, so compare only within a row. In µs of the nodes' CPU a write, 3 clients of 256:
 
 | Run | Stream | HTTP | gRPC |
 |--:|--:|--:|--:|

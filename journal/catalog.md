@@ -114,7 +114,7 @@ Revisions order the maps of one **charter**, which is one etcd cluster, and no o
 |---|---|
 | Take a map that descends from ours | Not enough: with no edit since the copy was made, the copy's does. |
 | Keep ours while its catalog works | Not enough: it is down at every start of all. And after a rebuild behind a cut, both work for ever. |
-| **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](../docs/operators/catalog.md#rival-maps). |
+| **Take only a catalog that is in use, and leave a working one only for more nodes** | Chosen, with descent to decide how much proof it takes: [the table](details/nodes.md#rival-maps). |
 
 The disks that a recovery gave up are the exception: they may be most nodes. So numbers don't count against a [recovery](bugs/old-machines-never-hear-of-recovery.md) or a [retirement](bugs/rebuild-and-retirement-undone.md).
 Where they do count, both sides [must count the same nodes](bugs/two-catalogs-for-good.md), and break a tie the same way.

@@ -1,13 +1,13 @@
 # Naming the cause of load and of waits
 
 An operator who saw a high p99 in the console could not tell why: it named no key, client, link or disk. Each node now samples its requests, and measures its waits where they happen.
-That takes 0.44% of a small node's processor time. [The manual](../docs/operators/diagnosis.md) says what is shown.
+That takes 0.44% of a small node's processor time. [The manual](../docs/operators/monitoring.md#why-writes-are-slow) says what is shown.
 
 ## Places, not traces
 
 Tracing one write in a thousand was weighed, and not built. It needs stamps in the port, the router, admission and the owner. Its longest step would still be "waited for a majority",
 which only other nodes can split into a link and a sync. And the majority hides one slow link or disk from most traces, though the next fault would expose it.
-The figures that judge a [slow node](../docs/operators/slow-nodes.md) would not do either. They take a long route for normal, and are about most of a node's links, never one.
+The figures that judge a [slow node](../docs/operators/monitoring.md#a-slow-node) would not do either. They take a long route for normal, and are about most of a node's links, never one.
 
 So the core has three hooks: at the start of a round, at the end of a job of reads, and at a packet's acknowledgement. None runs for each call but a random number.
 The price is that the parts don't add up to any one write's wait, and that time in a socket is not seen.

@@ -15,7 +15,7 @@ Work waits before admission, where waiting is free. Admitted work finishes. Late
 | A late follower made its leader fall back to the Raft library | It is fed from the log, and its link always has a window |
 | Each answer earned a whole retry, and a late scanner paid for a handshake | One budget, and no leaving a node that talks |
 
-[The operators' page](../docs/operators/load.md) says what is promised when. [The simulator's](../internal/verify/sim/sweep.md) has the scenarios, the limits and the commands.
+[The operators' page](../docs/guarantees.md#how-long-a-request-can-wait) says what is promised when. [The simulator's](../internal/verify/sim/sweep.md) has the scenarios, the limits and the commands.
 
 ## Making work take time
 

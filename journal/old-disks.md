@@ -112,7 +112,7 @@ Most of that price can be saved. A process restarts far more often than a machin
 ## What it costs
 
 - **Availability.** While one node is down or its disk stalled, a reboot of another stops the shards that they share, and the catalog if both have seats, until it returns, runs on an empty disk, or
-  [an operator does without it](../docs/operators/reboots.md). With all peers up, a reboot costs a round of questions and one sync of each peer's, and deposes no owner. A restart of the process costs nothing new.
+  [an operator does without it](../docs/repair/node.md#shards-wait-for-an-absent-node). With all peers up, a reboot costs a round of questions and one sync of each peer's, and deposes no owner. A restart of the process costs nothing new.
 - **Processor.** Each sync of the log costs three stores to mapped memory, and no system call: `go test ./internal/storage/rundir -bench Keep` gives 33 ns on a busy machine. All the writes of a round share that.
   The whole, with every other fix up to `7ae1057`, costs nothing that we could measure. In four alternating runs on an idle machine, 1.0.0 took 45.8 to 49.1 µs of CPU a write, and that commit 43.8 to 48.7:
   `waybill bench --rate 100000 --duration 20s --server-cpus 0-11 --load-cpus 12-27`.

@@ -65,4 +65,4 @@ The first of these [has since been mended](client-bugs.md#a-client-stalled-when-
 
 **A start of all nodes on fast clocks expires ids early.** The logged time bounds the new time from below only. We could resume from it and not count the outage,
 or count a window of it at most. Then every real outage would keep ids and records past their promised end, and cluster time would lag for a hundred times
-as long as the outage. A disk cannot tell the two apart, so [operators are told](../docs/operators/clocks.md) to set clocks first. Since 1.0.0 [the outage counts, but expires no id at once](wrong-clocks.md#time-that-nobody-witnessed).
+as long as the outage. A disk cannot tell the two apart, so [operators are told](../docs/operators/settings.md#clocks) to set clocks first. Since 1.0.0 [the outage counts, but expires no id at once](wrong-clocks.md#time-that-nobody-witnessed).

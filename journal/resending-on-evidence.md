@@ -93,4 +93,4 @@ so no event walks them all. A caller's time-out had, which in an outage took 46%
 (`go test ./client/session -bench GivingUp`).
 
 The library is no shorter: 3,300 lines against 3,000, with two new features. Its tuning constants went from 42 to 33, and the rules from 15 rows and a budget to
-[seven](../docs/clients/retries.md#the-rules), with details. Turns for handshakes moved to the load generator, the only program with thousands of clients.
+[seven](../clients/conformance/rules/retries.md#the-rules), with details. Turns for handshakes moved to the load generator, the only program with thousands of clients.

@@ -271,25 +271,6 @@ func TestRevokedTokensStaySoAfterARestore(t *testing.T) {
 	as(fresh, "other", "export").succeeds()
 }
 
-// TestBackupPage runs the commands of the page as they stand, but on free ports.
-func TestBackupPage(t *testing.T) {
-	t.Parallel()
-	if _, err := exec.LookPath("jq"); err != nil {
-		t.Skip("the page needs jq")
-	}
-	ports, err := devcluster.ReservePorts(7)
-	require.NoError(t, err)
-	defer ports.Release()
-	var page []byte
-	for _, name := range []string{"backup", "export", "restore", "recovery"} {
-		part, err := os.ReadFile("../docs/operators/" + name + ".md")
-		require.NoError(t, err)
-		page = append(page, part...)
-	}
-	text := strings.NewReplacer("7400", fmt.Sprint(ports.First), "7500", fmt.Sprint(ports.First+30)).Replace(string(page))
-	runPage(t, "", codeBlock.FindAllStringSubmatch(text, -1))
-}
-
 func getJSON(url string, into any) bool {
 	response, err := http.Get(url)
 	if err != nil {

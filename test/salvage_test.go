@@ -15,7 +15,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-// These follow docs/operators/salvage.md.
+// These follow docs/repair/majority.md.
 
 func (c cluster) salvage(node *devcluster.Node, flags ...string) *verb {
 	folder := filepath.Dir(setAsideIn(node)[0])

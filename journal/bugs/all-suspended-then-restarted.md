@@ -1,6 +1,6 @@
 # all-suspended-then-restarted
 
-**State.** No fix is possible for what is left, which [the operators' page](../../docs/operators/clocks.md#if-clocks-are-wrong) states as a limit.
+**State.** No fix is possible for what is left, which [the operators' page](../../docs/operators/settings.md#clocks) states as a limit.
 
 **Found by** an independent test of the core, which checked a record of clients' requests.
 

@@ -21,7 +21,7 @@ since, and it remembers runs of their copies. On its word alone both set their d
 **Tried.** To take every unproven start for a copy's left 2 of 30 seeds without an owner for good, after plain losses of power.
 
 **Cost.** Two bytes a packet, from format 4 on. The copy's node waits until it is emptied, and so does a sound node that is restarted while the copy runs.
-A disk that has gone back beyond a restart, and has one witness, may now wait for a second one or [for an operator](../../docs/operators/reboots.md): if it passed for proven or was let go on by `do-without`,
+A disk that has gone back beyond a restart, and has one witness, may now wait for a second one or [for an operator](../../docs/repair/node.md#shards-wait-for-an-absent-node): if it passed for proven or was let go on by `do-without`,
 if the witness has been moved since, or if that has rebooted and most nodes are down.
 
 **Left.** A sound disk that is itself in doubt still believes the copy before format 4, or if that was of volumes and left most of the nodes out. A copy that is connected to the cluster during its first run is believed before format 4.

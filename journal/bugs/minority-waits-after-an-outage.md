@@ -19,7 +19,7 @@
 No other source can exist. In one history all five were down for an hour. In the other the two were down for a second, their clocks are an hour fast, and the three run on, cut off. The two see the same in both,
 and [the same calls need opposite answers](long-pause-stops-a-minority.md) as after a long pause.
 
-After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/operators/reboots.md) anyway.
+After a loss of power the gain would be smaller than it seems: a replica whose machine has rebooted [waits for all of its shard's other replicas](../../docs/repair/node.md#shards-wait-for-an-absent-node) anyway.
 
 **Now.** Fewer than half of the nodes now serve nothing, on purpose, and all three ways into this case end alike. Two histories look the same to those few: the others are down; or the others run, cut off, and an operator has
 recovered the shard among them. To serve is right in the first, and gives stale answers in the second.

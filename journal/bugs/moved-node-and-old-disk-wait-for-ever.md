@@ -13,7 +13,7 @@ To heed every suspect peer would have let a rehearsal's log win once the others 
 
 At first any restart of the witness counted against it, and we took that for unavoidable. But a copy's first start is never proven, so a disk [now notes which were](copy-of-a-stopped-node-condemns-sound-ones.md).
 
-**Cost.** If the disk has gone back beyond a restart, and the copy had already been moved or rebooted once since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/operators/reboots.md).
+**Cost.** If the disk has gone back beyond a restart, and the copy had already been moved or rebooted once since that disk saw it, the marks are those of a rehearsal. Unless another node has a mark against it, both still wait, and [an operator must say which is bad](../../docs/repair/node.md#shards-wait-for-an-absent-node).
 These two histories leave the same marks, with n3 away in both:
 
 1. n2 is snapshotted, and the two take a write. n1 is moved with `cp`, and n2 restarts. n2 is rolled back, and n1 is moved again. n1's log is the true one.

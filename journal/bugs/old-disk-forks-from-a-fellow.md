@@ -39,7 +39,7 @@ It was not kept. It took about 190 lines, a new part of the packet and two lists
 
 Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged.
 
-**Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/operators/disks.md#a-disk-has-forked).
+**Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/repair/copies.md#a-disk-has-forked).
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
 For the second fix, `TestRunThatOnlyOneFellowSawIsNoFork` and `TestCopyOfAFellowStopsNoOtherShard` there.

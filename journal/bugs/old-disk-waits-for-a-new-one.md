@@ -12,7 +12,7 @@ In the third, **a shard of five replicas has no owner for good**: the rolled-bac
 **Tried.** With such a disk believed, all three seeds pass, and so does 1000000000000415038. But that is the rule by which one disk from a rehearsal emptied sound nodes, so it was not kept. That the other nodes believe the new disk proves nothing, as they believe any disk of which they have no mark.
 Not tried: to let the disk in doubt set its data aside once all its shards are seen to have an owner and a majority without it. That would be one more rule that empties disks, and it would rest on the word of peers that may be from the rehearsal.
 
-**Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/reboots.md), and keep its directory.
+**Way out.** [Start the rolled-back node on an empty disk](../../docs/repair/node.md#shards-wait-for-an-absent-node), and keep its directory.
 If the new disk has yet to be filled, that would leave one replica of three. Then stop its node, `do-without` it, and start it empty once more.
 
 **The last fix.** The witness's trail has all that the old disk took part in, so that is behind, and keeps its data. It no longer matters that the witness is new.

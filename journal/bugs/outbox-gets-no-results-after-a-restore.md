@@ -10,6 +10,6 @@
 
 **Fix.** The answer has a result for each operation. Only those of the erased states are empty, which every library could already take. An empty string would have passed for a state.
 
-**Cost.** The erased text itself does not come back, and a caller must allow for the empty result, as [the manual](../../docs/operators/backup.md#keep-it-up-to-date) says.
+**Cost.** The erased text itself does not come back, and a caller must allow for the empty result, as [the manual](../details/backups.md#images-and-erased-records) says.
 
 **Test.** `TestOnlyAnErasedRecordsStatesAreMissingAfterARestore` in `owner`, and `TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes` in `test`.

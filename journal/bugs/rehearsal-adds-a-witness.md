@@ -11,7 +11,7 @@ The sound n1 set its data aside, and took the rehearsal's map from n2. n3 follow
 
 **Fix.** A new disk in the place of one that we knew can't condemn ours by itself, for a run that we don't remember (`liveness/witness.go`).
 
-**Cost.** The two ignore each other, and if n1 has rebooted it waits for n2, until the bad disk is [replaced by an empty one](../../docs/operators/reboots.md).
+**Cost.** The two ignore each other, and if n1 has rebooted it waits for n2, until the bad disk is [replaced by an empty one](../../docs/repair/node.md#shards-wait-for-an-absent-node).
 So it is also if n1 has really gone back by a whole run, and only such a disk saw that run.
 
 **Test.** `TestDiskThatARehearsalAddedCondemnsNobody` in `test`, and `TestWhoseMarkCondemnsADisk` in `internal/engine/liveness`.

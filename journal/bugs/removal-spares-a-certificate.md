@@ -10,6 +10,6 @@ The verb also said only "removed" when a node that was cut off still took the ce
 **Cause.** The verb begins with a drain, which failed before the request that revokes. That request dropped the list of nodes that had not confirmed.
 
 **Fix.** A second run revokes what is left, and the verb says where a certificate still works.
-That of a node which has been dead since 1.1.0 is known to no node, and [must be revoked by its file](../../docs/operators/certificates.md#limits).
+That of a node which has been dead since 1.1.0 is known to no node, and [must be revoked by its file](../../docs/operators/access.md#revoking-certificates).
 
 **Test.** `TestARemovalThatEndedHalfwayIsRunAgain` in `test`.

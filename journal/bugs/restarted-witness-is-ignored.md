@@ -10,7 +10,7 @@
 
 **Tried.** Without that condition the seed passes. It was not kept: the condition keeps a rehearsal's disk from emptying sound nodes, as [a like one](old-disk-waits-for-a-new-one.md) does.
 
-**Way out.** [Start the rolled-back node on an empty disk](../../docs/operators/reboots.md), and keep its directory.
+**Way out.** [Start the rolled-back node on an empty disk](../../docs/repair/node.md#shards-wait-for-an-absent-node), and keep its directory.
 
 **The last fix.** A disk that holds no replica, and may have gone back, gives way. The witness's restarts no longer count.
 

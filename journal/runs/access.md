@@ -10,7 +10,7 @@ Nothing got past a token's scope but by the limit on ids below.
 - 4,000 cursors of changes, most of them edited, with good checksums. 2,025 were taken, and no page or cursor showed another key.
 - Several tokens on one connection of HTTP/1.1. `TestNarrowToken` now does that for HTTP/2. The stream, stale reads and `/v1/records` were left to that test, and to reading.
 
-**A name's own ids.** [The stated limit](../../docs/operators/narrow-tokens.md#limits) is real: a key of the same shard gave an old total, and a failed condition's value. A cancel of an id 2 s ahead also made the name's next write `SUPERSEDED`.
+**A name's own ids.** [The stated limit](../../docs/operators/access.md#narrow-tokens) is real: a key of the same shard gave an old total, and a failed condition's value. A cancel of an id 2 s ahead also made the name's next write `SUPERSEDED`.
 We judge it acceptable. It shows only answers to that name's own writes, changes no record, and fails for another name or the role `read`.
 
 **Outboxes.** Python's was killed with a wide token and opened with a narrow one: as it was, from a copy, after a restore, and after a forced recovery. No write was doubled or out of order, and none that had applied was called invalid.

@@ -137,7 +137,7 @@ Unless a row says otherwise, its cases come from the 1.29 million writes and spa
 | An empty, old or damaged disk is repaired unasked, and no node crashes | The cluster had to be healthy again within 180 s. Stores were small. | 18 faults of disks; the slowest took 12 s | held | [unreadable-block-never-mended](../bugs/unreadable-block-never-mended.md) |
 | Limits are exact, and malformed requests do nothing | Each limit at its edge by each protocol, bad JSON, a gzip bomb and mutated frames. | 336 probes, 20,000 frames | held | [two-kinds-in-one-op](../bugs/two-kinds-in-one-op.md) |
 | A token does only what it may | Forged, expired, revoked and misused tokens, and strangers on the nodes' ports. | 229 probes | held | [token-dated-ahead](../bugs/token-dated-ahead.md) |
-| A hostile client does not stop others | Floods, readers that never read, and requests that dribble in. | 364 such connections at once | **limited**: [two hostile tokens, or any client of a cluster without tokens](../../docs/operators/secure-cluster.md#limits-on-one-client), can hold up others. Writes waited 4 to 16 s. | [backdated-ids-starve](../bugs/backdated-ids-starve.md) |
+| A hostile client does not stop others | Floods, readers that never read, and requests that dribble in. | 364 such connections at once | **limited**: [two hostile tokens, or any client of a cluster without tokens](../../docs/operators/access.md#limits-on-one-client), can hold up others. Writes waited 4 to 16 s. | [backdated-ids-starve](../bugs/backdated-ids-starve.md) |
 | An operator's mistake loses nothing | Wrong directories, flags, moves, drains and restores. The 13 bugs of earlier outside reviews were tried again. | 13 refusals, 13 reproductions | held | [rehearsed-copy](../bugs/rehearsed-copy.md) |
 | With room, a write waits at most 0.5 s after a crash or a stop | On an idle machine, at 10,000 writes a second; a storm of 5,000 clients at 20,000. | 8 faults; longest 0.07 s, and 0.15 s in the storm | held | [sweep-misses-limits](../bugs/sweep-misses-limits.md) |
 | It waits at most 2 s after a silent fault | The same, with a pause, cuts, a frozen disk, a loss of power and a zone cut off. | 7 faults; longest 1.07 s | held | [stalled-reads-keep-owner](../bugs/stalled-reads-keep-owner.md) |

@@ -47,9 +47,9 @@ A bug that loses a write also undoes what rests on it, such as a follow-up, and 
 |---|---|---|---|
 | Each answer has its outcome, its HTTP status and `now` | in part | *StatusFollowsOutcomeAndCause*, `OpenAPIDescribesRealAnswers` | A node that has no time yet leaves out `now`, by design. One that is cut off can tell a wrong one: [small-leaps-add-up](../bugs/small-leaps-add-up.md), [overruled-jump-ages-an-id](../bugs/overruled-jump-ages-an-id.md) |
 | An id with other content is `INVALID` | in part | *ReusedIDIsInvalidButAfterMayChange* | [id-reused-on-another-shard](../bugs/id-reused-on-another-shard.md) |
-| A write applies whole or not at all, and bad input changes nothing | kept | `BadInputChangesNothing` | It does not try [the limits](../../docs/clients/limits.md) at their edges. |
+| A write applies whole or not at all, and bad input changes nothing | kept | `BadInputChangesNothing` | It does not try [the limits](../../docs/clients/writing.md#limits) at their edges. |
 | A cancel or a look-up gives the one true outcome, by HTTP or gRPC | in part | `CancelSettlesAWriteEitherWay`, `GRPCThroughAFailover` | The bugs of recoveries and restores above |
-| A follow-up applies once if its write does, or is listed | in part | `ADoubleTapPaysTheDriverOnceByEveryWayIn`, `ARefusedFollowUpIsShownUntilItIsCleared`, *FollowUpSeeds* | A forced recovery [may part one from its write](../../docs/clients/follow-ups.md#backups-recovery-and-retention), by design, and can't count those of [a shard that is gone](../bugs/gone-shard-hides-lost-follow-ups.md). None applies twice. |
+| A follow-up applies once if its write does, or is listed | in part | `ADoubleTapPaysTheDriverOnceByEveryWayIn`, `ARefusedFollowUpIsShownUntilItIsCleared`, *FollowUpSeeds* | A forced recovery [may part one from its write](../../docs/clients/follow-ups.md#after-a-restore-or-a-forced-recovery), by design, and can't count those of [a shard that is gone](../bugs/gone-shard-hides-lost-follow-ups.md). None applies twice. |
 | It lands soon, if both shards serve | in part | | [expired-record-holds-follow-ups](../bugs/expired-record-holds-follow-ups.md), and without a bound [half-down-holds-follow-ups](../bugs/half-down-holds-follow-ups.md). No test that was read bounds that wait. |
 | A feed's reader misses nothing, and is never moved in silence | in part | `WaitingReadsOutlastAFailover`, `AReaderIsNeverSilentlyMoved`, *FeedSeeds* | Events that 1.0.0 has lost stay lost, and the reader gets `TRIMMED`: [upgraded-record-loses-sound-events](../bugs/upgraded-record-loses-sound-events.md) |
 | A record lives until its deadline, and no longer | in part | `ExpiredRecordLeavesEveryDisk`, *OneClockExpiresNothingEarly*, *StartOnFastClocksDestroysNothing* | Early: [fast-clocks-never-mended](../bugs/fast-clocks-never-mended.md), [healed-cut-ends-a-lag-unseen](../bugs/healed-cut-ends-a-lag-unseen.md), and by up to 3 s [slightly-slow-clocks-erase-records](../bugs/slightly-slow-clocks-erase-records.md). Late: [one-fast-clock-revives-old-ids](../bugs/one-fast-clock-revives-old-ids.md), [fast-clock-makes-an-outage-a-jump](../bugs/fast-clock-makes-an-outage-a-jump.md), [missed-end-of-a-tie-puts-off-deadlines](../bugs/missed-end-of-a-tie-puts-off-deadlines.md), [one-paused-machine-puts-off-all-deadlines](../bugs/one-paused-machine-puts-off-all-deadlines.md), [all-suspended-then-restarted](../bugs/all-suspended-then-restarted.md) |
@@ -65,7 +65,7 @@ A bug that loses a write also undoes what rests on it, such as a follow-up, and 
 | No fault and no mistake makes an answer wrong, or loses a write | **not kept** | | The bugs above, and [copy-of-a-stopped-node-condemns-sound-ones](../bugs/copy-of-a-stopped-node-condemns-sound-ones.md). Nearly all take a disaster, wrong clocks or a mistake. A rolling upgrade from 1.0.0, below, takes none. |
 | A request that a node has read is answered in 4 s | in part | *EveryCallIsAnsweredByItsDeadline* | By the code (`timeout.Reply`), a node whose rounds are stuck answers HTTP and gRPC after 4.5 s. That has no page. |
 | With room, a write waits 0.5 s after a crash, and 2 s after a silent fault | in part | *FailoverIsAPause*, *AShareOfTheSweep* | [sweep-misses-limits](../bugs/sweep-misses-limits.md). A stalled disk beside a slow one: [slow-syncs-pass-ten-seconds](../bugs/slow-syncs-pass-ten-seconds.md) |
-| It waits 10 s once a majority is back, or with syncs of up to 1.2 s | in part | *HardScenariosKeepTheLimitsThatAlwaysHold*, *FailoverAmongBusySlowDisksKeepsTheTenSeconds* | [minority-waits-after-an-outage](../bugs/minority-waits-after-an-outage.md), [long-pause-stops-a-minority](../bugs/long-pause-stops-a-minority.md), [starved-nodes-start-slowly](../bugs/starved-nodes-start-slowly.md). Slower syncs: [slow-syncs-pass-ten-seconds](../bugs/slow-syncs-pass-ten-seconds.md). By design, [a rebooted node](../../docs/operators/reboots.md) waits for all its peers, and a record that ended in an outage for up to 10 minutes. |
+| It waits 10 s once a majority is back, or with syncs of up to 1.2 s | in part | *HardScenariosKeepTheLimitsThatAlwaysHold*, *FailoverAmongBusySlowDisksKeepsTheTenSeconds* | [minority-waits-after-an-outage](../bugs/minority-waits-after-an-outage.md), [long-pause-stops-a-minority](../bugs/long-pause-stops-a-minority.md), [starved-nodes-start-slowly](../bugs/starved-nodes-start-slowly.md). Slower syncs: [slow-syncs-pass-ten-seconds](../bugs/slow-syncs-pass-ten-seconds.md). By design, [a rebooted node](../../docs/repair/node.md#shards-wait-for-an-absent-node) waits for all its peers, and a record that ended in an outage for up to 10 minutes. |
 | A slow node gives up its shards in 5 s | in part | *SlowDiskGivesUpItsShardsOnce* | [sweep-misses-limits](../bugs/sweep-misses-limits.md) |
 | Without room, goodput stays at 80%, and no owner changes | **not kept** | *AShareOfTheSweep* | [overload-loses-goodput](../bugs/overload-loses-goodput.md), [sweep-misses-limits](../bugs/sweep-misses-limits.md), [full-links-cost-leases](../bugs/full-links-cost-leases.md), [snapshots-depose-their-sender](../bugs/snapshots-depose-their-sender.md). The test has only scenarios that pass. |
 | A node with a bad disk is mended unasked, and none crashes | in part | `OldCopyOfADiskIsNoticed`, `BadBlockCostsOnlyItsShards` | [old-disk-waits-for-a-new-one](../bugs/old-disk-waits-for-a-new-one.md), [moved-node-and-old-disk-wait-for-ever](../bugs/moved-node-and-old-disk-wait-for-ever.md), [witness-moved-once-waits](../bugs/witness-moved-once-waits.md), [restarted-witness-is-ignored](../bugs/restarted-witness-is-ignored.md), [unreadable-data-folder](../bugs/unreadable-data-folder.md). A full disk restarts its node: [move-waits-for-a-full-disk](../bugs/move-waits-for-a-full-disk.md) |

@@ -57,7 +57,7 @@ The checker still fails a run for B or C. Not tried under faults: TLS, wrong clo
 
 ## By hand
 
-All as [documented](../../docs/clients/batches.md): invalid, expired and failed predecessors; doubles of an id, also with other content; one batch at three nodes at once; 1,000 and 1,001 entries; 2 MiB and a byte more;
+All as [documented](../../docs/clients/writing.md#batches): invalid, expired and failed predecessors; doubles of an id, also with other content; one batch at three nodes at once; 1,000 and 1,001 entries; 2 MiB and a byte more;
 twenty kinds of bad JSON; 13 of 32 shards dead, and healed. No token changed another name's claims, alone or in a batch, by HTTP, gRPC, the stream or a follow-up, and `export` left them out.
 Sixteen full batches at once applied in order, but drew no `OVERLOADED`, nor did ten under one token. So that predecessor was not tried by hand.
 

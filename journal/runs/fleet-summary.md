@@ -9,7 +9,7 @@ It ran for half an hour on 120 two-core virtual machines in 3 zones. Each figure
 | Answers, in an audit of all 462 million writes | none lost, doubled, reordered or stale | met |
 | Latency outside the faults | p50 21 ms, **p99 84 ms** | **missed**: a p99 of 50 |
 | The longest wait when a machine loses power, is paused, has a slow disk, is destroyed or is restarted | 1.2 to 1.6 s | 2 s |
-| When a zone is cut off for 30 s, and when it returns | 2.6 and 2.9 s | 3 s here; [2 s is promised with room](../../docs/operators/load.md#with-room) |
+| When a zone is cut off for 30 s, and when it returns | 2.6 and 2.9 s | 3 s here; [2 s is promised with room](../../docs/guarantees.md#how-long-a-request-can-wait) |
 | When all scanners reconnect at once | 0.8 s | |
 | When all machines lose power | 9.2 s beyond the outage | 10 s |
 | The median node's memory in the second quarter of an hour | 551 MiB at first, and then level at 578, of 1,024 | level |

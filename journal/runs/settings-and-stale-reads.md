@@ -13,7 +13,7 @@ It also retried and looked up old ids, sent and unsent. With proofs made to last
 | Six nodes for 170 s, with `replicas` (2 to 6), `owner-zones` and `keep-outcomes` (0 s to a century) changed at random, under kills and pauses | 106,827 writes, 195,853 reads, of which 34,465 were behind, and 31,000 old ids: all right |
 | From 1 replica to 3 and back under kills, and a disk from the time of 1 | All right |
 | `replicas` changed in a drain of the only owner zone | 5 were refused, and 4 were reached. Other zones owned. |
-| Settings changed on a rebuilt catalog, whose old majority then returned | They were lost, as [documented for edits](../../docs/operators/catalog.md#rival-maps). |
+| Settings changed on a rebuilt catalog, whose old majority then returned | They were lost, as [documented for edits](../details/nodes.md#rival-maps). |
 | Settings changed in a restore | [Shards stayed closed](../bugs/fewer-replicas-leave-shards-closed.md). |
 | 4 replicas, and a zone killed | [A third of the shards stopped](../bugs/four-replicas-lose-a-zone.md), and nothing had warned of it. |
 | Bad values | Refused, but for [an overflow](../bugs/keeping-for-ever-overflows.md) |
