@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // silenceFeeds refuses one connection, and then leaves the polls of all feeds but the parcel's to silence. It returns their count.
@@ -65,7 +67,10 @@ func requireFollowed(t *testing.T, d *driver, events ...string) (took []time.Dur
 }
 
 // This judges a wait, so it is not among the cases, which run side by side. Its feeds begin together, and their attempts time out.
+// Only the length of a wait tells a brief poll from a usual one, and the libraries' timers can't be replaced from outside.
+// So CI runs this test only in its stage "waits", on a quiet machine. The case feedBesideSilentOnes needs no bound on time.
 func TestNeitherAFeedNorAReadWaitsForSilentFeeds(t *testing.T) {
+	effort.SkipUnlessThorough(t)
 	for language := range strings.SplitSeq(*languages, ",") {
 		t.Run(language, func(t *testing.T) {
 			_, command := install(t, language)

@@ -19,4 +19,4 @@ A node now lets go of a poll whose client has hung up. Otherwise those of dead s
 None of this applies until a node has refused a connection. A client that closes its sending side, and reads by a cursor with no wait, gets `TIMED_OUT` if the answer takes over a second.
 
 **Test.** The conformance cases `feed-beside-silent-ones` and `slow-polls`, and `TestAPollWhoseClientHasHungUpFreesItsConnection`.
-`TestNeitherAFeedNorAReadWaitsForSilentFeeds` allows a read and an event 5 s. So it runs one library at a time, with no other case beside it.
+`TestNeitherAFeedNorAReadWaitsForSilentFeeds` allows a read and an event 5 s. So it runs one library at a time, in the quiet stage `waits` of `.ci/run --all`.

@@ -2,6 +2,7 @@ package drill_test
 
 import (
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 	"github.com/parcelwise/waybill/internal/verify/trace"
 )
+
+var conclusive = flag.Bool("conclusive", false, "fail a drill that had no room to judge waits, and do not skip it")
 
 // TestShortDrill runs the real program, since a drill starts itself again in
 // namespaces. It asserts nothing about speed but the promised 10 s, and that only where there is room.
@@ -64,6 +67,8 @@ func requireClean(t *testing.T, program string, flags ...string) {
 	}
 	require.Positive(t, report.Verdicts[audit.Saved].AcrossFaults)
 	if inconclusive {
-		t.Skip("inconclusive: every answer was right, but this machine had no room, so waits were not judged")
+		const why = "inconclusive: every answer was right, but this machine had no room, so waits were not judged"
+		require.False(t, *conclusive, why)
+		t.Skip(why)
 	}
 }
