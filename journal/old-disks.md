@@ -94,7 +94,7 @@ A roll-back below the file system leaves no trace, nor does `rsync` over the dir
 down, 1.0.0 lost the write. We knew, and had left it for its price: with one machine dead, any restart of another would stop their shards. The simulator always let one witness be reached, so its zeros said nothing of this.
 
 Most of that price can be saved. A process restarts far more often than a machine, and the machine's memory is not rolled back with its disk. So a node keeps its latest mark there.
-[ARCHITECTURE.md](../ARCHITECTURE.md#disks-that-lie) has the rules. They are safe because whatever a replica voted for or acknowledged, the candidate or leader that counts it is another voter, and that one is asked.
+[ARCHITECTURE.md](../ARCHITECTURE.md#disks-that-go-back-in-time) has the rules. They are safe because whatever a replica voted for or acknowledged, the candidate or leader that counts it is another voter, and that one is asked.
 
 | Tempting | Why not |
 |---|---|
