@@ -3,27 +3,23 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 )
 
-// The clients of a seed of any family give their writes parts, if one of these is added to it.
-const (
-	// WithParts founds the cluster with cluster.NewestFormat.
-	WithParts = 3 * InNewestFormat
-	// UpgradingToParts finalizes an upgrade in the middle of the faults. The clients use parts from then on.
-	UpgradingToParts = 4 * InNewestFormat
-)
+// WithParts is added to a seed of any family, together with InNewestFormat, Upgrading or the like.
+// The clients then give their writes parts, from the moment at which the cluster uses the format for that.
+const WithParts = InNewestFormat / 2
 
-// mostParts is how many a simulated write has at most.
-const mostParts = 3
+func hasParts(seed uint64) bool { return seed/WithParts%2 == 1 }
 
-// partLimits has values that those seeds hit. Each leaves room for one write.
+// partLimits has values that those seeds hit.
 var partLimits = [limit.Count][]int{
-	limit.Locks:      {mostParts},
-	limit.HomeLocks:  {mostParts},
+	limit.Locks:      {1, 2},
+	limit.HomeLocks:  {1},
 	limit.AsideCalls: {3, 6},
 }
 
@@ -46,12 +42,13 @@ var PartMarks = append(limitMarks(&partLimits), PartApplied, PartFailed, LockRel
 // PartDisasterMarks are what they must reach with restores and recoveries.
 var PartDisasterMarks = []Mark{PartRestored, LockRestored, PartTorn}
 
-// startParts picks how many writes have parts, and may shrink the limits on locks.
+// startParts picks how many writes have parts. It may hurry the clients, so that writes meet, and shrink the limits on locks.
 func (w *world) startParts() {
-	if w.shape.format < formatPlanOf(WithParts) {
+	if !w.shape.parts {
 		return
 	}
 	w.partChance = pick(w.dice, 0.2, 0.5, 0.9)
+	w.shape.think /= pick[time.Duration](w.dice, 1, 4)
 	share := pick(w.dice, 0, 0, 0.5)
 	for name, values := range partLimits {
 		if values != nil && w.dice.chance(share) {
@@ -66,7 +63,8 @@ func (w *world) addParts(wr *write) *write {
 		return wr
 	}
 	taken := []string{wr.request.Key}
-	for i := range pick(w.dice, 1, 1, 2, mostParts) {
+	// A write with more parts than a shard has room for could never apply.
+	for i := range min(pick(w.dice, 1, 1, 2, 4), w.limits.Of(limit.Locks), w.limits.Of(limit.HomeLocks)) {
 		text, key := fmt.Sprintf("%v&%d", wr, i), pick(w.dice, w.keys...)
 		ops := w.countingOps(key, text)
 		if w.usesFeed() {

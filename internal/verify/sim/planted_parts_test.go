@@ -1,0 +1,106 @@
+package sim
+
+func init() { plantedBugs = append(plantedBugs, plantedPartBugs...) }
+
+var plantedPartBugs = []plantedBug{
+	{
+		name: "answer-before-the-commits", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_ends.go",
+		old:  "e.owner.tasks.setAside(t)", new: "write.decider = nil\n\te.owner.answerOnCommit(t, answer)",
+	},
+	{
+		name: "retry-answered-before-the-commits", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/write.go",
+		old:  " || found.Record != nil && o.awaitsCommits(t)", new: "",
+	},
+	{
+		name: "look-up-answered-before-the-commits", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/read.go",
+		old:  "!o.awaitsCommits(t)", new: "true",
+	},
+	{
+		name: "new-owner-forgets-open-commits", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/followup.go",
+		old:  "o.parts.ends.start(found)", new: "",
+	},
+	{
+		name: "answer-lacks-the-time-of-a-commit", breaks: WholeCuts, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/followup_source.go",
+		old:  "o.endedAt = max(o.endedAt, done.GetTime())", new: "",
+	},
+	{
+		name: "vote-without-its-time", breaks: WholeCuts, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_home.go",
+		old:  "o.notBefore = max(o.notBefore, done.Time)", new: "",
+	},
+	{
+		name: "vote-before-its-commit", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_vote.go",
+		old:  "o.replyOnCommit(t,", new: "o.reply(t,",
+	},
+	{
+		name: "ask-keeps-the-attempt", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_home.go",
+		old:  "a != nil && name.Term == o.applied.Term", new: "a != nil && name.Term != o.applied.Term",
+	},
+	{
+		name: "release-frees-any-lock", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_vote.go",
+		old:  "held.Name == lock.NameOf(end.Lock) && ", new: "",
+	},
+	{
+		name: "read-ignores-a-lock", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/read.go",
+		old:  " || o.mayBeLocked(brief.KeyID)", new: "",
+	},
+	{
+		name: "read-passes-a-pending-end", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_locks.go",
+		old:  "o.parts.locks.records[key.Hash] != nil ||", new: "o.parts.locks.on(key.Hash) != nil ||",
+	},
+	{
+		name: "no-from-before-an-earlier-write", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/evaluate.go",
+		old:  "o.parts.home.clientRecorded(brief.ClientID)", new: "",
+	},
+	{
+		name: "write-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/evaluate.go",
+		old:  "o.parts != nil && o.meetsLock(t, brief.KeyID)", new: "false",
+	},
+	{
+		name: "follow-up-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/followup_target.go",
+		old:  "o.meetsLock(t, head.id)", new: "false",
+	},
+	{
+		name: "home-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_home.go",
+		old:  "on(brief.KeyID.Hash); held != nil", new: "on(brief.KeyID.Hash); held != nil && a == nil",
+	},
+	{
+		name: "erasure-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/expiry.go",
+		old:  " && !o.isLocked(h.id)", new: "",
+	},
+	{
+		name: "locks-forgotten-in-a-summary", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/shard/summary.go",
+		old:  "private == privateWithLocks", new: "false",
+	},
+	{
+		name: "old-lock-never-asked-about", breaks: Liveness, seeds: FollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_locks.go",
+		old:  "\t\tls.ask(held)\n\t\tfor", new: "\t\tfor",
+	},
+	{
+		name: "lockless-commit-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
+		file: "engine/owner/parts_vote.go",
+		old:  "return tg.refuseNoted(t, line, encoded, []byte(end.Client), end.Seq, errLockLost)", new: "return true",
+	},
+	{
+		name: "second-line-not-reconciled", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
+		file: "engine/owner/followup_reconcile.go",
+		old:  "s.queue.Reconcile(target | followup.Ends)", new: "",
+	},
+}
