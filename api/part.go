@@ -35,3 +35,23 @@ func (c *checker) part(key string, ops []*Op) (size int) {
 	}
 	return size
 }
+
+// RefillParts completes an answer, which may be nil, from the write with parts that it answers.
+// A recorded answer has neither the failed key nor the parts' states, and nor has the answer to a look-up.
+func (a *Answer) RefillParts(write *WriteRequest) {
+	if a.GetCause() == Cause_CONDITION_FAILED {
+		a.FailedKey = write.Key
+		if part := a.FailedPart; part != nil && int(*part) < len(write.With) {
+			a.FailedKey = write.With[*part].Key
+		}
+	}
+	// The lengths agree unless two writes under one id have the same fingerprint, which a client could contrive.
+	for i := range min(len(a.GetWith()), len(write.With)) {
+		results, ops := a.With[i].Results, write.With[i].Ops
+		for j := range min(len(results), len(ops)) {
+			if results[j].Result == nil {
+				results[j].Result = &Result_State{State: ops[j].GetMove().GetTo() + ops[j].GetSet().GetTo()}
+			}
+		}
+	}
+}

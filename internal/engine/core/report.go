@@ -77,8 +77,9 @@ type Stats struct {
 	Forwards, Bounces, Parks, Merges, Searches                    uint64
 	SnapshotsSent, LogBytes, ReplayedBytes                        uint64
 
-	FollowUpsQueued, FollowUpsApplied uint64
-	StaleServed, StaleDeclined        uint64
+	FollowUpsQueued, FollowUpsApplied       uint64
+	Attempts, AttemptsWounded, PartsApplied uint64
+	StaleServed, StaleDeclined              uint64
 
 	// These are as of now.
 	FollowUps                                                                    cluster.FollowUps
@@ -107,6 +108,9 @@ func (c *Core) Stats() Stats {
 		stats.Finds += owners.Finds
 		stats.FollowUpsQueued += owners.FollowUpsQueued
 		stats.FollowUpsApplied += owners.FollowUpsApplied
+		stats.Attempts += owners.Attempts
+		stats.AttemptsWounded += owners.AttemptsWounded
+		stats.PartsApplied += owners.PartsApplied
 		stats.EntriesApplied += shards.EntriesApplied
 		stats.Elections += shards.Elections
 		stats.Fallbacks += l.shards.Raft.Fallbacks

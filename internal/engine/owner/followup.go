@@ -135,7 +135,7 @@ func (o *Owner) decidePrivate(t *task) {
 	case delivery != nil && o.env.Superseded(delivery.Source, delivery.Term):
 		// The recovered source may have listed its follow-ups by now, and an operator have made up for them.
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the delivery is from before its shard was recovered"))
-	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards:
+	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards, namesLock(delivery) && int(delivery.Source) >= o.env.Shards:
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the cluster has no such shard"))
 	case !o.awaitFollowUps(t):
 	case delivery.GetSought() != nil:

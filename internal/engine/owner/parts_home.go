@@ -190,12 +190,13 @@ func (h *home) takeVote(d *api.Delivery, response *api.Response) {
 
 // noVote returns the answer to a write whose prepare was refused. The refusal is nil if there was no response in time.
 func noVote(index int, shard uint32, refusal *api.Answer) *api.Answer {
-	cause := refusal.GetCause()
-	if cause != api.Cause_LOCKED && cause != api.Cause_RESTORING && cause != api.Cause_OVERLOADED {
-		cause = api.Cause_TIMED_OUT // The client has reached the right node, so it must not be told NO_OWNER.
+	// The client has reached the right node, and any cause such as NO_OWNER would send it to another.
+	cause := api.Cause_LOCKED
+	if refusal.GetCause() == api.Cause_OVERLOADED {
+		cause = api.Cause_OVERLOADED
 	}
 	reason := cmp.Or(refusal.GetReason(), "the record is busy, or the shard has no owner")
-	return api.Refusal(cause, fmt.Sprintf("with[%d] could not be prepared in shard %d: %s", index, shard, reason))
+	return api.Refusal(cause, fmt.Sprintf("with[%d] could not be locked in shard %d: %s", index, shard, reason))
 }
 
 // resumeTasks has the write judged again.
@@ -268,7 +269,7 @@ func withPartsRefilled(encoded []byte, c *call.Call) []byte {
 
 func refillParts(answer *api.Answer, c *call.Call) {
 	if c.Brief().Kind == call.WriteWith {
-		lock.Refill(answer, c.Request().GetWrite())
+		answer.RefillParts(c.Request().GetWrite())
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 
 var errLockLost = errors.New("this is a part of a write that applied, but a forced recovery has cost the part its lock, so it was not applied")
 
+// namesLock reports whether d is a prepare or a question. Either may have the owner send something to its source.
+func namesLock(d *api.Delivery) bool { return d.GetPrepare() != nil || d.GetAsk() != nil }
+
 // isOwnPart reports whether a home could have sent this part here. Nothing that a node sends may stop another.
 func (o *Owner) isOwnPart(part *api.QueuedFollowUp) bool {
 	hash := api.HashOf(part.GetFollowUp().GetKey())
