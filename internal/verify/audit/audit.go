@@ -1,13 +1,14 @@
 // Package audit checks a trace against Waybill's promises. It was written from
 // the promises, the public API and the schema, and imports nothing of the store.
 //
-// An audit makes three passes:
+// An audit makes four passes:
 //
 //  1. Each exchange alone: its form and its wait. It is then spilled by key.
 //  2. Each key's ledger. Results say what a write found and what it left, so
 //     the order of a field's writes can be read off and need not be searched
 //     for. Porcupine searches all the same, on a sample of keys.
 //  3. Each client's writes to each shard, for their order across keys.
+//  4. Each write with parts, for one moment that fits all its records.
 //
 // Apart from sorting within a partition, the time is linear in the trace.
 // Several hosts can share the work (panel.go).
@@ -65,6 +66,7 @@ type auditor struct {
 	timeline *Timeline
 	byKey    *dealer
 	byClient *spillWriter
+	byWrite  *spillWriter
 	scratch  []byte
 }
 
@@ -87,6 +89,11 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 		return nil, err
 	}
 	defer byClient.file.Close()
+	byWrite, err := newSpill(options.TempDir, partitions)
+	if err != nil {
+		return nil, err
+	}
+	defer byWrite.file.Close()
 
 	panel, err := convene(ctx, options, source.header)
 	if err != nil {
@@ -98,6 +105,7 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 	team := make([]*auditor, options.Workers)
 	for i := range team {
 		team[i] = &auditor{header: source.header, leap: span(options.Leap), timeline: newTimeline(), byClient: byClient.writer()}
+		team[i].byWrite = byWrite.writer()
 	}
 	all, err := panel.deal(ctx, source, team, byKey)
 	if err != nil {
@@ -112,8 +120,12 @@ func Run(ctx context.Context, paths []string, options Options) (*Report, error) 
 	}
 	for _, a := range team {
 		a.byClient.flush()
+		a.byWrite.flush()
 	}
 	if err := eachGroup(ctx, team, byClient, (*auditor).checkShardOrder); err != nil {
+		return nil, err
+	}
+	if err := eachGroup(ctx, team, byWrite, (*auditor).checkOneMoment); err != nil {
 		return nil, err
 	}
 	first := team[0]
@@ -137,6 +149,7 @@ func (a *auditor) take(x *exchange, clockError time.Duration) {
 	a.scratch = trace.AppendExchange(a.scratch[:0], x)
 	a.byKey.add(x.Request.Key(), a.scratch)
 	a.dealFollowUps(x)
+	a.dealParts(x)
 }
 
 // checkKeys checks the keys that share a hash, which is nearly always one.

@@ -183,11 +183,14 @@ func (a *auditor) checkRealTime(c *chain) {
 		}
 		soonest = c.soonestFrom(i, soonest)
 	}
-	var lastSent micros
+	var lastSent, lastStrong micros
 	for _, k := range c.links {
 		lastSent = max(lastSent, k.sent)
+		if k.read == nil || maxStale(k.read) == 0 {
+			lastStrong = max(lastStrong, k.sent)
+		}
 		if k.write != nil {
-			k.write.earliest = max(k.write.earliest, lastSent)
+			k.write.earliest, k.write.unseenAt = max(k.write.earliest, lastSent), max(k.write.unseenAt, lastStrong)
 		}
 	}
 }
@@ -212,12 +215,13 @@ func (a *auditor) checkKeyOrder(c *chain) {
 		if w == nil {
 			continue
 		}
-		if earlier := latest[w.client]; earlier != nil {
+		among := a.orderedWith(w, c.key)
+		if earlier := latest[among]; earlier != nil {
 			a.tested(KeyOrder, earlier.sent, w.settled)
 			if earlier.seq > w.seq {
 				a.broke(KeyOrder, shown(earlier.answer, w.answer), "%v applied to %v before %v", earlier, c.field, w)
 			}
 		}
-		latest[w.client] = w
+		latest[among] = w
 	}
 }

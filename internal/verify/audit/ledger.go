@@ -106,7 +106,9 @@ func (a *auditor) checkLedger(l *ledger) {
 	checkable := true
 	for _, w := range l.writes {
 		a.settle(w)
-		a.checkWindow(w)
+		if w.homeKey() == "" {
+			a.checkWindow(w)
+		}
 		checkable = checkable && (w.fate == refused || !w.ambiguous)
 	}
 	checkable = checkable && a.allowExpiry(l)
@@ -151,6 +153,12 @@ func (a *auditor) checkEffects(l *ledger) {
 func (a *auditor) closeAccount(l *ledger, w *write) {
 	if w.sent == never {
 		return // Only cancels and look-ups named it.
+	}
+	if w.fate == applied {
+		a.spillMoment(l.key, w)
+	}
+	if w.homeKey() != "" {
+		return // A part is counted with its write.
 	}
 	a.counts.Writes++
 	vouched := w.readBack > w.settled

@@ -77,7 +77,9 @@ func (a *auditor) search(l *ledger, promise Promise, m porcupine.Model) (decided
 // operationsOf lets an open write end never, so that the search may put it last, unseen.
 func operationsOf(l *ledger) (operations []porcupine.Operation, evidence []*exchange) {
 	for _, w := range l.writes {
-		failed := w.answer != nil && w.answer.Response.GetAnswer().Cause == api.Cause_CONDITION_FAILED
+		// A write that another record's condition has failed says nothing about this record.
+		failed := w.answer != nil && w.answer.Response.GetAnswer().Cause == api.Cause_CONDITION_FAILED &&
+			w.answer.Response.GetAnswer().FailedPart == nil
 		if w.content != nil && !w.ambiguous && (w.fate != refused || failed) {
 			operations = append(operations, porcupine.Operation{Input: w, Call: int64(w.sent), Return: int64(max(w.sent, w.settled))})
 			evidence = append(evidence, w.content)

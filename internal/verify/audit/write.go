@@ -46,6 +46,8 @@ type write struct {
 	sent, settled micros
 	// If it applied, it did so between these times. Neighbours in a chain narrow them.
 	earliest, latest micros
+	// unseenAt is earliest without the word of stale reads, which may show half of a write with parts.
+	unseenAt micros
 	// readBack is when the last read that vouches for its fate was sent.
 	readBack micros
 }
@@ -119,7 +121,7 @@ func (a *auditor) compareAnswer(w *write, x *exchange) {
 		a.tested(SameAnswer, w.settled, at(x.Received))
 	}
 	first, again := w.answer.Response.GetAnswer(), x.Response.GetAnswer()
-	if first.Outcome != again.Outcome || !slices.EqualFunc(first.Results, again.Results, sameResult) {
+	if first.Outcome != again.Outcome || !slices.EqualFunc(first.Results, again.Results, sameResult) || !sameParts(first, again) {
 		a.broke(SameAnswer, shown(w.answer, x), "%v got two different final answers", w)
 	}
 }

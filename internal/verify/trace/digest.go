@@ -34,6 +34,9 @@ func digestRequest(r *api.Request) *api.Request {
 	for _, f := range w.Then {
 		short.Then = append(short.Then, &api.FollowUp{Key: f.Key, Ops: digestOps(f.Ops)})
 	}
+	for _, p := range w.With {
+		short.With = append(short.With, &api.Part{Key: p.GetKey(), Ops: digestOps(p.GetOps())})
+	}
 	return &api.Request{Request: &api.Request_Write{Write: short}}
 }
 
