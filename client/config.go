@@ -38,7 +38,7 @@ type Config struct {
 
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
 	// A connection takes at most 4,000, and the client sends fewer to a node that says that it is behind. Unless it is 1, requests to shards
-	// without an owner, and those that get RESTORING or QUEUE_FULL, take turns at a part of it,
+	// without an owner, and those that get RESTORING, QUEUE_FULL or LOCKED, take turns at a part of it,
 	// and count towards MaxQueued meanwhile.
 	MaxInFlight int
 

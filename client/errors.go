@@ -50,10 +50,12 @@ type RefusedError struct {
 	// With REPLACED it is where the history ended, or 0 if that is not known.
 	// With LOST, from a look-up, it is the seq of a later write of that client which the shard has, or 0.
 	Position uint64
+	// FailedKey is that of the record whose condition failed, if the write has parts.
+	FailedKey string
 }
 
 func refused(a *api.Answer) *RefusedError {
-	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason(), Position: a.GetPosition()}
+	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason(), Position: a.GetPosition(), FailedKey: a.GetFailedKey()}
 }
 
 func (e *RefusedError) Error() string {

@@ -57,6 +57,22 @@ func (c *Client) WriteThenAsync(ctx context.Context, key string, ops []Op, then 
 	return c.submitWrite(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, Then: then}), done)
 }
 
+// WriteWith is Write for up to 17 records, on any shards. The write and all its parts apply together, once, or none does.
+// If a condition fails, [RefusedError.FailedKey] names its record. The write may have follow-ups too.
+//
+// Put the busiest record in key. The records of the parts are locked for about two commits, and that one is not.
+//
+// The write keeps its place among this client's others in every shard that it changes. For that, a write is not sent
+// while an earlier one that shares a shard with it has no answer, unless their own keys are in the same shard.
+func (c *Client) WriteWith(ctx context.Context, key string, ops []Op, with []Part, then ...FollowUp) (Receipt, error) {
+	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, With: with, Then: then}))
+}
+
+// WriteWithAsync is WriteWith without the wait, under the rules of WriteAsync.
+func (c *Client) WriteWithAsync(ctx context.Context, key string, ops []Op, with []Part, then []FollowUp, done func(Receipt, error)) error {
+	return c.submitWrite(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, With: with, Then: then}), done)
+}
+
 // Retry sends a saved write again under its own id, and returns its one true
 // outcome. After the window it looks that up, as Write does.
 //

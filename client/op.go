@@ -28,6 +28,12 @@ type FollowUp = *api.FollowUp
 // Then makes a follow-up. Its operations may have no condition, so no Move and no AddWithin.
 func Then(key string, ops ...Op) FollowUp { return &api.FollowUp{Key: key, Ops: ops} }
 
+// Part is a change to another record that applies together with its write. See [Client.WriteWith].
+type Part = *api.Part
+
+// With makes a part. Its operations may have conditions, but none may be ExpireAfter or KeepForever.
+func With(key string, ops ...Op) Part { return &api.Part{Key: key, Ops: ops} }
+
 // Add adds amount to a counter. Its result is the new total.
 func Add(field string, amount int64) Op { return api.NewAdd(field, amount) }
 

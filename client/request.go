@@ -46,7 +46,7 @@ func newRequest(kind session.Kind, s SavedWrite) *request {
 	}
 	r.call.Write.Lineage = s.ID.Lineage
 	r.call.Init(kind, s.ID.Client, s.ID.Seq, s.After, s.ID.Key, r.ops.Ops())
-	r.call.Write.Then, r.call.Chained = cloneAll(s.Then), kind == session.Write
+	r.call.Write.Then, r.call.Write.With, r.call.Chained = cloneAll(s.Then), cloneAll(s.With), kind == session.Write
 	r.receipt.ID = s.ID
 	return r
 }
@@ -152,6 +152,9 @@ func (d *driver) Done(w *session.Call, response *api.Response, why error) {
 
 // take keeps what the caller gets of a response, and returns the call's error.
 func (r *request) take(response *api.Response, why error) error {
+	if len(r.call.Write.With) > 0 {
+		response.GetAnswer().RefillParts(&r.call.Write) // The write may have outlasted its window, and been looked up.
+	}
 	switch answer := response.GetAnswer(); {
 	case why != nil && answer != nil:
 		return r.unanswered(fmt.Errorf("%w: %w", why, refused(answer)))
@@ -163,7 +166,7 @@ func (r *request) take(response *api.Response, why error) error {
 		r.record, r.page, r.route, r.whole = response.GetRecord(), response.GetHistory(), response.GetRoute(), response.GetWithEvents()
 		return nil
 	case answer.Outcome == api.Outcome_APPLIED:
-		r.receipt.Results = answer.Results
+		r.receipt.Results, r.receipt.With = answer.Results, answer.With
 		return nil
 	case answer.Outcome == api.Outcome_UNKNOWN:
 		return r.unanswered(refused(answer))
@@ -195,7 +198,8 @@ func (r *request) id() ID {
 }
 
 func (r *request) saved() SavedWrite {
-	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneAll(r.call.Write.Ops), Then: cloneAll(r.call.Write.Then)}
+	w := &r.call.Write
+	return SavedWrite{ID: r.id(), After: r.call.After(), Ops: cloneAll(w.Ops), Then: cloneAll(w.Then), With: cloneAll(w.With)}
 }
 
 // unanswered returns the error for a call that ends without a final answer.

@@ -34,6 +34,8 @@ type Receipt struct {
 	ID ID
 	// Results has one entry for each operation. After a restore, that for the state of an erased record may be empty.
 	Results []*api.Result
+	// With has the results of each part. From Cancel and Outcome, the result of a Move or a Set is empty.
+	With []*api.PartResults
 	// Attempts counts the times that this call sent the request.
 	Attempts int
 }
@@ -46,12 +48,14 @@ type SavedWrite struct {
 	After uint64
 	Ops   []Op
 	Then  []FollowUp
+	With  []Part
 }
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (s SavedWrite) MarshalJSON() ([]byte, error) {
 	return protojson.Marshal(&api.WriteRequest{
 		Client: s.ID.Client, Seq: s.ID.Seq, After: s.After, Key: s.ID.Key, Lineage: s.ID.Lineage, Seal: s.ID.Seal, Ops: s.Ops, Then: s.Then,
+		With: s.With,
 	})
 }
 
@@ -62,5 +66,6 @@ func (s *SavedWrite) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*s = SavedWrite{ID: ID{Client: w.Client, Seq: w.Seq, Key: w.Key, Lineage: w.Lineage, Seal: w.Seal}, After: w.After, Ops: w.Ops, Then: w.Then}
+	s.With = w.With
 	return nil
 }

@@ -56,11 +56,16 @@ type Call struct {
 	earlier, later *Call
 	dead           *deadShard // that it waits for, if it has no lane
 
+	// visits has the shards of its parts, other than its own, and yielding the later writes that wait so as not to cross it.
+	visits   []uint32
+	yielding []*Call
+
 	// Where the call is: at most one of these is set.
-	link   *Link
-	heap   *callHeap
-	behind bool
-	saving bool
+	yieldsTo *Call
+	link     *Link
+	heap     *callHeap
+	behind   bool
+	saving   bool
 
 	heapIndex           int
 	firstSentAt, sentAt time.Duration
@@ -122,7 +127,9 @@ func (w *Call) mayBeStale() bool { return w.Kind == Read && w.Request.MaxStaleMi
 func (w *Call) unstamped() bool { return w.Kind == Write && w.Write.Seq == 0 }
 
 // resting reports whether nothing will send w, which is so only if it is abandoned.
-func (w *Call) resting() bool { return w.link == nil && w.heap == nil && !w.behind && !w.saving }
+func (w *Call) resting() bool {
+	return w.link == nil && w.heap == nil && !w.behind && !w.saving && w.yieldsTo == nil
+}
 
 // A tag is a call's number and, in its low bits, the count of its attempts.
 const attemptBits = 16

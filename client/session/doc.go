@@ -14,6 +14,7 @@
 // Each part owns its state:
 //
 //	lanes       the order of writes to a shard        lane.go
+//	visitors    the order of writes with parts        crossing.go
 //	unsent      which writes fail together            unsent.go
 //	stamper     the identity, and seqs                stamper.go
 //	clusterMap  nodes and owners                      clustermap.go, stranger.go
@@ -35,6 +36,7 @@
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
 //	behind   until its predecessor in the lane is answered, or out on the same link
+//	yielding until an earlier write that shares a shard with it, from another lane, is answered
 //	saving   until the host has saved its id
 //	nowhere  if its caller has given up, until a later write needs it
 package session

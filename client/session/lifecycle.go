@@ -150,6 +150,9 @@ func (s *Session) start(w *Call) {
 		if s.lanes.join(w, s.stamper.identity); w.lane.stuck {
 			s.calls.putOnBench(w)
 		}
+		if len(w.Write.With) > 0 && w.lane.key.stranger == "" {
+			s.visitors.visit(w, s.cluster.shards)
+		}
 	} else {
 		s.calls.benchIfDead(w)
 	}
@@ -204,6 +207,7 @@ func (s *Session) drop(w *Call) {
 	s.detach(w)
 	s.calls.bench.freePlace(w)
 	if w.lane != nil {
+		s.endCrossings(w)
 		s.lanes.leave(w)
 	}
 	s.calls.move(w, unlisted)

@@ -66,7 +66,7 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		if w.state == active && w.lacksPredecessor() {
 			w.waits++
 		}
-	case api.Cause_RESTORING, api.Cause_QUEUE_FULL:
+	case api.Cause_RESTORING, api.Cause_QUEUE_FULL, api.Cause_LOCKED:
 		s.sideline(w)
 		s.calls.bench.leaveShard(w) // The refusal may be of its record alone, so it is no scout for the others.
 		s.calls.bench.keepPlace(w)

@@ -38,6 +38,8 @@ func (s *Session) detach(w *Call) {
 		s.calls.bench.freePlace(w.earlier)
 	case w.heap != nil:
 		w.heap.remove(w)
+	case w.yieldsTo != nil:
+		w.stopYielding()
 	}
 	w.link, w.behind = nil, false
 }
@@ -73,7 +75,7 @@ func (s *Session) send(w *Call) bool {
 		s.giveUp(w, nil, errTooLate)
 		return false
 	}
-	if !s.isNext(w) {
+	if !s.isNext(w) || w.unstamped() && s.yields(w) {
 		s.calls.bench.freePlace(w)
 		return false
 	}

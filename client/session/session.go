@@ -61,15 +61,16 @@ type Session struct {
 	calls                  calls
 	timed, unpaid, stalled callHeap
 
-	lanes   lanes
-	unsent  unsent
-	stamper stamper
-	cluster clusterMap
-	links   links
-	pace    pace
-	budget  budget
-	window  window
-	peak    peak
+	lanes    lanes
+	visitors visitors
+	unsent   unsent
+	stamper  stamper
+	cluster  clusterMap
+	links    links
+	pace     pace
+	budget   budget
+	window   window
+	peak     peak
 
 	refresh refresh
 	homing  homing
@@ -79,19 +80,20 @@ type Session struct {
 // New returns a session that dials once it has a call.
 func New(config Config, host Host) *Session {
 	return &Session{
-		config:  config,
-		host:    host,
-		alarm:   never,
-		calls:   newCalls(),
-		lanes:   newLanes(config.Name),
-		unsent:  unsent{},
-		stamper: newStamper(config.Name, config.Rand),
-		cluster: newClusterMap(config.Addrs, config.Direct),
-		links:   links{host: host, rand: config.Rand, single: !config.Direct},
-		budget:  newBudget(config.MaxInFlight),
-		window:  newWindow(config.MaxInFlight),
-		refresh: refresh{at: never},
-		homing:  homing{at: never},
+		config:   config,
+		host:     host,
+		alarm:    never,
+		calls:    newCalls(),
+		lanes:    newLanes(config.Name),
+		visitors: visitors{},
+		unsent:   unsent{},
+		stamper:  newStamper(config.Name, config.Rand),
+		cluster:  newClusterMap(config.Addrs, config.Direct),
+		links:    links{host: host, rand: config.Rand, single: !config.Direct},
+		budget:   newBudget(config.MaxInFlight),
+		window:   newWindow(config.MaxInFlight),
+		refresh:  refresh{at: never},
+		homing:   homing{at: never},
 	}
 }
 

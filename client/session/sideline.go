@@ -2,7 +2,7 @@ package session
 
 import "time"
 
-// bench has the calls that wait for a shard without an owner, or for the end of RESTORING or QUEUE_FULL.
+// bench has the calls that wait for a shard without an owner, or for the end of RESTORING, QUEUE_FULL or LOCKED.
 // That may take days, so they hold a place only while they are out, and take turns at a part of the places.
 type bench struct {
 	// active counts them, and out those that are on a link.
@@ -40,7 +40,7 @@ func (b *bench) holdsBack(w *Call) bool {
 	return w.dead.scout != w
 }
 
-// sideline follows a refusal that is likely to last. No later write of w's lane can end sooner.
+// sideline follows a refusal that is likely to last. No later write of w's lane can end sooner, nor any that yields to one of them.
 func (s *Session) sideline(w *Call) {
 	switch {
 	case s.config.MaxInFlight == 1 || !w.takesPlace(): // A program with one place may count on the order of all its calls.
@@ -50,6 +50,9 @@ func (s *Session) sideline(w *Call) {
 		w.lane.stuck = true
 		for p := w.lane.last; p != nil; p = p.earlier {
 			s.calls.putOnBench(p)
+			for _, later := range p.yielding {
+				s.sideline(later)
+			}
 		}
 	}
 }
