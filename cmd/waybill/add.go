@@ -36,6 +36,7 @@ func newAddCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	flags.registerExpiry(cmd)
+	flags.registerWith(cmd)
 	flags.registerThen(cmd)
 	cmd.Flags().Int64Var(&least, "min", 0, "do not apply if the total would be less")
 	cmd.Flags().Int64Var(&most, "max", 0, "do not apply if the total would be more")

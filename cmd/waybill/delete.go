@@ -20,6 +20,7 @@ func newDeleteCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	flags.registerWith(cmd)
 	flags.registerThen(cmd)
 	return cmd
 }

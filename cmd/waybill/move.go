@@ -20,6 +20,7 @@ func newMoveCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	flags.registerExpiry(cmd)
+	flags.registerWith(cmd)
 	flags.registerThen(cmd)
 	return cmd
 }

@@ -40,7 +40,7 @@ type writeFlags struct {
 	clientFlags
 	id          client.ID
 	expireAfter string
-	then        []string
+	with, then  []string
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -72,11 +72,15 @@ func (f *writeFlags) write(cmd *cobra.Command, key string, op client.Op) error {
 	if err != nil {
 		return err
 	}
+	with, err := parseParts(f.with)
+	if err != nil {
+		return err
+	}
 	return f.settle(cmd, key, func(c *client.Client, ctx context.Context, id client.ID) (client.Receipt, error) {
 		if cmd.Flags().Changed("seq") {
-			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: ops, Then: then})
+			return c.Retry(ctx, client.SavedWrite{ID: id, Ops: ops, Then: then, With: with})
 		}
-		return c.WriteThen(ctx, key, ops, then...)
+		return c.WriteWith(ctx, key, ops, with, then...)
 	})
 }
 
@@ -116,7 +120,11 @@ func (f *writeFlags) printAnswer(out io.Writer, id client.ID, answer *api.Answer
 		return printAnswerJSON(out, id, answer)
 	}
 	if answer.Outcome == api.Outcome_APPLIED {
-		_, err = fmt.Fprintf(out, "APPLIED  %s  (%s)\n", describeResults(answer.Results), idFlags(id))
+		results := describeResults(answer.Results, "a state that has since been erased")
+		for _, part := range answer.With {
+			results += "; with " + describeResults(part.GetResults(), "a state")
+		}
+		_, err = fmt.Fprintf(out, "APPLIED  %s  (%s)\n", results, idFlags(id))
 	}
 	return err
 }
@@ -124,13 +132,13 @@ func (f *writeFlags) printAnswer(out io.Writer, id client.ID, answer *api.Answer
 // answerOf puts the library's result in the API's terms. It returns nil if there was no answer and no attempt.
 func answerOf(receipt client.Receipt, err error) *api.Answer {
 	if err == nil {
-		return &api.Answer{Outcome: api.Outcome_APPLIED, Results: receipt.Results}
+		return &api.Answer{Outcome: api.Outcome_APPLIED, Results: receipt.Results, With: receipt.With}
 	}
 	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
 		return &api.Answer{Outcome: api.Outcome_UNKNOWN, Reason: plain(unknown.Err)}
 	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !errors.Is(err, client.ErrNotSent) {
-		return &api.Answer{Outcome: refused.Outcome, Cause: refused.Cause, Reason: refused.Reason}
+		return &api.Answer{Outcome: refused.Outcome, Cause: refused.Cause, Reason: refused.Reason, FailedKey: refused.FailedKey}
 	}
 	return nil
 }
@@ -145,6 +153,9 @@ func failureOf(cmd *cobra.Command, id client.ID, answer *api.Answer) error {
 	case api.Outcome_APPLIED:
 		return nil
 	case api.Outcome_NOT_APPLIED:
+		if answer.FailedKey != "" {
+			return fail(3, fmt.Sprintf("The condition was on %q. The write changed nothing, and never will.", answer.FailedKey))
+		}
 		return fail(3, "The write changed nothing, and never will.")
 	case api.Outcome_UNKNOWN:
 		if verb == "outcome" || verb == "cancel" {
@@ -181,7 +192,8 @@ func idFlags(id client.ID) string {
 	return fmt.Sprintf("--client %s --seq %d", escape.Shell(id.Client), id.Seq)
 }
 
-func describeResults(results []*api.Result) string {
+// describeResults says unkept in place of a state that the outcome does not keep.
+func describeResults(results []*api.Result, unkept string) string {
 	var parts []string
 	for _, result := range results {
 		switch r := result.Result.(type) {
@@ -192,7 +204,7 @@ func describeResults(results []*api.Result) string {
 		case *api.Result_State:
 			parts = append(parts, fmt.Sprintf("state %q", r.State))
 		case nil:
-			parts = append(parts, "a state that has since been erased")
+			parts = append(parts, unkept)
 		case *api.Result_First:
 			parts = append(parts, fmt.Sprint("first position ", r.First))
 		case *api.Result_Existed:

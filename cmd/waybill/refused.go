@@ -155,6 +155,9 @@ func (r refusedRow) why() string {
 	if gap.After != 0 {
 		span = "after " + archive.Describe(gap.After) + " and " + span
 	}
+	if gap.Parts {
+		span += ". They are the commits of writes' parts, or the releases of their locks, so those writes may be torn"
+	}
 	return fmt.Sprintf("%s: %d from shard %d to shard %d, written %s", r.Reason, gap.Count, gap.Source, gap.Target, span)
 }
 

@@ -19,6 +19,7 @@ func newSetCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	flags.registerWith(cmd)
 	flags.registerThen(cmd)
 	return cmd
 }

@@ -26,6 +26,7 @@ func newTrimCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	flags.registerWith(cmd)
 	flags.registerThen(cmd)
 	return cmd
 }
