@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,9 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/control/admin"
-	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -377,12 +374,9 @@ func logOnOwnerAlone(t *testing.T, path string, ops []op) (c cluster, owner *dev
 			c.freeze(node)
 		}
 		require.Equal(t, "UNKNOWN", try(owner, path, request).Outcome)
-		var held feed.Held
-		response, err := http.Get(owner.URL() + admin.Prefix + feed.RemainsPath + "?" + url.Values{"cluster": {clusterID}, feed.Protocol: {peer.Protocol}}.Encode())
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(feed.NewReader(response.Body).JSON(&held), response.Body.Close()))
+		unsure := held(t, owner, clusterID).Replicas[0].Unsure
 		c.destroy()
-		if slices.ContainsFunc(held.Replicas[0].Unsure, func(w shard.UnsureWrite) bool { return w.Seq == id.Seq }) {
+		if slices.ContainsFunc(unsure, func(w shard.UnsureWrite) bool { return w.Seq == id.Seq }) {
 			break
 		}
 		// The owner's lease had lapsed before the write came, so no disk has it.

@@ -50,6 +50,15 @@ One that got `NOT_APPLIED`, and issues the write again after the recovery, has i
 | The witnesses log the word | It would also outlast their restart after the loss, but adds a kind of record to every node's log for that one case. |
 | Tell all nodes | A lost zone would then cost each of hundreds of shards a message to each of hundreds of nodes. |
 
+**In the simulator,** 3,000 seeds of disasters in format 9 made 3,796 recoveries of a shard. These counts are from before the word was repeated.
+
+| The cluster | Recoveries | Those that left entries out | Refused writes left out | Refused writes kept |
+|---|--:|--:|--:|--:|
+| has nodes outside the shard | 976 | 50 | 6 | 0 |
+| has none | 2,820 | 0 | 0 | 23 |
+
+The check that a recovery keeps every answered write that a survivor holds is unchanged, and passed in all.
+
 **Cost.** Three small messages for each change of owner, and six a second for each shard that lacks a member. No write waits for them.
 
 **What is left.** Nobody can tell if every node is a replica of the shard, or if all the witnesses have restarted since the last word. Nor can they if the shard has had over eight terms since the survivor's, and the eighth last began after its log ends.
