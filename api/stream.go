@@ -5,6 +5,8 @@ package api
 // answers with 101, and its cluster's id in ClusterHeader and its lineage in LineageHeader. From then on each side sends frames:
 // Requests one way and Responses, in any order, the other.
 //
+// A request may name a lineage in LineageHeader too. A node that lacks its recovery then refuses the request.
+//
 // A frame is the length of its message and the message's CRC-32C, each in four
 // bytes, little-endian, and then the message.
 //
@@ -27,6 +29,10 @@ const (
 	StreamProtocol = "waybill/1"
 	ClusterHeader  = "Waybill-Cluster"
 	LineageHeader  = "Waybill-Lineage"
+	// AddressesHeader has a new client's addresses, with commas between them. The answer has ListedHeader if
+	// each of them is that of a node of the cluster.
+	AddressesHeader = "Waybill-Addresses"
+	ListedHeader    = "Waybill-Listed"
 
 	FrameHeaderSize = 8
 )

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelwise/waybill/client/session"
@@ -106,6 +107,8 @@ type driver struct {
 	// chains is held while writes that end unsent are called back. Each may be issued again,
 	// so the callbacks of two chains must not mingle. It is taken before mu.
 	chains sync.Mutex
+	// disputed is set once the addresses have led to two clusters.
+	disputed atomic.Bool
 
 	mu      sync.Mutex
 	now     time.Duration // the device's clock when mu was taken

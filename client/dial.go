@@ -39,12 +39,19 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 // Dial implements [session.Host]. The goroutine that dials goes on to read.
 func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
+	dial.Compared = d.toCanvass(dial.Addr)
 	d.goroutines.Go(func() {
+		began := time.Now()
 		c, err := d.dialer.connect(ctx, dial, func() {
 			now := d.lock()
 			defer d.unlock()
 			d.session.Accepted(now, dial)
 		})
+		if err == nil {
+			if err = d.canvass(ctx, dial, time.Since(began)); err != nil {
+				c.Close()
+			}
+		}
 		cancel()
 		if err != nil {
 			d.dialFailed(dial, err)
@@ -139,6 +146,12 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 	if token != "" {
 		request += "Authorization: Bearer " + token + "\r\n"
 	}
+	if dial.Named != "" {
+		request += api.LineageHeader + ": " + dial.Named + "\r\n"
+	}
+	if len(dial.Compared) > 0 {
+		request += api.AddressesHeader + ": " + strings.Join(dial.Compared, ",") + "\r\n"
+	}
 	if dial.Patient {
 		request += "Prefer: wait=" + startWait + "\r\n"
 	}
@@ -157,6 +170,7 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
 		}
 		dial.Cluster, dial.Lineage = response.Header.Get(api.ClusterHeader), response.Header.Get(api.LineageHeader)
+		dial.Listed = response.Header.Get(api.ListedHeader) != ""
 		if reader.Buffered() > 0 {
 			c.early, _ = reader.Peek(reader.Buffered())
 		}

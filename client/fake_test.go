@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -71,6 +72,10 @@ type fakeCluster struct {
 }
 
 type fakeNode struct {
+	// lineage is told in the upgrade. listsNothing is for a node whose map has none of the fake's addresses.
+	lineage      string
+	listsNothing bool
+
 	id     int
 	addr   string
 	health health
@@ -236,6 +241,7 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 	}
 	f.mu.Lock()
 	health, token, handshake, cluster := n.health, cmp.Or(n.token, f.token), n.handshake, n.cluster
+	lineage, listsNothing := n.lineage, n.listsNothing
 	f.mu.Unlock()
 	time.Sleep(handshake)
 	for health == paused {
@@ -250,7 +256,18 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 		io.WriteString(conn, "HTTP/1.1 401 Unauthorized\r\n\r\n"+`{"outcome":"INVALID","reason":"bad token"}`)
 		return false
 	}
-	io.WriteString(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+api.StreamProtocol+"\r\nWaybill-Cluster: "+cluster+"\r\n\r\n")
+	if !strings.HasPrefix(lineage, r.Header.Get(api.LineageHeader)) {
+		io.WriteString(conn, "HTTP/1.1 503 Unavailable\r\n\r\n"+`{"outcome":"UNKNOWN","reason":"it lacks a recovery"}`)
+		return false
+	}
+	listed := api.ListedHeader + ": true\r\n"
+	for addr := range strings.SplitSeq(r.Header.Get(api.AddressesHeader), ",") {
+		if listsNothing || !slices.ContainsFunc(f.nodes, func(n *fakeNode) bool { return n.addr == addr }) {
+			listed = ""
+		}
+	}
+	io.WriteString(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+api.StreamProtocol+"\r\nWaybill-Cluster: "+cluster+
+		"\r\nWaybill-Lineage: "+lineage+"\r\n"+listed+"\r\n")
 	return true
 }
 

@@ -31,6 +31,8 @@ const (
 
 // A pageSource asks for pages over HTTP. On the client's stream, the answers to writes would wait behind them.
 type pageSource struct {
+	// cluster is the one that a canvass has found, for as long as the session knows of none. The driver's lock guards it.
+	cluster   string
 	client    *Client
 	http      *ownAnswers
 	onTrouble func(error)
@@ -114,7 +116,7 @@ func (s *pageSource) retry(ctx context.Context, ask func(token string) error) er
 // and consumers that were given one address all have their streams there.
 func (s *pageSource) leaveHome(ctx context.Context) {
 	home, _ := s.home()
-	_, urls, _ := s.nodes()
+	urls, _ := s.nodes()
 	if home < 0 || len(urls) < 2 {
 		return
 	}
@@ -137,7 +139,7 @@ func (s *pageSource) home() (turn, count int64) {
 
 // send returns a response whose body is still to be read, and what to call after that. The node may wait for so long by itself.
 func (s *pageSource) send(ctx context.Context, method, target string, body []byte, token string, wait time.Duration) (*http.Response, func(), error) {
-	cluster, urls, err := s.nodes()
+	urls, err := s.nodes()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -150,7 +152,7 @@ func (s *pageSource) send(ctx context.Context, method, target string, body []byt
 		return nil, nil, err
 	}
 	request.Header.Set("Content-Type", api.ProtobufType)
-	request.Header.Set(api.ClusterHeader, cluster)
+	check := s.aim(request)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -163,6 +165,11 @@ func (s *pageSource) send(ctx context.Context, method, target string, body []byt
 	if !late.Stop() && err != nil {
 		err = errors.New("a node did not answer in time")
 	}
+	if err == nil {
+		if err = check(ctx, response); err != nil {
+			response.Body.Close()
+		}
+	}
 	if err != nil {
 		cancel()
 		return nil, nil, err
@@ -174,13 +181,13 @@ func (s *pageSource) send(ctx context.Context, method, target string, body []byt
 	}, nil
 }
 
-func (s *pageSource) nodes() (cluster string, urls []string, _ error) {
+func (s *pageSource) nodes() (urls []string, _ error) {
 	d := s.client.driver
 	d.lock()
-	cluster, addrs := d.session.Addrs()
+	_, addrs := d.session.Addrs()
 	closed := d.session.Closed()
 	if d.unlock(); closed {
-		return "", nil, unansweredRead(ErrClosed)
+		return nil, unansweredRead(ErrClosed)
 	}
 	scheme := "http://"
 	if d.config.TLS != nil {
@@ -189,7 +196,7 @@ func (s *pageSource) nodes() (cluster string, urls []string, _ error) {
 	for _, addr := range addrs {
 		urls = append(urls, scheme+addr)
 	}
-	return cluster, urls, nil
+	return urls, nil
 }
 
 // noPage returns a *RefusedError only for a node's INVALID.

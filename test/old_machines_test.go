@@ -1,11 +1,13 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -27,4 +29,32 @@ func TestRecoveryOnOtherMachinesNeedsTheOperatorsWord(t *testing.T) {
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
 	require.Zero(t, c.whereabouts().Shards[0].Generation)
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
+}
+
+func TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	node := c.Node("n1")
+	c.collect(node, parcel)
+	const another = "AAAAAAAAAAE" // It stands for the id of a recovery, or of a cluster.
+	ours := c.whereabouts().Lineage
+	for path, served := range map[string]int{
+		"/v1/record?key=" + parcel: http.StatusOK, "/v1/time": http.StatusOK, api.StreamPath: http.StatusSwitchingProtocols,
+	} {
+		for lineage, want := range map[string]int{
+			ours: served, ours + another: http.StatusServiceUnavailable, another + another: served, "damaged": served,
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL()+path, nil)
+			require.NoError(t, err)
+			request.Header.Set(api.LineageHeader, lineage)
+			if path == api.StreamPath {
+				request.Header.Set("Connection", "Upgrade")
+				request.Header.Set("Upgrade", api.StreamProtocol)
+			}
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, want, response.StatusCode, "%s with %s", path, lineage)
+			require.Equal(t, want == served, response.Header.Get(api.LineageHeader) == ours)
+		}
+	}
 }

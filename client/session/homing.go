@@ -155,7 +155,7 @@ func (s *Session) startVisit(n *node) {
 		s.pingVisited()
 		return
 	}
-	v.dial = &Dial{Addr: n.addr, node: n, at: s.now}
+	v.dial = &Dial{Addr: n.addr, Named: s.links.lineage, node: n, at: s.now}
 	v.dial.cancel = s.host.Dial(v.dial)
 }
 
@@ -216,7 +216,7 @@ func (s *Session) takeVisitors(link *Link, r *api.Response) (taken bool) {
 // moveIn makes the visited node the client's home. What a scanner had out on its old connection is sent again.
 func (s *Session) moveIn(v *visit) {
 	n := v.link.node
-	if v.own && n.link == nil && !n.dialling && !n.gone() {
+	if v.own && n.link == nil && !n.dialling && !n.gone() && s.links.isCurrent(v.dial) {
 		v.own = false
 		s.stamper.takeLineage(v.dial.Lineage)
 		s.useLink(v.link)

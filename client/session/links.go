@@ -14,6 +14,7 @@ type Link struct {
 	openedAt   time.Duration
 	acceptedIn time.Duration // as in its Dial
 	provenTo   time.Duration // set by each final answer
+	lineage    string        // as its node last told it
 	closed     bool
 	out        callList // the attempts that it owes an answer, in the order of their sending
 	// placeless counts those of them that the throttle does not.
@@ -45,6 +46,12 @@ type Dial struct {
 	Cluster string
 	// Lineage is set likewise.
 	Lineage string
+	// Named is the lineage for the host to name in the request, or "".
+	Named string
+	// Compared and Listed are the host's own. The first has a new client's addresses, and the second is set if
+	// the node's map has them all.
+	Compared []string
+	Listed   bool
 
 	node     *node
 	at       time.Duration
@@ -63,6 +70,8 @@ type links struct {
 	open    []*Link
 	pending []*Dial
 	opened  bool // any, ever
+	// lineage is the one that the client was last served under: see lineage.go.
+	lineage string
 	// reachedListed is set once an address from a map has proved to be in reach.
 	reachedListed bool
 	// home takes whatever does not go straight to an owner. It is chosen again after any trouble.
@@ -97,7 +106,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 	}
 	defer s.unstall()
 	ls := &s.links
-	if !ls.endDial(d) || d.node.gone() {
+	if !ls.endDial(d) || d.node.gone() || !ls.isCurrent(d) {
 		conn.Close()
 		return nil
 	}
@@ -130,7 +139,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 }
 
 func (s *Session) newLink(d *Dial, conn Conn) *Link {
-	link := &Link{conn: conn, node: d.node, openedAt: s.now, acceptedIn: d.acceptedIn, out: callList{hook: byLink}}
+	link := &Link{conn: conn, node: d.node, openedAt: s.now, acceptedIn: d.acceptedIn, lineage: d.Lineage, out: callList{hook: byLink}}
 	link.probe = probe{askedAt: never, frameGrewAt: never, silences: s.pace.silences}
 	return link
 }
@@ -245,7 +254,7 @@ func (ls *links) closeAll() {
 }
 
 func (ls *links) dial(n *node, now time.Duration) {
-	d := &Dial{Addr: n.addr, Patient: len(ls.open) == 0 && ls.search.dials >= eagerDials, node: n, at: now}
+	d := &Dial{Addr: n.addr, Named: ls.lineage, Patient: len(ls.open) == 0 && ls.search.dials >= eagerDials, node: n, at: now}
 	n.dialling, ls.pending = true, append(ls.pending, d)
 	d.cancel = ls.host.Dial(d)
 }

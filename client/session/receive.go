@@ -22,6 +22,10 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	}
 	if r.Lineage != "" {
 		s.stamper.takeLineage(r.Lineage)
+		link.lineage = r.Lineage
+	}
+	if r.Now != 0 && !link.closed {
+		s.moveOnTo(link.lineage)
 	}
 	if answer := r.GetAnswer(); answer.GetCause() == api.Cause_UNAUTHENTICATED && s.config.RenewsToken {
 		link.lapsed = errors.New(answer.Reason)

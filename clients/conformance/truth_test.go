@@ -3,11 +3,8 @@ package conformance
 import (
 	"encoding/json"
 	"io"
-	"log"
 	"math"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
 // meddleWith has act see to so many of the next HTTP requests of a method, or of any.
@@ -70,13 +66,7 @@ func gatewayAnswers(t *testing.T, r *rig) {
 
 // startStranger starts another cluster, and returns the means to give it addresses.
 func startStranger(t *testing.T, r *rig) (giveAway func(given func(*http.Request) bool)) {
-	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
-	require.NoError(t, err)
-	t.Cleanup(func() { other.Close() })
-	target, err := url.Parse(other.Nodes()[0].URL())
-	require.NoError(t, err)
-	stranger := httputil.NewSingleHostReverseProxy(target)
-	stranger.ErrorLog = log.New(io.Discard, "", 0)
+	stranger := proxyToStranger(t)
 	return func(given func(*http.Request) bool) {
 		r.network.change(func() {
 			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {

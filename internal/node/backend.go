@@ -144,3 +144,9 @@ func (n *Node) Lineage() string {
 	}
 	return n.catalog.Map().LineageName().String()
 }
+
+// Lacks reports whether a lineage is this cluster's, with a recovery that the node does not have and that may be real.
+func (n *Node) Lacks(lineage string) bool {
+	name, err := cluster.ParseLineageName([]byte(lineage))
+	return err == nil && n.running.Load() && n.catalog.Map().Lacks(name) && !n.catalog.IsRehearsal(name.Recovery)
+}

@@ -110,7 +110,7 @@ public final class Driver {
         Arrays.setAll(nodes, urls::optString);
         Path tokenFile = Path.of(settings.getString("token_file"));
         client = new Client(new Config(settings.getString("name"), nodes)
-                .tls(trusting(settings.getString("ca")))
+                .tls(settings.getString("ca").isEmpty() ? null : trusting(settings.getString("ca")))
                 .token(settings.getString("token"))
                 .renewToken(() -> Files.readString(tokenFile))
                 .timeout(settings.getInt("timeout_ms"), TimeUnit.MILLISECONDS));

@@ -28,7 +28,7 @@ const followUpsOf = (then = []) => then.map(({ key, ops }) => ({ key, ops: ops.m
 const verbs = {
   open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
     const renewToken = () => readFile(token_file, "utf8");
-    client = new waybill.Client({ name, nodes, tls: { ca: readFileSync(ca) }, token, renewToken });
+    client = new waybill.Client({ name, nodes, tls: ca ? { ca: readFileSync(ca) } : undefined, token, renewToken });
     outbox = path === undefined ? path : new Outbox(path, client);
     timeout = timeout_ms;
   },

@@ -135,7 +135,7 @@ try:
     client = waybill.Client(
         settings["name"],
         settings["nodes"],
-        tls=ssl.create_default_context(cafile=settings["ca"]),
+        tls=ssl.create_default_context(cafile=settings["ca"]) if settings["ca"] else None,
         token=settings["token"],
         renew_token=Path(settings["token_file"]).read_text,
     )

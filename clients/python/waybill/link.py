@@ -13,6 +13,7 @@ import threading
 from typing import Callable, Iterable
 from urllib.parse import urlsplit
 
+from .canvass import CANVASSED, Answer, Canvass
 from .clock import uptime
 from .compass import Compass
 from .names import Name
@@ -59,6 +60,11 @@ class Link:
         # The cluster that requests are meant for, and the one that each address has named since that last answered.
         self._cluster, self._named = "", [""] * len(self._nodes)
         self._outvoted_at: dict[int, int] = {}  # For each address, its first visit at which most had named another.
+        # The lineage that the client was last served under. Machines that a recovery gave up refuse a request that names it.
+        self._lineage = ""
+        self._canvassed = self._nodes[:CANVASSED]
+        self._canvass = Canvass(len(self._canvassed), self._ask_cluster)
+        self._is_new = not self._tls and len(self._nodes) > 1
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
@@ -70,6 +76,13 @@ class Link:
                 raise TimeoutError("no time was left, or the client is closed")
             return left
 
+        if self._is_new and own is None:
+            cluster = self._canvass.cluster(token, deadline)
+            with self._lock:
+                self._cluster, self._is_new = self._cluster or cluster, False
+        names = {"Waybill-Cluster": self._cluster, "Waybill-Lineage": (named := self._lineage)}
+        if self._is_new:
+            names["Waybill-Addresses"] = ",".join(_ascii(node.netloc) for node in self._canvassed)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
         idle = self._take(visit) if own is None else own.pop() if own else None
@@ -81,7 +94,7 @@ class Link:
             if not idle and self._tls:
                 sock.do_handshake()
             # Each call on the socket gives up the interpreter's lock, which a busy thread then keeps for 5 ms. So they are few.
-            rest = memoryview(_head(node.netloc, path, token, self._cluster, tag := secrets.token_hex(8), len(data)) + data)
+            rest = memoryview(_head(node.netloc, path, token, names, tag := secrets.token_hex(8), len(data)) + data)
             while rest:
                 sock.settimeout(allow(patience))
                 rest = rest[sock.send(rest) :]
@@ -92,6 +105,9 @@ class Link:
                 if (echo := response.getheader("Waybill-Request")) and echo != tag:
                     self._wary_until = uptime() + _WARY
                     raise ConnectionError("the answer was that of another request")
+                with self._lock:  # A late answer to a request that named an earlier lineage must not take the client back.
+                    if not self._is_new and self._lineage == named:
+                        self._lineage = _name(response, "Waybill-Lineage") or named
                 body = bytearray()
                 while len(body) < _MAX_ANSWER_BYTES:
                     sock.settimeout(allow(_SILENCE))
@@ -137,6 +153,7 @@ class Link:
         self._begin(self._scout, visit, token, lambda: visit == self.visit)
 
     def close(self) -> None:
+        self._canvass.monitor.close()
         with self._lock:
             self._closed = True
             self._drop_idle()
@@ -191,6 +208,17 @@ class Link:
             for sock in own:
                 sock.close()
 
+    def _ask_cluster(self, address: int, token: str) -> Answer:
+        own = list[socket.socket]()
+        try:
+            head, _ = self.exchange(address, "/v1/time", token, b"", uptime() + _SILENCE, 0, own)
+            return Answer(head.status, _name(head, "Waybill-Cluster"), bool(head.getheader("Waybill-Listed")))
+        except (OSError, ValueError, http.client.HTTPException):
+            return Answer()
+        finally:
+            for sock in own:
+                sock.close()
+
     def _drop_idle(self) -> None:
         """It leaves the list as it is, as the call that a handler has interrupted may be about to take from it."""
         idle, self._idle = self._idle, []
@@ -219,14 +247,23 @@ class Link:
                 sock.close()
 
 
-def _head(host: str, path: str, token: str, cluster: str, tag: str, size: int) -> bytes:
+def _name(response: http.client.HTTPResponse, header: str) -> str:
+    """Returns a header's value if it is safe to send back."""
+    value = response.getheader(header, "")
+    return value if re.fullmatch(r"[!-~]+", value) else ""
+
+
+def _ascii(host: str) -> str:
     name, colon, rest = host.partition(":")
-    host = name.encode("idna").decode() + colon + rest
+    return name.encode("idna").decode() + colon + rest
+
+
+def _head(host: str, path: str, token: str, names: dict[str, str], tag: str, size: int) -> bytes:
+    host = _ascii(host)
     lines = [f"{'POST' if size else 'GET'} {path} HTTP/1.1", f"Host: {host}", "Accept-Encoding: identity", f"Waybill-Request: {tag}"]
     if token:
         lines.append(f"Authorization: Bearer {token}")
-    if cluster:
-        lines.append(f"Waybill-Cluster: {cluster}")
+    lines += [f"{header}: {name}" for header, name in names.items() if name]
     if size:
         lines += ["Content-Type: application/json", f"Content-Length: {size}"]
     return "\r\n".join([*lines, "", ""]).encode()

@@ -6,6 +6,7 @@ import https from "node:https";
 import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
+import { type Answer, Canvass, canvassed } from "./canvass.js";
 import { Compass } from "./compass.js";
 import { newLookup } from "./names.js";
 
@@ -45,6 +46,10 @@ export class Link {
   readonly #named: string[] = [];
   /** For each address, its first visit at which most had named another. */
   readonly #outvotedAt: number[] = [];
+  /** The lineage that the client was last served under. Machines that a recovery gave up refuse a request that names it. */
+  #lineage = "";
+  /** It is dropped once the client knows its cluster. */
+  #canvass?: Canvass;
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions) {
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
@@ -61,18 +66,27 @@ export class Link {
     this.#tls = { ...tls };
     this.#agent = this.#newAgent();
     this.#compass = new Compass(nodes.length);
+    if (!this.#secure && nodes.length > 1) {
+      this.#canvass = new Canvass(Math.min(nodes.length, canvassed), (...question) => this.#askCluster(...question));
+    }
   }
 
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
   async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
     const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
-    const tag = randomUUID();
+    if (this.#canvass && !probe) {
+      const cluster = await this.#canvass.cluster(token, signal);
+      [this.#cluster, this.#canvass] = [this.#cluster || cluster, undefined];
+    }
+    const [tag, named] = [randomUUID(), this.#lineage];
     const headers = {
       "Waybill-Request": tag,
       ...(this.#singleUse && !probe && { Connection: "close" }),
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
+      ...(named && { "Waybill-Lineage": named }),
+      ...(this.#canvass && { "Waybill-Addresses": this.#nodes.slice(0, canvassed).map((node) => node.host).join() }),
     };
     const url = new URL(path, this.#nodes[visit % this.#nodes.length]);
     const request = (this.#secure ? https : http).request(url, { agent, headers, signal, method: data ? "POST" : "GET" });
@@ -121,6 +135,10 @@ export class Link {
       });
       sending = false;
       allow(silence);
+      // A late answer to a request that named an earlier lineage must not take the client back.
+      if (!this.#canvass && this.#lineage === named) {
+        this.#lineage = nameIn(head, "waybill-lineage") || named;
+      }
       if (headers.Connection && head.headers.connection === "close" && head.complete) { // Node closes as soon as the answer is read.
         await closing(head.socket);
       }
@@ -195,6 +213,7 @@ export class Link {
 
   close(): void {
     this.#closed = true;
+    this.#canvass?.close();
     this.#agent.destroy();
   }
 
@@ -238,10 +257,28 @@ export class Link {
     }
   }
 
+  async #askCluster(address: number, token: string, ends: AbortSignal): Promise<Answer> {
+    const probe = { visit: address, agent: this.#newAgent() };
+    try {
+      const { head } = await this.exchange("/v1/time", token, undefined, ends, 0, probe);
+      return { status: head.statusCode ?? 0, cluster: nameIn(head, "waybill-cluster"), listed: "waybill-listed" in head.headers };
+    } catch {
+      return { status: 0, cluster: "", listed: false };
+    } finally {
+      probe.agent.destroy();
+    }
+  }
+
   #newAgent(): http.Agent {
     const pooling = { keepAlive: true, maxFreeSockets: 4, autoSelectFamily: true, lookup: this.#lookup };
     return this.#secure ? new https.Agent({ ...pooling, ...this.#tls }) : new http.Agent(pooling);
   }
+}
+
+/** Gives a header's value if it is safe to send back. */
+function nameIn(head: http.IncomingMessage, header: string): string {
+  const value = String(head.headers[header] ?? "");
+  return /^[!-~]+$/.test(value) ? value : "";
 }
 
 /** Gives the other end a moment to close first. */

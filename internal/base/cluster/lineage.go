@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -34,6 +35,12 @@ func (m *Map) LineageName() LineageName {
 		name.Recovery = m.Recoveries[n-1].ID
 	}
 	return name
+}
+
+// Lacks reports whether a lineage is this cluster's, with a recovery that the map does not have.
+func (m *Map) Lacks(n LineageName) bool {
+	return n.Recovery != 0 && n.Cluster == digestOf(m.ID) &&
+		!slices.ContainsFunc(m.Recoveries, func(r Recovery) bool { return r.ID == n.Recovery })
 }
 
 func digestOf(clusterID string) uint64 { return xxhash.Sum64String(clusterID) | 1 }

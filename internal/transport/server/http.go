@@ -80,6 +80,17 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, "this node is not known to be of the cluster that the request names: use another").Response())
 			return
 		}
+		if refusal := s.behindClient(r); refusal != nil {
+			writeResponse(w, refusal)
+			return
+		}
+		// A lone disk from a rehearsal has no time, and must not make clients refuse the real nodes.
+		if lineage := s.lineage(); lineage != "" && s.backend.Now() != 0 {
+			w.Header().Set(api.LineageHeader, lineage)
+		}
+		if s.listsAddresses(r) {
+			w.Header().Set(api.ListedHeader, "true")
+		}
 		if window := time.Duration(s.window.Load()); window != 0 {
 			w.Header().Set(api.WindowHeader, fmt.Sprint(int64(window/time.Second)))
 		}

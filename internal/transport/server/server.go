@@ -56,6 +56,8 @@ type Config struct {
 	Halted func() bool
 	// Lineage, if set, returns the name of the cluster's, or "" while that is unknown.
 	Lineage func() string
+	// Lacks, if set, reports whether a lineage is this cluster's, with a recovery that the node does not have.
+	Lacks func(lineage string) bool
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
 	Room   func() int
 	Logger *slog.Logger
@@ -90,6 +92,7 @@ type Server struct {
 	overloaded func() bool
 	halted     func() bool
 	lineage    func() string
+	lacks      func(lineage string) bool
 	changes    Changes
 	list       List
 	door       *door
@@ -136,6 +139,7 @@ func New(config Config) *Server {
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
 		lineage:        config.Lineage,
+		lacks:          config.Lacks,
 		changes:        config.Changes,
 		list:           config.List,
 		tls:            WithProtocols(config.TLS),

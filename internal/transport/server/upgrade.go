@@ -36,6 +36,10 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 		writeResponse(w, s.refusal(api.Cause_NOT_SERVING, unknownCluster))
 		return
 	}
+	if refusal := s.behindClient(r); refusal != nil {
+		writeResponse(w, refusal)
+		return
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		writeResponse(w, s.refusal(api.Cause_MALFORMED, "the stream needs HTTP/1.1"))
@@ -46,17 +50,21 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 
 	p := passOf(r)
 	p.lineage = s.lineage()
-	if confirmUpgrade(conn, cluster, p.lineage) != nil || s.startStream(p, early) != nil {
+	headers := api.ClusterHeader + ": " + cluster + "\r\n" + api.LineageHeader + ": " + p.lineage + "\r\n"
+	if s.listsAddresses(r) {
+		headers += api.ListedHeader + ": true\r\n"
+	}
+	if confirmUpgrade(conn, headers) != nil || s.startStream(p, early) != nil {
 		conn.Close()
 		s.farewell(conn)
 	}
 }
 
-func confirmUpgrade(conn net.Conn, cluster, lineage string) error {
+func confirmUpgrade(conn net.Conn, headers string) error {
 	if err := conn.SetWriteDeadline(time.Now().Add(timeout.SlowClient)); err != nil {
 		return err
 	}
-	if _, err := conn.Write([]byte(upgraded + api.ClusterHeader + ": " + cluster + "\r\n" + api.LineageHeader + ": " + lineage + "\r\n\r\n")); err != nil {
+	if _, err := conn.Write([]byte(upgraded + headers + "\r\n")); err != nil {
 		return err
 	}
 	return conn.SetWriteDeadline(time.Time{})

@@ -42,6 +42,12 @@ final class Connection {
         final ByteArrayOutputStream body = new ByteArrayOutputStream();
         /** Whether the connection ends with it. */
         boolean last;
+
+        /** Returns a header's value if it is safe to send back, and otherwise "". */
+        String name(String header) {
+            String value = headers.get(header);
+            return value != null && value.matches("[!-~]+") ? value : "";
+        }
     }
 
     private final URI node;
@@ -60,8 +66,13 @@ final class Connection {
         proxy = system == null ? Proxy.NO_PROXY : system.select(node).get(0);
     }
 
+    /** Returns a line for {@link #send}, or nothing if the value is empty. */
+    static String header(String name, String value) {
+        return value.isEmpty() ? "" : name + ": " + value + "\r\n";
+    }
+
     /** Runs moved after each piece of the request. */
-    void send(String path, String token, String cluster, String tag, byte[] data, Runnable moved) throws IOException {
+    void send(String path, String token, String headers, String tag, byte[] data, Runnable moved) throws IOException {
         if (in == null) {
             open();
         }
@@ -69,7 +80,7 @@ final class Connection {
         write((data.length == 0 ? "GET " : "POST ") + target + " HTTP/1.1\r\nHost: " + node.getRawAuthority() + "\r\nAccept-Encoding: identity\r\n"
                 + "Waybill-Request: " + tag + "\r\n"
                 + (token.isEmpty() ? "" : "Authorization: Bearer " + token + "\r\n")
-                + (cluster.isEmpty() ? "" : "Waybill-Cluster: " + cluster + "\r\n")
+                + headers
                 + (data.length == 0 ? "" : "Content-Type: application/json\r\nContent-Length: " + data.length + "\r\n") + "\r\n");
         moved.run();
         for (int at = 0; at < data.length; at += PIECE) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -46,6 +47,10 @@ final class Link {
     private final String[] named;
     /** For each address, its first visit at which most had named another. */
     private final Map<Integer, Long> outvotedAt = new HashMap<>();
+    /** The lineage that the client was last served under. Machines that a recovery gave up refuse a request that names it. */
+    private final AtomicReference<String> lineage = new AtomicReference<>("");
+    /** It is dropped once the client knows its cluster. */
+    private volatile Canvass canvass;
 
     Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
         int secured = 0;
@@ -71,10 +76,17 @@ final class Link {
         this.monitor = monitor;
         named = new String[nodes.size()];
         compass = new Compass(nodes.size());
+        canvass = this.tls == null && nodes.size() > 1 ? new Canvass(nodes, monitor) : null;
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
     Reply exchange(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
+        Canvass pending = canvass;
+        if (pending != null) {
+            adopt(pending.cluster(token, deadline));
+        }
+        String namedLineage = lineage.get();
+        String names = Connection.header("Waybill-Cluster", cluster) + Connection.header("Waybill-Lineage", namedLineage);
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
         String tag = Writer.newTag();
@@ -82,7 +94,7 @@ final class Link {
         Connection old = take(visit), connection = old != null ? old : new Connection(nodes.get(addressOf(visit)), tls);
         try {
             Task<Reply> task = new Task<>(monitor, () -> {
-                connection.send(path, token, cluster, tag, data, () -> limit.set(Moment.uptime() + patience));
+                connection.send(path, token, names, tag, data, () -> limit.set(Moment.uptime() + patience));
                 return connection.receive(() -> limit.set(Moment.uptime() + SILENCE));
             });
             while (!monitor.await(() -> task.done, Math.min(limit.get(), deadline))) {
@@ -104,6 +116,11 @@ final class Link {
             if (echo != null && !echo.equals(tag)) {
                 waryUntil = Moment.uptime() + WARY;
                 throw new IOException("the answer was that of another request");
+            }
+            String told = task.result.name("waybill-lineage");
+            if (!told.isEmpty() && !told.equals(namedLineage)) {
+                // A late answer to a request that named an earlier lineage must not take the client back.
+                lineage.compareAndSet(namedLineage, told);
             }
             reusable = echo != null && !task.result.last && Moment.uptime() > waryUntil;
             return task.result;
@@ -159,6 +176,11 @@ final class Link {
         }
     }
 
+    private synchronized void adopt(String found) {
+        cluster = cluster.isEmpty() ? found : cluster;
+        canvass = null;
+    }
+
     private int addressOf(long visit) {
         return (int) (visit % nodes.size());
     }
@@ -207,7 +229,7 @@ final class Link {
             double least = Compass.UNKNOWN;
             for (int i = 0; i < PROBES; i++) {
                 long began = System.nanoTime();
-                connection.send("/readyz?traffic", token, cluster, Writer.newTag(), new byte[0], () -> { });
+                connection.send("/readyz?traffic", token, "", Writer.newTag(), new byte[0], () -> { });
                 Reply reply = connection.receive(() -> { });
                 least = reply.status == 200 ? Math.min(least, (System.nanoTime() - began) / 1e6) : Compass.UNKNOWN;
                 if (reply.status != 200 || reply.last) {

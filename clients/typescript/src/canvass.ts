@@ -1,0 +1,82 @@
+// How a new client without TLS learns which cluster is its own. Any of its addresses may have been given to another.
+// It takes a cluster that lists all the addresses as its nodes', or else one that no other address contradicts.
+
+import { until } from "./signals.js";
+
+/** So many addresses are compared at most. */
+export const canvassed = 5;
+/** The others may answer so many milliseconds later than the first. */
+const patience = 1000;
+
+export interface Answer {
+  /** It is 0 if the address gave no answer. */
+  status: number;
+  /** It is empty if the address named none. */
+  cluster: string;
+  listed: boolean;
+}
+
+type Ask = (address: number, token: string, ends: AbortSignal) => Promise<Answer>;
+
+export class Canvass {
+  readonly #count: number;
+  readonly #ask: Ask;
+  #round?: Promise<Answer[]>;
+  #ends = new AbortController();
+  #disputed = false;
+
+  constructor(count: number, ask: Ask) {
+    [this.#count, this.#ask] = [count, ask];
+  }
+
+  /** Gives "" if a gateway hides the name. A round outlives its caller's signal, and all callers share it. */
+  async cluster(token: string, signal: AbortSignal): Promise<string> {
+    const round = (this.#round ??= this.#begin(token));
+    const keepAlive = setInterval(() => {}, patience); // The round's own requests do not keep the program running.
+    await until(round, signal);
+    clearInterval(keepAlive);
+    signal.throwIfAborted();
+    if (this.#round === round) {
+      this.#round = undefined;
+    }
+    return this.#judge(await round);
+  }
+
+  close(): void {
+    this.#ends.abort();
+  }
+
+  async #begin(token: string): Promise<Answer[]> {
+    const [began, ends] = [performance.now(), (this.#ends = new AbortController())];
+    let timer: NodeJS.Timeout | undefined;
+    const answers = await Promise.all(Array.from({ length: this.#count }, async (_, address) => {
+      const answer = await this.#ask(address, token, ends.signal);
+      if (answer.listed) {
+        ends.abort();
+      } else if (answer.status) {
+        timer ??= setTimeout(() => ends.abort(), performance.now() - began + patience).unref();
+      }
+      return answer;
+    }));
+    clearTimeout(timer);
+    return answers;
+  }
+
+  #judge(answers: Answer[]): string {
+    const listed = answers.find((answer) => answer.listed);
+    if (listed) {
+      return listed.cluster;
+    }
+    const names = answers.map((answer) => answer.cluster).filter(Boolean);
+    const opposed = new Set(names).size > 1;
+    this.#disputed ||= opposed;
+    // Once two clusters have answered, the silence of one of them is not enough.
+    if (opposed || (this.#disputed && 2 * names.length <= this.#count)) {
+      throw new Error("the addresses lead to more than one cluster");
+    }
+    if (names.length === 0 && !answers.some(({ status }) => status > 0 && status < 500)) {
+      throw new Error("no address leads to a node that serves");
+    }
+    return names[0] ?? "";
+  }
+}

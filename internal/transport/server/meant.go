@@ -1,0 +1,38 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// A request's headers may say which nodes it is meant for. They are headers and not fields, as older nodes
+// ignore an unknown header and refuse an unknown field.
+
+// behindClient returns a refusal if a request names a recovery that this node lacks. The node may be one of the old
+// machines which that recovery gave up. It is enough to check here, as nodes of two lineages exchange no packet.
+// The refusal has no time and no lineage, so that the client makes no ids from them.
+func (s *Server) behindClient(r *http.Request) *api.Response {
+	if named := r.Header.Get(api.LineageHeader); named == "" || s.lacks == nil || !s.lacks(named) {
+		return nil
+	}
+	return api.Refusal(api.Cause_NOT_SERVING, "this node lacks a forced recovery that the client has seen: use another. "+
+		"If the operator has since given up the recovered history, restart the client").Response()
+}
+
+// listsAddresses reports whether a request gives its client's addresses, and each of them is that of a node in the map.
+func (s *Server) listsAddresses(r *http.Request) bool {
+	given := r.Header.Get(api.AddressesHeader)
+	if given == "" {
+		return false
+	}
+	nodes := s.backend.Map(false).GetNodes()
+	for addr := range strings.SplitSeq(given, ",") {
+		if !slices.ContainsFunc(nodes, func(n *api.NodeAddress) bool { return n.Address == addr }) {
+			return false
+		}
+	}
+	return true
+}
