@@ -12,6 +12,9 @@ info:
     Any request may have the header `Waybill-Request`, with a random text. Its answer repeats that.
     A proxy may repeat an answer, so take one with another text for silence.
 
+    An answer may have the header `Waybill-Lineage`. Send its value in the same header with later requests, and a
+    machine that a forced recovery has given up will refuse them, where it could answer with old data.
+
     The JSON is that of protobuf. 64-bit integers come as strings, and may be sent as numbers
     too. Zero values may be left out. Limits on text are in bytes of UTF-8.
 servers:

@@ -63,7 +63,8 @@ Answers name the lineage by its first and last ids, and a client may make that a
 
 | An unrecorded id whose lineage | gets |
 |---|---|
-| is another cluster's | `NEVER_ARRIVED`, as below a restore's fence |
+| is that of a cluster which this one has replaced | `NEVER_ARRIVED`, as below a restore's fence |
+| is [any other cluster's](bugs/stranger-refuses-for-good.md) | `UNKNOWN`, and past the window `LOST` |
 | is from before this shard's recovery | `LOST` |
 | has a recovery that the owner's map lacks | `UNKNOWN`, as the owner may be the one that was given up. Past the window a look-up says `LOST`, or the clients of a history that an operator gave up would wait for days |
 | has all of the shard's recoveries | never `LOST`, as no lost replica can have decided it. Below the fence it gets `NEVER_ARRIVED`, and can be issued again |

@@ -115,6 +115,9 @@ var ruleCases = []testCase{
 // nodesOf has the cases that need more than three nodes.
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5, "mixed-calls-to-a-dead-shard": 5}
 
+// needNewNodes has the cases that nodes of 1.3.0 can't pass.
+var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines"}
+
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases)
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
@@ -124,6 +127,9 @@ func runCases(t *testing.T, language, driver string) {
 		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})
 	}
 	for i, c := range all {
+		if *oldNodes && slices.Contains(needNewNodes, c.name) {
+			continue
+		}
 		t.Run(c.name, func(t *testing.T) {
 			if i >= len(cases) && *languages == "go" && *another == "" {
 				effort.SkipUnlessThorough(t)

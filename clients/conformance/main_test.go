@@ -17,6 +17,7 @@ var (
 	languages = flag.String("languages", "go", "which of go, java, python and typescript to test, with commas")
 	another   = flag.String("driver", "", "test the library behind this command instead")
 	kills     = flag.Int("kills", 20, "how often to kill the program that has an outbox")
+	oldNodes  = flag.Bool("old-nodes", false, "-program is of 1.3.0, so leave out the cases that need later nodes")
 )
 
 var binary string

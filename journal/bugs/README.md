@@ -15,7 +15,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
-- [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
@@ -58,6 +57,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
+- [new-client-meets-a-stranger](new-client-meets-a-stranger.md)
 - [old-cluster-serves-after-restore](old-cluster-serves-after-restore.md)
 - [old-disk-and-reused-former-member](old-disk-and-reused-former-member.md)
 - [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
@@ -77,6 +77,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
+- [stranger-refuses-for-good](stranger-refuses-for-good.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
