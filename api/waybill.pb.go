@@ -121,7 +121,8 @@ const (
 	Cause_RESTORING Cause = 17
 	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
 	Cause_QUEUE_FULL Cause = 18
-	// A record is held by a write with parts that has not ended, which needs format 9. No other node will do better.
+	// A record is held by a write with parts that has not ended, or this write's own parts are held up.
+	// It needs format 9. No other node will do better.
 	Cause_LOCKED Cause = 19
 	// With INVALID.
 	// The request could not be parsed, or has a field that is unknown or has a bad value.
@@ -3603,8 +3604,10 @@ type RefusedFollowUp struct {
 	Seq      uint64    `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	FollowUp *FollowUp `protobuf:"bytes,6,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	// Set if it may have applied all the same, before a forced recovery.
-	InDoubt       bool         `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	Gap           *FollowUpGap `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
+	InDoubt bool         `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Gap     *FollowUpGap `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
+	// Set if follow_up is no follow-up, but a part of a write that a forced recovery may have torn.
+	Part          bool `protobuf:"varint,9,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3693,6 +3696,13 @@ func (x *RefusedFollowUp) GetGap() *FollowUpGap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *RefusedFollowUp) GetPart() bool {
+	if x != nil {
+		return x.Part
+	}
+	return false
 }
 
 // FollowUpGap stands for follow-ups between two shards, of which a forced recovery has left only one half.
@@ -4961,7 +4971,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rclear_through\x18\x03 \x01(\x04R\fclearThrough\x12\x1c\n" +
 	"\treconcile\x18\x04 \x03(\rR\treconcile\x12\x12\n" +
-	"\x04gone\x18\x05 \x03(\rR\x04gone\"\xfc\x01\n" +
+	"\x04gone\x18\x05 \x03(\rR\x04gone\"\x90\x02\n" +
 	"\x0fRefusedFollowUp\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +
@@ -4970,7 +4980,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x121\n" +
 	"\tfollow_up\x18\x06 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12)\n" +
-	"\x03gap\x18\b \x01(\v2\x17.waybill.v1.FollowUpGapR\x03gap\"\xbf\x01\n" +
+	"\x03gap\x18\b \x01(\v2\x17.waybill.v1.FollowUpGapR\x03gap\x12\x12\n" +
+	"\x04part\x18\t \x01(\bR\x04part\"\xbf\x01\n" +
 	"\vFollowUpGap\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12$\n" +

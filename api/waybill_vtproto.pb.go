@@ -1183,6 +1183,7 @@ func (m *RefusedFollowUp) CloneVT() *RefusedFollowUp {
 	r.FollowUp = m.FollowUp.CloneVT()
 	r.InDoubt = m.InDoubt
 	r.Gap = m.Gap.CloneVT()
+	r.Part = m.Part
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3458,6 +3459,9 @@ func (this *RefusedFollowUp) EqualVT(that *RefusedFollowUp) bool {
 		return false
 	}
 	if !this.Gap.EqualVT(that.Gap) {
+		return false
+	}
+	if this.Part != that.Part {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7340,6 +7344,16 @@ func (m *RefusedFollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Part {
+		i--
+		if m.Part {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Gap != nil {
 		size, err := m.Gap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9771,6 +9785,9 @@ func (m *RefusedFollowUp) SizeVT() (n int) {
 	if m.Gap != nil {
 		l = m.Gap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Part {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18487,6 +18504,26 @@ func (m *RefusedFollowUp) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Part = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

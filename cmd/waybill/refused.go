@@ -148,7 +148,9 @@ func printRefused(w io.Writer, rows []refusedRow) {
 
 func (r refusedRow) why() string {
 	gap := r.Gap
-	if gap == nil {
+	if gap == nil && r.Part && r.InDoubt {
+		return "this is a part of a write: " + r.Reason
+	} else if gap == nil {
 		return r.Reason
 	}
 	span := "up to " + archive.Describe(gap.Through)

@@ -13,10 +13,16 @@ import (
 type LostFollowUps struct {
 	// Effects were lost by their targets. Writes were lost by their sources, and their follow-ups have applied.
 	Effects, Writes, InDoubt int
+	// Parts is at least the number of parts that may have been torn from their writes. Gaps add the releases of locks to it.
+	Parts int
 }
 
 func (l LostFollowUps) String() string {
-	return fmt.Sprintf("%d have lost their effects, %d have lost their writes, and %d are in doubt", l.Effects, l.Writes, l.InDoubt)
+	text := fmt.Sprintf("%d have lost their effects, %d have lost their writes, and %d are in doubt", l.Effects, l.Writes, l.InDoubt)
+	if l.Parts > 0 {
+		text += fmt.Sprintf(". Besides, up to %d parts may have been torn from their writes", l.Parts)
+	}
+	return text
 }
 
 // ErrRetired means that the shards answer no calls, and so can't compare their follow-ups.
@@ -65,6 +71,10 @@ func Reconcile(ctx context.Context, client *admin.Client, gone Gone, say func(st
 
 func (l *LostFollowUps) add(listed *api.RefusedFollowUp) {
 	switch {
+	case listed.Part:
+		l.Parts++
+	case listed.Gap.GetParts():
+		l.Parts += int(listed.Gap.Count)
 	case listed.InDoubt:
 		l.InDoubt++
 	case listed.Gap.GetLostByTarget():

@@ -24,7 +24,7 @@ func (l *refusedList) len() int { return int(l.last - l.cleared) }
 func refusedOf(encoded []byte, reason string) *api.RefusedFollowUp {
 	var queued api.QueuedFollowUp
 	_ = queued.UnmarshalVT(encoded) // This shard has encoded it, or checked it.
-	return &api.RefusedFollowUp{Reason: reason, Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp}
+	return &api.RefusedFollowUp{Reason: reason, Client: queued.Client, Seq: queued.Seq, FollowUp: queued.FollowUp, Part: queued.Lock != nil}
 }
 
 func (l *refusedList) ringIsFull() bool {

@@ -55,6 +55,7 @@ func (o *Owner) loadParts() {
 func (p *parts) tick() {
 	if p != nil {
 		p.home.tick()
+		p.ends.tick()
 		p.locks.tick()
 	}
 }

@@ -2,7 +2,9 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/digest"
@@ -37,7 +39,8 @@ type queuedEnd struct {
 type unfinished struct {
 	id      writeID
 	commits int
-	// decider is the task that decided the write, and answer is what that task gets. Both are nil after a change of owner.
+	since   time.Duration
+	// decider is the task that decided the write, and answer is what that task gets. They are nil if it has gone.
 	decider *task
 	answer  []byte
 	// others has the retries, cancels and look-ups that wait.
@@ -62,7 +65,7 @@ func (e *ends) note(line uint32, number uint64, end *api.QueuedFollowUp) (write 
 	if end.Seq != 0 {
 		id := writeID{digest.String(end.Client), end.Seq}
 		if write = e.unfinished[id]; write == nil {
-			write = &unfinished{id: id}
+			write = &unfinished{id: id, since: e.owner.env.Now.Mono}
 			e.unfinished[id] = write
 		}
 		write.commits++
@@ -124,6 +127,25 @@ func (e *ends) finish(write *unfinished) {
 	}
 	for _, t := range write.others {
 		o.resume(t)
+	}
+}
+
+// tick sends away the tasks that wait for commits which are long overdue. Their clients then know that the wait may last.
+func (e *ends) tick() {
+	o := e.owner
+	for _, line := range slices.Sorted(maps.Keys(e.lines)) {
+		for _, end := range e.lines[line] {
+			write := end.write
+			if write == nil || o.env.Now.Mono-write.since < lockTime {
+				continue
+			}
+			for _, t := range append(write.others, write.decider) {
+				if t != nil {
+					o.answer(t, lockedAnswer("the write is waiting for shard %d, which has one of its parts", followup.ShardOf(line)))
+				}
+			}
+			write.decider, write.answer, write.others = nil, nil, nil
+		}
 	}
 }
 

@@ -168,6 +168,22 @@ func TestALockOfADeadHomeRefusesCallsAtOnceWhenItIsOld(t *testing.T) {
 	require.EqualValues(t, 1, r.finished(r.send(addTo(4, keyB))).total())
 }
 
+func TestAWriteWhoseCommitIsHeldUpIsNotCalledApplied(t *testing.T) {
+	r := newPartsRig(t)
+	w := addTo(1, keyB, keyA)
+	first := r.send(w)
+	r.carry(noEnd)
+	retry := r.send(w)
+	lookUp := r.submit(&api.Request{Request: &api.Request_Outcome{Outcome: &api.WriteID{Client: w.Client, Seq: w.Seq, Key: w.Key}}})
+	r.carry(noEnd)
+	r.wait(time.Second)
+	for _, a := range []*attempt{first, retry, lookUp} {
+		require.Equal(t, api.Cause_LOCKED, a.answer().Cause)
+	}
+	require.EqualValues(t, 1, r.finished(r.send(w)).total())
+	require.EqualValues(t, 1, r.bagsIn(keyA))
+}
+
 // prepareOf returns one from the other shard.
 func prepareOf(key string, ops ...*api.Op) *api.Delivery {
 	return &api.Delivery{Source: 1, Prepare: &api.QueuedFollowUp{
@@ -228,6 +244,7 @@ func TestACommitWithoutItsLockIsListedAndNotApplied(t *testing.T) {
 	require.Len(t, listed, 1)
 	require.Equal(t, keyA, listed[0].FollowUp.Key)
 	require.Equal(t, "hub", listed[0].Client)
+	require.True(t, listed[0].Part)
 }
 
 func TestABadPrepareStopsNoOwner(t *testing.T) {
