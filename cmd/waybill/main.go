@@ -96,6 +96,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newSalvageCommand(),
+		newDetachCommand(),
 		newRetireCommand(),
 		newExportCommand(),
 	)
