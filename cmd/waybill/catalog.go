@@ -39,13 +39,21 @@ func newCatalogRebuildCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebuild",
 		Short: "Start a new catalog, after most of its members have lost their disks",
-		Long: "Rebuild starts a new catalog on the node at --addr, from the newest map that any node has.\n" +
-			"No data is touched. Run it on one node only, and not for a catalog that is merely cut off.",
+		Long: "Rebuild starts a new catalog on the node at --addr, from the newest map that any node has, and moves the nodes to it.\n" +
+			"No data is touched. Run it on one node only, and not for a catalog that is merely cut off.\n" +
+			"A node that was away stays on its old catalog. Run this again, on a node whose catalog works, to move that node too.",
 		Args: exactArgs(0),
 	}
 	client := adminClient(cmd)
+	// This joins two catalogs that have both taken edits. It is off because the edits of one are lost.
+	// Give it when you know which catalog to keep: journal/operator-moves-catalogs.md.
+	accept := cmd.Flags().Bool("accept-loss", false, "move nodes to this working catalog even if it lacks edits of theirs")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := client.RebuildCatalog(cmd.Context()); err != nil {
+		rebuild := client.RebuildCatalog
+		if *accept {
+			rebuild = client.RebuildCatalogWithLoss
+		}
+		if err := rebuild(cmd.Context()); err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "the catalog is up, and will grow back to its full size")
@@ -61,7 +69,8 @@ func newCatalogDecideCommand() *cobra.Command {
 		Long: "A node stops serving if a peer shows it a recovery or a restore that its disk had no part in. Give --addr of such a node.\n" +
 			"  real       The nodes set their data aside, keep it, and join the other side as empty nodes.\n" +
 			"  rehearsal  They keep their own map, and serve again. Then start that peer on its real disk, or on an empty one.\n" +
-			"Neither can be taken back. It holds for the nodes that wait at that moment: see `waybill status`.",
+			"Neither can be taken back. It holds for the nodes that wait at that moment: see `waybill status`.\n" +
+			"If status says that the nodes' map has edits which the catalog lacks, rehearsal undoes those edits.",
 		Args: exactArgs(1),
 	}
 	client := adminClient(cmd)
@@ -73,6 +82,10 @@ func newCatalogDecideCommand() *cobra.Command {
 		nodes, err := client.Decide(cmd.Context(), admin.Decision{Real: args[0] == "real"})
 		if err != nil {
 			return err
+		}
+		if len(nodes) == 0 {
+			fmt.Fprintln(cmd.OutOrStdout(), "the catalog takes edits again, and those of the copy are undone")
+			return nil
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(nodes, ", "), then)
 		return nil

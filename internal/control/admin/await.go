@@ -238,8 +238,15 @@ func (c *Client) askedLast(ctx context.Context, names []string) []string {
 }
 
 // RebuildCatalog starts a new catalog on the client's node, and returns when it works.
-func (c *Client) RebuildCatalog(ctx context.Context) error {
-	i, err := c.callAny(ctx, c.addrs(), "POST", "catalog/rebuild", nil, new(Edited))
+func (c *Client) RebuildCatalog(ctx context.Context) error { return c.rebuildCatalog(ctx, "") }
+
+// RebuildCatalogWithLoss is RebuildCatalog, but lets a catalog that works take in nodes whose edits it lacks.
+func (c *Client) RebuildCatalogWithLoss(ctx context.Context) error {
+	return c.rebuildCatalog(ctx, "?accept_loss=true")
+}
+
+func (c *Client) rebuildCatalog(ctx context.Context, query string) error {
+	i, err := c.callAny(ctx, c.addrs(), "POST", "catalog/rebuild"+query, nil, new(Edited))
 	if err != nil {
 		return err
 	}

@@ -178,7 +178,11 @@ func (h *handler) suspend(r *http.Request) (any, error) {
 }
 
 func (h *handler) rebuild(r *http.Request) (any, error) {
-	switch err := h.catalog.Rebuild(r.Context()); {
+	rebuild := h.catalog.Rebuild
+	if r.FormValue("accept_loss") == "true" {
+		rebuild = h.catalog.RebuildWithLoss
+	}
+	switch err := rebuild(r.Context()); {
 	case errors.Is(err, catalog.ErrNewAddress): // The client then asks the next node.
 		return nil, refuse(http.StatusServiceUnavailable, "%v", err)
 	case err != nil:
@@ -192,7 +196,7 @@ type Decision struct {
 	Real bool `json:"real"`
 }
 
-// Decided names the nodes that were waiting for one.
+// Decided names the nodes that were waiting for one. It names none if a closed catalog was.
 type Decided struct {
 	Nodes []string `json:"nodes"`
 }
@@ -202,6 +206,13 @@ func (h *handler) decide(r *http.Request) (any, error) {
 	if err := decode(r, &req); err != nil {
 		return nil, err
 	}
+	if !req.Real && h.catalog.Disputed() == nil {
+		if wasClosed, err := h.catalog.Reopen(r.Context()); err != nil {
+			return nil, refuse(http.StatusConflict, "%v", err)
+		} else if wasClosed {
+			return Decided{}, nil
+		}
+	}
 	nodes := h.catalog.Decide(r.Context(), req.Real)
 	if why := h.catalog.Disputed(); why != nil && len(nodes) == 0 {
 		return nil, refuse(http.StatusConflict, "%v", why)
@@ -209,5 +220,5 @@ func (h *handler) decide(r *http.Request) (any, error) {
 	if len(nodes) == 0 {
 		return nil, refuse(http.StatusConflict, "this node waits for no decision: give --addr of one that does")
 	}
-	return Decided{nodes}, nil
+	return Decided{Nodes: nodes}, nil
 }

@@ -114,6 +114,12 @@ func (h *handler) status(r *http.Request) (any, error) {
 		seen = seen.FilledFrom(first)
 	}
 	status := sumUp(state, seen, health)
+	if problem := h.otherCatalogs(r.Context(), state, seen); problem != "" {
+		status.Problems = append(status.Problems, problem)
+		if status.Health == Healthy {
+			status.Health = Degraded
+		}
+	}
 	status.Catalog.Stranded = h.catalog.IsStranded(state)
 	return status, nil
 }
@@ -159,6 +165,9 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		}
 	}
 	status.Problems = append(disputes(state, seen), status.problems()...)
+	if health.Closed {
+		status.Problems = append(status.Problems, catalog.ErrClosed.Error())
+	}
 	status.Problems = append(status.Problems, lostMembers(state, seen, health)...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)

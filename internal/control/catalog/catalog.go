@@ -15,6 +15,7 @@
 //	upgrade.go the upgrade that stops all nodes    stranded.go a rebuild that was cut short
 //	provisional.go a number that an empty disk has found in a map
 //	standback.go, forgotten.go  members that may have forgotten an edit, and a catalog that has
+//	gather.go  moving nodes to a rebuilt catalog   detach.go  a new cluster id for a copy
 //	trail.go   which states a map was made from
 //	replaced.go, namesake.go  a machine whose name another has taken
 package catalog
@@ -77,16 +78,20 @@ type Catalog struct {
 	grown atomic.Pointer[string]
 	// started is true once the node has its place in the map.
 	started atomic.Bool
-	// rebuilt signals that this node has rebuilt the catalog, and news has the address of another that has, or that knows of a recovery.
+	// rebuilt signals that this node has rebuilt the catalog, and tellers has the address of another that has.
 	rebuilt chan struct{}
-	news    chan string
+	tellers chan string
+	// news has the address of a node that knows of a recovery.
+	news chan string
 	// waiting is why Start has not returned yet.
 	waiting atomic.Pointer[error]
 	// chartering is held while a cluster is founded here, or its catalog rebuilt.
 	chartering sync.Mutex
-	// weighing is held while a rival map is considered. It guards refused, the last charter that was warned of.
+	// weighing is held while a rival map is considered. It guards refused, the last refusal that was logged.
 	weighing sync.Mutex
 	refused  string
+	// refutedRevision is that of the last map that was refused for the disk that it came from.
+	refutedRevision atomic.Uint64
 	// dispute is changed only under mu.
 	dispute atomic.Pointer[dispute]
 
@@ -119,6 +124,7 @@ func New(cfg Config) (*Catalog, error) {
 		net:     newNetwork(cfg.Credentials),
 		changed: make(chan struct{}, 1),
 		rebuilt: make(chan struct{}, 1),
+		tellers: make(chan string, 1),
 		news:    make(chan string, 1),
 		process: rand.Text(),
 		began:   time.Now(),
@@ -198,6 +204,7 @@ func (c *Catalog) Start(ctx context.Context) error {
 			return err
 		}
 	}
+	c.workers.Go(c.obeyRebuilds)
 	if err := c.persist(ctx, c.tryMoving); err != nil {
 		return err
 	}

@@ -2,13 +2,12 @@ package catalog
 
 // Which map to follow. Between two lineages, the runs that a recovery lists decide, or else an operator (dispute.go).
 // Within one, a charter's etcd puts its maps in order, but a revision says nothing across charters: any node can make
-// a new one, also on an old map or on a copy of the cluster. So a node goes by who runs on the other map, and counts
-// nobody whose disk it knows to be of another history (vet.go).
+// a new one, also on an old map or on a copy of the cluster. So a node moves to another charter only when an operator
+// says so, by a command (gather.go) or by new addresses in its flags, and only if that map has all the edits of its own.
 //
 // All here is a function of what the node has seen. rival.go and poll.go do the looking.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +25,8 @@ type sight struct {
 	ran        func(cluster.RunID) bool
 	rehearsals []uint64
 	// The rest is needed only within one lineage.
+	// teller is the address of the node that has told this one to follow the other map, if any has.
+	teller string
 	// These say whether each map's catalog could take an edit.
 	oursWorks, theirsWorks bool
 	// answers has an entry for each address that was asked.
@@ -45,8 +46,6 @@ func (s sight) judge() error {
 	ours, theirs := s.ours, s.theirs
 	was, _ := ours.NodeNamed(s.name)
 	is, listed := theirs.NodeNamed(s.name)
-	whole := theirs.includes(ours)
-	_, descends := ours.forkFrom(theirs)
 	switch meeting := ours.Meet(&theirs.Map, was.ID, s.ran); {
 	case meeting == cluster.Ancestor:
 		return errors.New("it is from before a recovery or a restore")
@@ -60,37 +59,44 @@ func (s sight) judge() error {
 	case theirs.undoes(ours):
 		return errors.New("it is from before a rebuild, a retirement or an upgrade")
 	case theirs.retires(ours) && s.oursRunsOnTheirs():
-		// A retirement costs no data, and can be undone.
+		// A retirement is a command to all nodes, and those that miss it would serve beside a restored cluster.
 		return nil
-	case !whole && !s.theirsWorks:
-		// It may be the very catalog that ours was rebuilt from, with most nodes still on it.
-		return errors.New("it lacks edits that ours has, and its catalog is down")
-	case !descends && !s.oursRunsOnTheirs() && !s.hintOn(theirs):
-		// So it is with a copy that has moved off.
-		return errors.New("no node that this one's map or flags name runs on it")
-	case was.ClientAddr != s.addr && listed:
-		// A node that takes no part has no place to lose.
-		if is.ClientAddr == s.addr && s.theirsWorks {
-			return nil
-		}
-	case listed && (is.ID != was.ID || is.ClientAddr != s.addr):
+	case !theirs.includes(ours):
+		return errors.New("it lacks edits that ours has")
+	case !listed || is.ID != was.ID || was.ClientAddr == s.addr && is.ClientAddr != s.addr:
 		return errors.New("it does not have this node at its address")
-	case !listed && !(whole && s.theirsWorks):
-		return errors.New("it does not have this node")
-	}
-
-	// A catalog that is down may be gone for good. So it is left at once, if no node is given up with it.
-	harmless := whole || theirs.hasNodesOf(ours)
-	switch {
-	case s.theirsWorks && !s.oursWorks && harmless:
+	case !s.theirsWorks:
+		return errors.New("its catalog is down")
+	case s.flagsLeadToTheirs() && (s.teller != "" || !s.oursWorks):
 		return nil
-	case !(s.theirsWorks && s.oursWorks) && !s.mostRunOnTheirs():
-		// While a catalog is down, its nodes may still be starting, and the count is not to be trusted.
-		return errors.New("most of its nodes do not run on it")
-	case !s.theirsHasMore():
-		return errors.New("it does not have more nodes than ours")
+	case s.teller == "":
+		return errors.New("no operator has told it to follow that catalog")
+	case !s.isKnown(s.teller) && !s.oursRunsOnTheirs():
+		// So it is if the command was given to a copy that has moved off.
+		return fmt.Errorf("this node knows none that runs on it. If that catalog is the right one, start this node with --join %s", s.teller)
 	}
 	return nil
+}
+
+// isKnown reports whether both maps have the same node at an address.
+func (s sight) isKnown(addr string) bool {
+	return slices.ContainsFunc(s.ours.Nodes, func(n cluster.Node) bool {
+		same, _ := s.theirs.Node(n.ID)
+		return n.ClientAddr == addr && same.ClientAddr == addr
+	})
+}
+
+// flagsLeadToTheirs reports whether the flags name a node that runs on the other map, and an operator has moved that node or this one.
+func (s sight) flagsLeadToTheirs() bool {
+	me, _ := s.ours.NodeNamed(s.name)
+	return slices.ContainsFunc(s.hints, func(hint string) bool {
+		return s.isOn(hint, s.theirs) && (me.ClientAddr != s.addr || s.isNew(hint))
+	})
+}
+
+// isNew reports whether the other map has a node at an address, and ours does not have it there.
+func (s sight) isNew(addr string) bool {
+	return !s.isKnown(addr) && slices.ContainsFunc(s.theirs.Nodes, func(n cluster.Node) bool { return n.ClientAddr == addr })
 }
 
 // checkEnrolment returns nil if a displaced node may have its catalog record its address. The disk may be from a copy
@@ -145,39 +151,9 @@ func (s sight) oursRunsOnTheirs() bool {
 }
 
 func (s sight) hintOn(m *State) bool {
-	return slices.ContainsFunc(s.hints, func(hint string) bool { return s.answers[hint].charter == m.Charter.ID && !s.answers[hint].refuted })
+	return slices.ContainsFunc(s.hints, func(hint string) bool { return s.isOn(hint, m) })
 }
 
-// mostRunOnTheirs counts the other map's own nodes. Silence counts against it only from one that it relies on.
-func (s sight) mostRunOnTheirs() bool {
-	placed, margin := s.theirs.Placed(), 0
-	for _, n := range s.others(s.theirs) {
-		switch a, asked := s.answers[n.ClientAddr]; {
-		case s.runsOn(n, s.theirs):
-			margin++
-		case asked && (a.name == n.Name && !a.refuted || placed[n.ID] || s.theirs.Seated(n.ID)):
-			margin--
-		}
-	}
-	return margin > 0
-}
-
-// followers counts the other nodes of both maps that run on one of them.
-func (s sight) followers(m *State) int {
-	at := map[string]bool{}
-	for _, n := range append(s.others(s.ours), s.others(s.theirs)...) {
-		if s.runsOn(n, m) {
-			at[n.ClientAddr] = true
-		}
-	}
-	return len(at)
-}
-
-// theirsHasMore counts this node too, and gives a tie to the later charter. So both sides name the same winner.
-func (s sight) theirsHasMore() bool {
-	return cmp.Or(
-		cmp.Compare(s.followers(s.theirs), s.followers(s.ours)+1),
-		cmp.Compare(s.theirs.Charter.Revision, s.ours.Charter.Revision),
-		cmp.Compare(s.theirs.Charter.ID, s.ours.Charter.ID),
-	) > 0
+func (s sight) isOn(addr string, m *State) bool {
+	return s.answers[addr].charter == m.Charter.ID && !s.answers[addr].refuted
 }

@@ -28,12 +28,50 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			n1.member = ""
 			w.requireOn(n1.charter(), n1) // Its new catalog is only starting.
 			n1.member = n1.charter()
+			w.requireOn("first", n2, n3)
+			w.tell(n1)
 			w.requireOn(n1.charter(), n1, n2, n3)
 		},
 		"a rebuild behind a cut": func(w *world, n1, n2, n3 *machine) {
 			rebuiltOnN3(w, n1, n2, n3)
 			w.start(n1, n2)
+			w.require(!w.gather(n1, false) && !w.gather(n3, false), "one side's edits are lost unasked")
+			w.gather(n1, true)
 			w.requireOn("first", n1, n2, n3)
+		},
+		"a node that was away for a rebuild": func(w *world, n1, n2, n3 *machine) {
+			w.stop(n2, n3)
+			w.require(w.rebuild(n1), "no rebuild")
+			w.start(n2)
+			w.requireOn("first", n2)
+			w.gather(n1, false)
+			w.requireOn(n1.charter(), n1, n2)
+		},
+		"a node that stays while the others move": func(w *world, n1, n2, n3 *machine) {
+			for _, m := range w.machines {
+				m.hints = []string{"n1'", "n2'", "n3"}
+			}
+			n1.addr, n2.addr = "n1'", "n2'"
+			w.recharter(n1, n1, n2)
+			w.requireOn(n1.charter(), n1, n2, n3)
+		},
+		"a node whose flags name one that stays": func(w *world, n1, n2, n3 *machine) {
+			n4 := w.join(n3)
+			w.settle()
+			n1.addr, n2.addr = "n1'", "n2'"
+			n2.hints, n3.hints = []string{n1.addr}, []string{n1.addr}
+			w.recharter(n1, n1, n2)
+			w.tell(n1)
+			w.requireOn(n1.charter(), n1, n2, n3, n4)
+		},
+		"a copy at another address tells the originals": func(w *world, n1, n2, n3 *machine) {
+			twin := w.add(n3.name, "n3'", n3.hints, nil)
+			twin.disk, twin.lab = n3.disk, true
+			twin.rehearsal = true
+			w.stop(n1, n3)
+			w.recharter(twin, twin)
+			w.tell(twin)
+			w.requireOn("first", n2)
 		},
 		"all move": func(w *world, n1, n2, n3 *machine) {
 			for _, m := range w.machines {
@@ -48,12 +86,15 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.start(n1, n2, n3)
 			n4, n5 := w.join(n2), w.join(n2)
 			w.putIn(n1, copies[0])
+			w.requireOn("first", n2, n3, n4, n5)
+			w.gather(n2, true)
 			w.requireOn("first", n1, n2, n3, n4, n5)
 		},
 		"copied-disk-serves-running-copy": func(w *world, n1, n2, n3 *machine) {
 			w.putIn(n1, w.rehearse("'")[0])
 			w.settle()
 			w.start(n2, n3)
+			w.gather(n2, true)
 			w.requireOn("first", n1, n2, n3)
 		},
 		"rehearsed-recovery-stops-real-nodes": func(w *world, n1, n2, n3 *machine) {
@@ -108,6 +149,7 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.start(n1)
 			w.requireOn("first", n1)
 			w.start(n2, n4)
+			w.gather(n1, true)
 			w.requireOn("first", n1, n2, n3, n4)
 		},
 		"stale-node-rebuilds-catalog": func(w *world, n1, n2, n3 *machine) {
@@ -121,18 +163,22 @@ func TestStoriesOfRivalMaps(t *testing.T) {
 			w.start(n4)
 			w.requireOn("first", n4)
 			w.start(n5)
+			n3.hints = []string{n4.addr} // It knows neither of the two.
+			w.gather(n4, true)
 			w.requireOn("first", n3, n4, n5)
 		},
 		"rebuilt-catalog-never-followed": func(w *world, n1, n2, n3 *machine) {
 			rebuiltOnN3(w, n1, n2, n3)
 			n1.member = ""
 			w.start(n1, n2)
+			w.gather(n3, true)
 			w.requireOn(n3.charter(), n1, n2, n3)
 		},
 		"two-catalogs-for-good": func(w *world, n1, n2, n3 *machine) {
 			rebuiltOnN3(w, n1, n2, n3)
 			n4 := w.join(n3)
 			w.start(n1, n2)
+			w.gather(n3, true)
 			w.requireOn(n3.charter(), n1, n2, n3, n4)
 		},
 		"rebuild-and-retirement-undone": func(w *world, n1, n2, n3 *machine) {
@@ -307,7 +353,6 @@ func TestRebuildIsFollowedWhereverASampleFalls(t *testing.T) {
 		w.latest["first"].Placements[0].Nodes = []cluster.NodeID{1, 2, 3}
 		w.machines[1].member, w.machines[2].member = "", ""
 		w.require(w.rebuild(w.machines[at]), "no rebuild")
-		w.meet(w.machines[(at+1)%3], w.machines[at])
 		w.require(w.machines[(at+1)%3].charter() == w.machines[at].charter(), "the first to hear of it does not follow")
 	}
 }
@@ -333,7 +378,7 @@ func (w *world) wander(r *rand.Rand, more ...func(*machine)) {
 	}
 }
 
-// Whatever was rebuilt behind whose back, all nodes come to one catalog, after one more rebuild at most.
+// Whatever was rebuilt behind whose back, all nodes come to one catalog, after two more commands at most.
 func TestGeneratedRebuildsEndInOneCatalog(t *testing.T) {
 	eachHistory(t, func(w *world, r *rand.Rand) {
 		w.wander(r, func(m *machine) { w.rebuild(m) })
@@ -345,7 +390,7 @@ func TestGeneratedRebuildsEndInOneCatalog(t *testing.T) {
 			w.require(w.rebuild(w.machines[0]), "no rebuild")
 			w.start(w.machines...)
 		}
-		w.settle()
+		w.require(slices.ContainsFunc(w.machines, func(m *machine) bool { return w.gather(m, true) }), "no catalog takes the others in")
 		w.requireOn(w.machines[0].charter(), w.machines...)
 		w.require(w.works(w.machines[0].state), "their catalog is down")
 	})

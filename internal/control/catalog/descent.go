@@ -38,7 +38,12 @@ func (s *State) forkFrom(other *State) (revision uint64, forked bool) {
 // undoes reports whether s is from before a rebuild, a retirement or an upgrade, which can't be taken back.
 func (s *State) undoes(ours *State) bool {
 	at, forked := ours.forkFrom(s)
-	return !s.includes(ours) && (forked && s.Revision < at || ours.Retired && !s.Retired || s.Formats.Required < ours.Formats.Required)
+	return !s.includes(ours) && (forked && s.Revision < at || s.lacksOneWayEditOf(ours))
+}
+
+// lacksOneWayEditOf reports whether another map has a retirement or an upgrade that s lacks.
+func (s *State) lacksOneWayEditOf(other *State) bool {
+	return other.Retired && !s.Retired || s.Formats.Required < other.Formats.Required
 }
 
 // retires reports whether s has a retirement that another map lacks.

@@ -65,7 +65,7 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 			conn.Close()
 		}
 		if err == nil {
-			return e.sent, c.adopt(e.sent)
+			return e.sent, c.confirm(e.sent)
 		}
 		if refused, is := errors.AsType[changeError](err); is {
 			return nil, refused.error
@@ -80,6 +80,17 @@ func (c *Catalog) edit(ctx context.Context, known *State, fence []clientv3.Cmp, 
 			return nil, err
 		}
 	}
+}
+
+// confirm takes the state that an edit made. It fails if the node has meanwhile moved to a catalog without that edit.
+func (c *Catalog) confirm(made *State) error {
+	if err := c.adopt(made); err != nil {
+		return err
+	}
+	if s := c.State(); s != nil && s.Charter.ID != made.Charter.ID && !s.includes(made) {
+		return fmt.Errorf("%w: this node has moved to another one", ErrDown)
+	}
+	return nil
 }
 
 // editor makes one edit at most once. A transaction that got no answer may have committed, or may yet. So
@@ -152,7 +163,7 @@ func (c *Catalog) connect(ctx context.Context, known *State, except cluster.Node
 	err := errors.New("no other member")
 	for range asked {
 		switch r := <-results; {
-		case errors.As(r.err, new(heirError)):
+		case errors.As(r.err, new(closedError)):
 			// No member can do better, so a silent one is not waited for.
 			cancel(r.err)
 		case r.err != nil:
@@ -165,8 +176,8 @@ func (c *Catalog) connect(ctx context.Context, known *State, except cluster.Node
 		}
 	}
 	if winner == nil {
-		if heir, is := errors.AsType[heirError](context.Cause(ctx)); is {
-			err = heir
+		if closed, is := errors.AsType[closedError](context.Cause(ctx)); is {
+			err = closed
 		}
 		return nil, fmt.Errorf("%w: %v", ErrDown, err)
 	}
@@ -202,14 +213,14 @@ func (c *conn) read(ctx context.Context, known *State) error {
 	if len(resp.Kvs) == 0 {
 		return fmt.Errorf("%w: none", errBadValue)
 	}
-	if heir, is := readHeir(resp.Kvs[0].Value); is {
-		return fmt.Errorf("%w: %w", errBadValue, heir)
-	}
 	s := known
 	if value := resp.Kvs[0].Value; string(value) != string(known.encoded) {
 		if s, err = decodeState(value); err != nil {
 			return fmt.Errorf("%w: %v", errBadValue, err)
 		}
+	}
+	if s.Charter.ID == closedPrefix+known.Charter.ID {
+		return fmt.Errorf("%w: %w", errBadValue, closedError{s, resp.Kvs[0].ModRevision})
 	}
 	if s.Charter.ID != known.Charter.ID {
 		return fmt.Errorf("%w: revision %d of %s, after %d of %s", errBadValue, s.Revision, s.Charter.ID, known.Revision, known.Charter.ID)

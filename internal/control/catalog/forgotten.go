@@ -1,24 +1,26 @@
 package catalog
 
-// A catalog has forgotten an edit if a majority of its members vouch for an older map than their own nodes have. That takes a
-// disk that went back, and the loss of the member that still had the edit. To write the edit back would not do: that member may
-// return with an entry which it counts as committed, and the others have overwritten. So the catalog is rebuilt from the later map,
-// if that was made from the catalog's own state. Any other would undo edits that were confirmed.
+// The nodes can have a later map than the catalog itself. Either the catalog has forgotten an edit, which takes a disk that went
+// back and the loss of the member that still had the edit. Or the map is a copy's, and nodes took it while the catalog was down.
 //
-// The old one still puts writes in order. Its last names the one node that rebuilds it, in place of the state, so no edit can follow.
-//
-// If no member can have forgotten anything, the later map is a copy's, which nodes took while the catalog was down. The catalog then overtakes it.
+// If no member can have forgotten anything, the map is a copy's, and the catalog overtakes it. Otherwise only an operator can tell.
+// The catalog is then closed, so that no new edit takes the place of a forgotten one. A rebuild keeps the nodes' edits. To write them
+// back would not do: the lost member may return with an entry that it counts as committed, and that the others have overwritten.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
-// heirFormat is that of the last value of a catalog that was given up.
-const heirFormat = "given up for %q at revision %d, digest %d"
+// closedPrefix goes before the charter's id in the state of a closed catalog. No node takes or edits a state under a foreign id.
+const closedPrefix = "closed-"
+
+// ErrClosed says why a closed catalog is down, and how to go on.
+var ErrClosed = errors.New("the nodes' map has edits that the catalog lacks: it has forgotten them, or they came on a disk from a copy of the cluster. " +
+	"Run `waybill catalog rebuild` to keep them, or `waybill catalog decide rehearsal` to undo them")
 
 // behindError is a read that gave an earlier state of the same catalog.
 type behindError struct {
@@ -31,36 +33,23 @@ func (e behindError) Error() string {
 	return fmt.Sprintf("revision %d, after %d", e.has.Revision, e.known)
 }
 
-// heirError is a read of a catalog that was given up, and has the name of the node that rebuilds it, and its last state.
-type heirError struct {
-	name string
-	last Stamp
+// closedError is a read of a closed catalog, and has its last state.
+type closedError struct {
+	last    *State
+	version int64
 }
 
-func (e heirError) Error() string { return "it forgot an edit, and " + e.name + " rebuilds it" }
+func (closedError) Error() string { return ErrClosed.Error() }
 
-func (e heirError) encode() []byte {
-	return fmt.Appendf(nil, heirFormat, e.name, e.last.Revision, e.last.Series)
+// underCharter returns the same state with another charter's id.
+func (s *State) underCharter(id string) *State {
+	renamed := *s
+	renamed.Charter.ID = id
+	return renamed.seal()
 }
 
-func readHeir(value []byte) (e heirError, is bool) {
-	_, err := fmt.Fscanf(bytes.NewReader(value), heirFormat, &e.name, &e.last.Revision, &e.last.Series)
-	return e, err == nil
-}
-
-// mendForgotten rebuilds the catalog here, or has it overtake the node's map, if a failed read through this node's member shows that it falls to this node.
+// mendForgotten closes the catalog, or has it overtake the node's map, if a read through this node's member gave an earlier state.
 func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, failure error) error {
-	if heir, is := errors.AsType[heirError](failure); is && heir.name == c.cfg.Name {
-		if !known.continues(heir.last) {
-			return errors.New("this node's map may lack some of its edits, so it takes `waybill catalog rebuild`")
-		}
-		c.chartering.Lock()
-		defer c.chartering.Unlock()
-		if _, err := c.refresh(ctx); err != nil || c.State().Charter.ID != known.Charter.ID {
-			return err
-		}
-		return c.recharter(known, nil)
-	}
 	behind, is := errors.AsType[behindError](failure)
 	if !is || c.Disputed() != nil {
 		return nil
@@ -71,8 +60,8 @@ func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, fa
 		c.log.Warn("this node's map has edits that the catalog never made, and they are undone", "has", has.Revision, "had", known.Revision)
 		next = c.overtaking(has, known)
 	case known.continues(has.stamp()) && c.mostSeatsArePast(known, others, has.Revision) && c.Check(ctx) != nil:
-		c.log.Warn("the catalog has forgotten an edit that most of its nodes have, and is given up", "has", has.Revision, "had", known.Revision)
-		next = &State{encoded: heirError{c.cfg.Name, has.stamp()}.encode()}
+		c.log.Error("the catalog takes no edits", "because", ErrClosed, "has", has.Revision, "had", known.Revision)
+		next = has.underCharter(closedPrefix + has.Charter.ID)
 	default:
 		return nil
 	}
@@ -81,6 +70,35 @@ func (c *Catalog) mendForgotten(ctx context.Context, own *conn, known *State, fa
 		return err
 	}
 	return nil
+}
+
+// Reopen is an operator's word that the edits which a closed catalog lacks are a copy's. It reports whether the catalog was closed.
+func (c *Catalog) Reopen(ctx context.Context) (wasClosed bool, _ error) {
+	if c.State() == nil {
+		return false, nil
+	}
+	if _, err := c.refresh(ctx); err != nil {
+		return false, err
+	}
+	known := c.State()
+	for _, id := range known.Seats {
+		node, _ := known.Node(id)
+		client, err := c.net.dialEtcd(node.ClientAddr)
+		if err != nil {
+			return false, err
+		}
+		defer client.Close()
+		member := conn{Client: client}
+		if closed, is := errors.AsType[closedError](member.read(ctx, known)); is {
+			if !closed.last.isKinOf(known) {
+				return true, errors.New("the nodes' map has a recovery, which can't be undone: run `waybill catalog rebuild`")
+			}
+			member.version = closed.version
+			last := closed.last.underCharter(strings.TrimPrefix(closed.last.Charter.ID, closedPrefix))
+			return true, member.put(ctx, c.overtaking(last, known), nil)
+		}
+	}
+	return false, nil
 }
 
 // noneForgot reports whether most members of a state remember nothing later, and none that answers may have had more.

@@ -14,8 +14,9 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-func TestCatalogThatForgotAnEditIsRebuiltWithIt(t *testing.T) {
-	t.Parallel()
+// closeCatalog returns a cluster whose catalog has forgotten that LastCut is 42, and the stopped node whose member remembers.
+// A copy's edit on the disk of the node without a seat would look the same.
+func closeCatalog(t *testing.T) (running []*testNode, holder *testNode) {
 	nodes := found(t, 4)
 	at := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.seated(n.State()) })
 	bystander, members := nodes[at], slices.Delete(slices.Clone(nodes), at, at+1)
@@ -45,14 +46,49 @@ func TestCatalogThatForgotAnEditIsRebuiltWithIt(t *testing.T) {
 	}
 	start(forgetful, away)
 	close(trusted)
-	awaitRevision(away.touch(), forgetful, bystander)
-	require.EqualValues(t, 42, away.State().LastCut)
+	charter := holder.State().Charter.ID
+	eventually(t, func(c *assert.CollectT) {
+		require.Equal(c, charter, away.State().Charter.ID, "the catalog was rebuilt unasked")
+		require.True(c, away.Health(t.Context()).Closed)
+	})
+	running = []*testNode{away, forgetful, bystander}
+	for _, n := range running {
+		require.ErrorIs(t, n.Check(t.Context()), ErrDown)
+	}
+	return running, holder
+}
 
+func TestCatalogThatForgotAnEditIsRebuiltWithIt(t *testing.T) {
+	t.Parallel()
+	nodes, holder := closeCatalog(t)
+	require.NoError(t, nodes[0].Rebuild(t.Context()))
+	awaitRevision(nodes[0].touch(), nodes...)
 	start(holder)
-	awaitRevision(bystander.touch(), nodes...)
+	eventually(t, func(c *assert.CollectT) { require.NoError(c, nodes[0].gather(t.Context(), false)) })
+	nodes = append(nodes, holder)
+	awaitRevision(nodes[2].touch(), nodes...)
 	for _, n := range nodes {
 		require.EqualValues(t, 42, n.State().LastCut)
 		require.Len(t, n.State().Charter.Earlier, 1, "one node rebuilds it, once")
+	}
+}
+
+func TestOperatorUndoesTheEditsThatAClosedCatalogLacks(t *testing.T) {
+	t.Parallel()
+	nodes, _ := closeCatalog(t)
+	stop(nodes...)
+	start(nodes...)
+	eventually(t, func(c *assert.CollectT) {
+		require.True(c, nodes[0].Health(t.Context()).Closed, "a restart decides nothing")
+	})
+	eventually(t, func(c *assert.CollectT) {
+		_, _ = nodes[2].Reopen(t.Context()) // One that timed out may have done it.
+		require.NoError(c, nodes[2].Check(t.Context()))
+	})
+	awaitRevision(nodes[0].touch(), nodes...)
+	for _, n := range nodes {
+		require.Zero(t, n.State().LastCut)
+		require.Empty(t, n.State().Charter.Earlier)
 	}
 }
 
@@ -81,27 +117,21 @@ func TestOneLaterMapEndsNoCatalog(t *testing.T) {
 	require.Equal(t, later.Charter.ID, nodes[1].State().Charter.ID)
 }
 
-func TestHeirThatWasStoppedRebuildsTheCatalogWhenItIsBack(t *testing.T) {
+// A node of 1.3.0 gives a catalog up by writing its own name there, and may be upgraded before it has rebuilt it.
+func TestCatalogThatAnOlderProgramGaveUpIsRebuilt(t *testing.T) {
 	t.Parallel()
-	nodes := found(t, 3)
-	for _, n := range nodes {
-		n.voterID()
-	}
-	heir, other := nodes[0], nodes[1]
-	last := heir.State().stamp()
-	awaitRevision(heir.touch(), nodes...)
-	heir.stop()
-	client, err := other.net.dialEtcd(other.cfg.Listen)
+	n := found(t, 1)[0]
+	client, err := n.net.dialEtcd(n.cfg.Listen)
 	require.NoError(t, err)
 	defer client.Close()
+	n.touch()
 	eventually(t, func(c *assert.CollectT) {
-		_, err := client.Put(t.Context(), stateKey, string(heirError{heir.cfg.Name, last}.encode()))
+		_, err := client.Put(t.Context(), stateKey, `given up for "n1" at revision 1, digest 1`)
 		require.NoError(c, err)
 	})
-	require.ErrorIs(t, other.Check(t.Context()), ErrDown)
-	start(heir)
-	other.touch()
-	require.True(t, heir.beganHere(other.State().Charter))
+	require.ErrorIs(t, n.Check(t.Context()), ErrDown)
+	require.NoError(t, n.Rebuild(t.Context()))
+	n.touch()
 }
 
 func TestMalformedRequestForTheMapIsRefused(t *testing.T) {

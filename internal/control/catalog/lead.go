@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -110,6 +111,8 @@ type Health struct {
 	Voters []cluster.NodeID
 	// Balancer is the name of the elected node, if any.
 	Balancer string
+	// Closed is true if it waits for an operator: see ErrClosed.
+	Closed bool
 }
 
 // Health reads through each member, as only a voter with a majority behind it can.
@@ -126,6 +129,9 @@ func (c *Catalog) Health(ctx context.Context) Health {
 		calls.Go(func() {
 			conn, err := c.connectTo(ctx, node.ClientAddr, s)
 			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				h.Closed = h.Closed || errors.As(err, new(closedError))
 				return
 			}
 			defer conn.Close()

@@ -7,14 +7,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-
-	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // witnesses bounds the nodes of one list that are asked which charter they follow.
 const witnesses = 15
 
-// poll asks the nodes of our map, of another and of the flags which charter they run on.
+// poll asks the nodes of our map and of the flags which charter they run on.
 func (c *Catalog) poll(ctx context.Context, theirs *State) (sight, error) {
 	seen := c.newSight(theirs)
 	var mu sync.Mutex
@@ -38,20 +36,15 @@ func (c *Catalog) newSight(theirs *State) sight {
 	}
 }
 
-// toAsk returns a sample of each map and of the hints. It adds the other map's seats, as a new catalog is followed by nobody else at first.
+// toAsk returns a sample of our map and of the hints.
 func (s sight) toAsk() []string {
-	sampleOf := func(m *State, counts func(cluster.Node) bool) []string {
-		var addrs []string
-		for _, n := range s.others(m) {
-			if counts(n) {
-				addrs = append(addrs, n.ClientAddr)
-			}
+	var present []string
+	for _, n := range s.others(s.ours) {
+		if !n.Gone {
+			present = append(present, n.ClientAddr)
 		}
-		return sample(addrs)
 	}
-	present := func(n cluster.Node) bool { return !n.Gone }
-	addrs := slices.Concat(sampleOf(s.ours, present), sampleOf(s.theirs, present), sample(s.hints),
-		sampleOf(s.theirs, func(n cluster.Node) bool { return s.theirs.Seated(n.ID) }))
+	addrs := append(sample(present), sample(s.hints)...)
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
 }

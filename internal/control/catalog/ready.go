@@ -93,7 +93,7 @@ func (c *Catalog) awaitOwnVote() {
 
 // beganHere reports whether this node has rebuilt or moved the catalog.
 func (c *Catalog) beganHere(charter Charter) bool {
-	return len(charter.Earlier) > 0 && strings.HasPrefix(charter.Peers, c.cfg.Name+"=")
+	return len(charter.Earlier) > 0 && charter.Revision > 1 && strings.HasPrefix(charter.Peers, c.cfg.Name+"=")
 }
 
 func (c *Catalog) isGrowing(charter Charter) bool {

@@ -6,15 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/sleep"
 )
 
 // A rebuild can't see edits that only unreachable nodes know of, so it leaps
@@ -38,7 +35,13 @@ var ErrNewAddress = errors.New("this node has a new address")
 // Rebuild starts a new etcd cluster on this node, from the newest map that any
 // node will give it. It is an operator's last resort, for when most members
 // have lost their disks. The balancer then fills the other seats.
-func (c *Catalog) Rebuild(ctx context.Context) error {
+// If the catalog works, it only moves the nodes of other catalogs to this one.
+func (c *Catalog) Rebuild(ctx context.Context) error { return c.rebuild(ctx, false) }
+
+// RebuildWithLoss is Rebuild, but lets a catalog that works take in nodes whose edits it lacks.
+func (c *Catalog) RebuildWithLoss(ctx context.Context) error { return c.rebuild(ctx, true) }
+
+func (c *Catalog) rebuild(ctx context.Context, acceptLoss bool) error {
 	c.chartering.Lock()
 	defer c.chartering.Unlock()
 	if c.Displaced() && !c.vacated.Load() {
@@ -49,7 +52,7 @@ func (c *Catalog) Rebuild(ctx context.Context) error {
 		return err
 	}
 	if c.Check(ctx) == nil {
-		return errors.New("the catalog works, and needs no rebuilding")
+		return c.gather(ctx, acceptLoss)
 	}
 	// A node that has just started may have been called only now, and by a node that its map lacks.
 	if o := c.callersOffer(ctx); o.State != nil {
@@ -143,49 +146,13 @@ func (c *Catalog) recharter(basis *State, moved []Founder, givenUp ...*State) er
 	return nil
 }
 
-// announceRebuilds tells all nodes of a catalog that began here, once it works. They would
-// otherwise come on it by chance, and spend seconds at a time on nodes that know no more than they do.
-func (c *Catalog) announceRebuilds() {
-	for {
-		select {
-		case <-c.rebuilt:
-		case <-c.ctx.Done():
-			return
-		}
-		for c.Check(c.ctx) != nil {
-			if sleep.For(c.ctx, recheckEvery) != nil {
-				return
-			}
-		}
-		var calls errgroup.Group
-		calls.SetLimit(64)
-		for _, n := range c.State().Nodes {
-			calls.Go(func() error {
-				return c.callJSON(c.ctx, http.MethodPost, n.ClientAddr, "/catalog/rebuilt", new(struct{}))
-			})
-		}
-		_ = calls.Wait() // One that misses it is only later.
-	}
-}
-
-func (c *Catalog) serveRebuilt(w http.ResponseWriter, r *http.Request) {
-	if caller := r.Header.Get(callerHeader); checkAddr(caller) == nil {
-		c.expectNews(caller)
-	}
-	_, _ = io.WriteString(w, "{}")
-}
-
 // NoteRecovery has the node ask a peer for its map at once, which may have a recovery that ours lacks.
 func (c *Catalog) NoteRecovery(peerAddr string) {
 	if addr := withPort(peerAddr, -peerPort); checkAddr(addr) == nil && c.Disputed() == nil {
-		c.expectNews(addr)
-	}
-}
-
-func (c *Catalog) expectNews(addr string) {
-	select {
-	case c.news <- addr:
-	default:
+		select {
+		case c.news <- addr:
+		default:
+		}
 	}
 }
 

@@ -10,7 +10,10 @@ import (
 )
 
 // consider takes a map that another node has passed on, or says why not.
-func (c *Catalog) consider(ctx context.Context, s *State) error {
+func (c *Catalog) consider(ctx context.Context, s *State) error { return c.considerFrom(ctx, s, "") }
+
+// considerFrom is consider for a map that the node at teller has told this one to follow.
+func (c *Catalog) considerFrom(ctx context.Context, s *State, teller string) error {
 	ours := c.State()
 	switch {
 	case s.ID != ours.ID:
@@ -18,7 +21,7 @@ func (c *Catalog) consider(ctx context.Context, s *State) error {
 	case !s.isKinOf(ours):
 		return c.meet(s)
 	case s.Charter.ID != ours.Charter.ID:
-		return c.considerRival(ctx, s)
+		return c.considerRival(ctx, s, teller)
 	case s.Revision <= ours.Revision:
 		return nil
 	case s.LastNode < ours.LastNode:
@@ -56,22 +59,25 @@ func (c *Catalog) meet(s *State) error {
 	return err
 }
 
-func (c *Catalog) considerRival(ctx context.Context, s *State) error {
+func (c *Catalog) considerRival(ctx context.Context, s *State, teller string) error {
 	c.weighing.Lock()
 	defer c.weighing.Unlock()
-	if s.Charter.ID == c.State().Charter.ID {
+	if ours := c.State(); s.Charter.ID == ours.Charter.ID {
 		return nil
+	} else if ours.includes(s) {
+		return errors.New("it is from a catalog that ours has replaced")
 	}
 	seen, err := c.look(ctx, s)
 	if err != nil {
 		return err
 	}
 	ours, s := seen.ours, seen.theirs
+	seen.teller = teller
 	if err := seen.judge(); err != nil {
-		// A node may only be behind, or its new catalog be starting.
-		if !ours.includes(s) && (seen.theirsWorks || !s.includes(ours)) && c.refused != s.Charter.ID {
-			c.refused = s.Charter.ID
-			c.log.Warn("another node has a map from another catalog, and this node keeps its own: see \"Rival maps\" in the operators' guide", "because", err)
+		// The other catalog may only be starting.
+		if refusal := s.Charter.ID + err.Error(); seen.theirsWorks && c.refused != refusal {
+			c.refused = refusal
+			c.log.Warn("another node has a map from another catalog, and this node keeps its own: see `waybill status`", "because", err)
 		}
 		return err
 	}
@@ -125,5 +131,6 @@ func checkBasis(s *State, offers []offer) error {
 }
 
 func errLacksEditsOf(addr string) error {
-	return fmt.Errorf("the node at %s has a map with edits that this one lacks. If that map is the right one, ask that node. If not, stop it first", addr)
+	return fmt.Errorf("the node at %s has a map with edits that this one lacks. "+
+		"If that map is the right one, run `waybill catalog rebuild` on that node. If not, stop it first", addr)
 }

@@ -57,6 +57,17 @@ func (n *testNode) setAsideIfGivenUp() bool {
 	return inherit != nil
 }
 
+// gatherWithLoss moves nodes to this one's catalog, once that works.
+func (n *testNode) gatherWithLoss(others ...*testNode) {
+	n.touch()
+	eventually(n.t, func(t *assert.CollectT) {
+		err := n.gather(n.t.Context(), true)
+		for _, other := range others {
+			require.Equal(t, n.State().Charter.ID, other.State().Charter.ID, err)
+		}
+	})
+}
+
 func awaitCharter(id string, nodes ...*testNode) {
 	for _, n := range nodes {
 		eventually(n.t, func(t *assert.CollectT) { require.Equal(t, id, n.State().Charter.ID) })
@@ -95,6 +106,7 @@ func TestNodeOnARehearsedCopyTakesTheRealMap(t *testing.T) {
 			if when != "before the others" {
 				nodes[0].launch()
 			}
+			nodes[1].gatherWithLoss(nodes[0])
 			awaitStarted(nodes[0])
 			require.Equal(t, charter, nodes[0].State().Charter.ID)
 			requireListed(nodes...)
@@ -182,11 +194,16 @@ func TestRebuildOnAStaleNodeThrowsNobodyOut(t *testing.T) {
 		require.Error(t, n.pull(stale.cfg.Listen), "though their own catalog is down")
 	}
 	close(trusted)
+	// It knows neither of the others, so its flags must name one.
+	stale.stop()
+	stale.cfg.Join = rest[0].cfg.Listen
+	start(stale)
+	rest[0].gatherWithLoss(stale)
 	awaitCharter(charter, stale, rest[0], rest[1])
 	requireListed(append(rest, stale)...)
 }
 
-func TestRebuildBehindACutGivesWayToMostNodes(t *testing.T) {
+func TestRebuildBehindACutGivesWayOnlyIfTheLossIsAccepted(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := settled(t)
@@ -199,11 +216,15 @@ func TestRebuildBehindACutGivesWayToMostNodes(t *testing.T) {
 	start(nodes[:2]...)
 	nodes[0].touch()
 	start(nodes[2])
+	nodes[2].touch()
+	require.Error(t, nodes[2].consider(t.Context(), nodes[0].State()))
+	eventually(t, func(c *assert.CollectT) { require.ErrorContains(c, nodes[0].Rebuild(t.Context()), "give --accept-loss") })
+	nodes[0].gatherWithLoss(nodes[2])
 	awaitCharter(charter, nodes...)
 	requireListed(nodes...)
 }
 
-func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
+func TestNodeWhoseEditsARebuildMissedFollowsOnlyIfTheLossIsAccepted(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	nodes := found(t, 3)
@@ -217,6 +238,8 @@ func TestNodeWhoseEditsARebuildMissedFollowsMostNodes(t *testing.T) {
 	charter := nodes[2].State().Charter.ID
 	awaitCharter(charter, nodes[1])
 	start(nodes[0])
+	require.ErrorContains(t, nodes[0].considerFrom(t.Context(), nodes[2].State(), nodes[2].cfg.Listen), "lacks edits")
+	nodes[2].gatherWithLoss(nodes[0])
 	awaitCharter(charter, nodes...)
 }
 
@@ -378,6 +401,7 @@ func TestDiskFromARunningCopyDoesNotJoinIt(t *testing.T) {
 	nodes[0].launch()
 	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, nodes[0].Waiting(), "its flags name no other node") })
 	start(nodes[1:]...)
+	nodes[1].gatherWithLoss(nodes[0])
 	awaitStarted(nodes[0])
 	require.Equal(t, charter, nodes[0].State().Charter.ID)
 	requireListed(nodes...)
@@ -485,22 +509,16 @@ func TestMostNodesGiveWayToARetirement(t *testing.T) {
 	awaitCharter(charter, old[0], old[1], survivor)
 }
 
-func TestNodesThatJoinedARebuiltCatalogAreCounted(t *testing.T) {
-	for name, joiners := range map[string][]string{"as many": {"n4"}, "more": {"n4", "n5"}} {
-		t.Run(name, func(t *testing.T) {
-			effort.SkipUnlessThorough(t)
-			t.Parallel()
-			old, survivor := rebuiltWithout(t)
-			start(survivor)
-			charter, others := survivor.State().Charter.ID, []*testNode{}
-			for _, name := range joiners {
-				others = append(others, join(survivor, name))
-			}
-			// The survivor starts last, as it would give way alone.
-			meet(old, append(others, survivor)...)
-			awaitCharter(charter, old[0], old[1], survivor)
-		})
-	}
+func TestOperatorMovesAWorkingCatalogsNodesToAnother(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	old, survivor := rebuiltWithout(t)
+	start(survivor)
+	charter := survivor.State().Charter.ID
+	meet(old, join(survivor, "n4"), join(survivor, "n5"), survivor)
+	require.Error(t, old[0].consider(t.Context(), survivor.State()), "though more nodes run on it")
+	survivor.gatherWithLoss(old...)
+	awaitCharter(charter, old[0], old[1], survivor)
 }
 
 func TestNodeLeavesNobodyBehindWhileItsCatalogStarts(t *testing.T) {
@@ -512,14 +530,6 @@ func TestNodeLeavesNobodyBehindWhileItsCatalogStarts(t *testing.T) {
 	survivor.cfg.Trusted = make(chan struct{})
 	meet(old, n4, n5, survivor)
 	require.Error(t, survivor.consider(t.Context(), old[0].State()))
-}
-
-func TestNodeOfADeadCatalogFollowsARebuildThatMissedAnEdit(t *testing.T) {
-	effort.SkipUnlessThorough(t)
-	t.Parallel()
-	old, survivor := rebuiltWithout(t)
-	start(survivor, old[0])
-	awaitCharter(survivor.State().Charter.ID, old[0])
 }
 
 func TestWhatARivalMapKeepsAndUndoes(t *testing.T) {

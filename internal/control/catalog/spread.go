@@ -129,8 +129,8 @@ func (c *Catalog) callersOffer(ctx context.Context) offer {
 	return offer{s, caller}
 }
 
-// fetch asks the node at addr for a state that is newer than known, or of another charter or lineage.
-func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
+// download asks the node at addr for a state that is newer than known, or of another charter or lineage.
+func (c *Catalog) download(ctx context.Context, addr string, known *State, wait time.Duration) (*State, http.Header, error) {
 	calling, cancel := context.WithTimeout(ctx, wait+callTimeout)
 	defer cancel()
 	path := fmt.Sprintf("/catalog/state?wait=%v", wait)
@@ -139,18 +139,27 @@ func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait tim
 	}
 	data, header, err := c.exchange(calling, http.MethodGet, addr, path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(data) == 0 {
-		return nil, fmt.Errorf("%s: %w", addr, errNothingNewer)
+		return nil, nil, fmt.Errorf("%s: %w", addr, errNothingNewer)
 	}
 	s, err := decodeState(data)
+	return s, header, err
+}
+
+// fetch is download for a map that the node may take, and so fails for one from a disk that it refutes.
+func (c *Catalog) fetch(ctx context.Context, addr string, known *State, wait time.Duration) (*State, error) {
+	s, header, err := c.download(ctx, addr, known, wait)
 	if err != nil {
 		return nil, err
 	}
 	// Marks are of one lineage. A survivor that was put back from a copy fails those of the machines that it gave up.
 	if ours := c.State(); ours != nil && s.isKinOf(ours) {
 		if err := c.vet(ctx, header); err != nil {
+			if errors.Is(err, errRefuted) && c.refutedRevision.Swap(s.Revision) != s.Revision {
+				c.log.Warn("this node takes no map from a peer", "peer", addr, "because", err)
+			}
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
 	}

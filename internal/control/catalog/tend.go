@@ -98,7 +98,7 @@ func (s *seat) tend(ctx context.Context, cl claim) error {
 			err = own.read(ctx, known)
 		}
 		if err != nil {
-			s.warnOf(ctx, "rebuild the catalog", s.c.mendForgotten(ctx, own, known, err))
+			s.warnOf(ctx, "mend the catalog", s.c.mendForgotten(ctx, own, known, err))
 			if err := s.secondOpinion(ctx, err, &strikes); err != nil {
 				return err
 			}

@@ -61,7 +61,6 @@ func TestCatalogIsNotRebuiltFromAMapThatMayLackAnEdit(t *testing.T) {
 		keepsItsState := func(c *assert.CollectT) { require.ErrorAs(c, own.read(t.Context(), stray), &behind) }
 		eventually(t, keepsItsState)
 		require.NoError(t, n.mendForgotten(t.Context(), own, stray, behind))
-		require.Error(t, n.mendForgotten(t.Context(), own, stray, heirError{n.cfg.Name, behind.has.stamp()}))
 		eventually(t, keepsItsState)
 	}
 }

@@ -16,6 +16,7 @@ import (
 //  1. No real disk takes the map of a rehearsal, and no real machine enrols with one.
 //  2. No node takes back a recovery or a retirement.
 //  3. A node gives up its place only to a recovery or a retirement.
+//  4. A node gives up an edit only to a recovery, to a retirement, or because an operator has accepted the loss.
 //
 // An operator who decides a dispute knows which recoveries were rehearsed.
 type world struct {
@@ -201,6 +202,38 @@ func (w *world) rebuild(m *machine) bool {
 		return false
 	}
 	w.recharter(m, m)
+	w.tell(m)
+	return true
+}
+
+// tell has a node tell those of its map to follow its catalog.
+func (w *world) tell(teller *machine) {
+	for _, n := range teller.state.Nodes {
+		if m := w.at(n.ClientAddr); m != nil {
+			w.meetAsTold(m, teller, teller.addr)
+		}
+	}
+}
+
+// gather is a rebuild on a node whose catalog works. It reports whether the command went on to tell the nodes.
+func (w *world) gather(m *machine, acceptLoss bool) bool {
+	w.settle()
+	if !m.up || !w.worksFor(m) {
+		return false
+	}
+	var rivals []*State
+	for _, n := range m.state.Nodes {
+		if o := w.at(n.ClientAddr); o != nil && o.name == n.Name && o.state.isKinOf(m.state) && !m.state.includes(o.state) {
+			rivals = append(rivals, o.state)
+		}
+	}
+	if len(rivals) > 0 {
+		if !acceptLoss || m.state.draft().supersede(rivals) != nil {
+			return false
+		}
+		w.edit(m, "accept the loss", func(s *State) { _ = s.supersede(rivals) })
+	}
+	w.tell(m)
 	return true
 }
 
@@ -224,6 +257,7 @@ func (w *world) recover(survivor *machine, suffix string, lost ...*machine) (suc
 	w.stop(lost...)
 	if !w.works(survivor.state) {
 		w.recharter(survivor)
+		w.tell(survivor)
 	}
 	for _, m := range lost {
 		next := w.add(m.name, m.addr+suffix, []string{survivor.addr}, nil)
@@ -352,10 +386,12 @@ func (w *world) poll(m *machine, theirs *State) sight {
 }
 
 // meet has a node consider the map of one that it would ask, or that would call it. It reports whether anything changed.
-func (w *world) meet(m, other *machine) bool {
+func (w *world) meet(m, other *machine) bool { return w.meetAsTold(m, other, "") }
+
+func (w *world) meetAsTold(m, other *machine, teller string) bool {
 	_, descends := m.state.forkFrom(other.state)
 	calls := other.knows(m) && (descends || m.charter() == other.charter() || !m.state.isKinOf(other.state))
-	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls {
+	if !m.up || !w.hears(m, other) || !m.knows(other) && !calls && teller == "" {
 		return false
 	}
 	before, theirs := m.state, other.state
@@ -366,7 +402,7 @@ func (w *world) meet(m, other *machine) bool {
 		theirs = w.latest[theirs.Charter.ID]
 	}
 	seen := w.poll(m, theirs)
-	seen.oursWorks, seen.theirsWorks = w.worksFor(m), w.works(theirs)
+	seen.oursWorks, seen.theirsWorks, seen.teller = w.worksFor(m), w.works(theirs), teller
 	ownCatalog := m.charter() == theirs.Charter.ID && m.state.isKinOf(theirs)
 	switch {
 	case !m.up:
@@ -387,6 +423,7 @@ func (w *world) take(m *machine, s *State) {
 	w.require(!w.rehearsed[s.Charter.ID] || m.rehearsal, "a real disk takes a rehearsal's map")
 	w.require(!w.inLab[m.state.partsAt(s)] || m.rehearsal, "a real disk takes a rehearsed recovery")
 	w.require(!s.lacksRecoveryOf(m.state) && (s.Retired || !m.state.Retired), "a recovery or a retirement is undone")
+	w.require(s.includes(m.state) || s.retires(m.state) || !s.isKinOf(m.state), "an edit is lost unasked")
 	if m.runs() && !m.placedIn(s) {
 		w.require(s.retires(m.state) || !s.isKinOf(m.state), "a sound node is thrown out")
 		m.up, m.replaced = false, true

@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/survey"
+)
+
+// otherCatalogs names the nodes that follow another catalog than this node does. It asks only those that report another revision.
+func (h *handler) otherCatalogs(ctx context.Context, state *catalog.State, seen *survey.Survey) string {
+	differ := slices.DeleteFunc(slices.Clone(state.Nodes), func(n cluster.Node) bool {
+		return !seen.Answered(n.ID) || seen.Reports[n.ID].Revision == state.Revision
+	})
+	var names []string
+	for _, n := range h.catalog.OnOtherCatalogs(ctx, differ) {
+		names = append(names, n.Name)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "the map of " + strings.Join(names, ",") + " is from another catalog: run `waybill catalog rebuild` on a node whose catalog is up, and is the one to keep"
+}

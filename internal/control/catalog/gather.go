@@ -1,0 +1,174 @@
+package catalog
+
+// An operator's rebuild ends by telling the nodes to follow the new catalog. A node that was away stays on its own
+// catalog, and status names it. The same command, on a node whose catalog works, then tells that node too.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+)
+
+// tellFor is how long a node that answers is told again, until it follows.
+const tellFor = 15 * time.Second
+
+// filterNodes returns the nodes for which keep holds, in their order. It tests them side by side.
+func filterNodes(nodes []cluster.Node, keep func(cluster.Node) bool) (kept []cluster.Node) {
+	keeps := make([]bool, len(nodes))
+	var calls errgroup.Group
+	calls.SetLimit(64)
+	for i, n := range nodes {
+		calls.Go(func() error {
+			keeps[i] = keep(n)
+			return nil
+		})
+	}
+	_ = calls.Wait() // None fails.
+	for i, n := range nodes {
+		if keeps[i] {
+			kept = append(kept, n)
+		}
+	}
+	return kept
+}
+
+func namesOf(nodes []cluster.Node) string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return strings.Join(names, ",")
+}
+
+// OnOtherCatalogs returns those of some nodes that answer, and have another catalog's map of this cluster.
+func (c *Catalog) OnOtherCatalogs(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+	s := c.State()
+	return filterNodes(nodes, func(n cluster.Node) bool {
+		h, err := c.greet(ctx, n.ClientAddr)
+		return err == nil && h.Name == n.Name && h.Cluster == s.ID && h.Charter != s.Charter.ID
+	})
+}
+
+// gather is Rebuild for a catalog that works. It moves the nodes of other catalogs to this one.
+func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
+	ours := c.State()
+	var mu sync.Mutex
+	var rivals []*State
+	var ahead []string
+	strays := filterNodes(c.OnOtherCatalogs(ctx, ours.Nodes), func(n cluster.Node) bool {
+		// The disk is not vetted, as nothing but numbers is taken from its map.
+		theirs, _, err := c.download(ctx, n.ClientAddr, nil, 0)
+		if err != nil || theirs.ID != ours.ID || !theirs.isKinOf(ours) {
+			return false
+		}
+		if mu.Lock(); !ours.includes(theirs) {
+			rivals, ahead = append(rivals, theirs), append(ahead, n.Name)
+		}
+		mu.Unlock()
+		return true
+	})
+	slices.Sort(ahead)
+	switch {
+	case len(strays) == 0:
+		return errors.New("the catalog works, and needs no rebuilding")
+	case len(rivals) > 0 && !acceptLoss:
+		return fmt.Errorf("the catalog works, but lacks edits that another catalog gave to %s. To keep that catalog, run this command there. "+
+			"To keep this one and lose those edits, give --accept-loss", strings.Join(ahead, ","))
+	case len(rivals) > 0:
+		if _, err := c.Edit(ctx, func(s *State) error { return s.supersede(rivals) }); err != nil {
+			return err
+		}
+	}
+	if left := c.tell(ctx, strays); len(left) > 0 {
+		return fmt.Errorf("the catalog works, but %s did not move to it: the log there says why", namesOf(left))
+	}
+	return nil
+}
+
+// supersede makes a draft count as later than the maps of other catalogs, whose edits are lost.
+func (s *State) supersede(rivals []*State) error {
+	earlier := map[string]uint64{}
+	maps.Copy(earlier, s.Charter.Earlier)
+	for _, rival := range rivals {
+		if s.lacksOneWayEditOf(rival) {
+			return errors.New("the other catalog has a retirement or an upgrade, which can't be undone. Run this command on one of its nodes")
+		}
+		earlier[rival.Charter.ID] = max(earlier[rival.Charter.ID], rival.Revision)
+		s.Revision, s.LastNode = max(s.Revision, rival.Revision), max(s.LastNode, rival.LastNode)
+	}
+	s.Charter.Earlier = earlier
+	s.leap()
+	return nil
+}
+
+// tell has nodes follow this node's catalog, and returns those that answer and still do not.
+func (c *Catalog) tell(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+	for began := time.Now(); len(nodes) > 0 && time.Since(began) < tellFor; {
+		told := filterNodes(nodes, func(n cluster.Node) bool {
+			return c.callJSON(ctx, http.MethodPost, n.ClientAddr, "/catalog/rebuilt", new(struct{})) == nil
+		})
+		if sleep.For(ctx, recheckEvery) != nil {
+			break
+		}
+		charter := c.State().Charter.ID
+		nodes = filterNodes(told, func(n cluster.Node) bool {
+			h, err := c.greet(ctx, n.ClientAddr)
+			return err != nil || h.Charter != charter
+		})
+	}
+	return nodes
+}
+
+// announceRebuilds tells all nodes of a catalog that began here, once it works.
+func (c *Catalog) announceRebuilds() {
+	for {
+		select {
+		case <-c.rebuilt:
+		case <-c.ctx.Done():
+			return
+		}
+		for c.Check(c.ctx) != nil {
+			if sleep.For(c.ctx, recheckEvery) != nil {
+				return
+			}
+		}
+		c.tell(c.ctx, c.State().Nodes)
+	}
+}
+
+// serveRebuilt answers at once, as the node may take some seconds to find its own catalog down.
+func (c *Catalog) serveRebuilt(w http.ResponseWriter, r *http.Request) {
+	if caller := r.Header.Get(callerHeader); checkAddr(caller) == nil && c.State() != nil {
+		select {
+		case c.tellers <- caller:
+		default:
+		}
+	}
+	_, _ = io.WriteString(w, "{}")
+}
+
+// obeyRebuilds considers the map of each node that has told this one to follow it.
+func (c *Catalog) obeyRebuilds() {
+	for {
+		select {
+		case addr := <-c.tellers:
+			if s, err := c.fetch(c.ctx, addr, c.State(), 0); err == nil {
+				_ = c.considerFrom(c.ctx, s, addr) // It logs a refusal.
+			}
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

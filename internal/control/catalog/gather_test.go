@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// The rebuilt map has every edit, its catalog works, and the other is down. It could still be a copy's.
+func TestNodeThatMissedARebuildWaitsForTheCommand(t *testing.T) {
+	t.Parallel()
+	n1 := found(t, 1)[0]
+	n2 := join(n1, "n2")
+	awaitRevision(n2.touch(), n1)
+	stop(n1, n2)
+	n1.strand()
+	start(n1)
+	require.NoError(t, n1.Rebuild(t.Context()))
+	n1.touch()
+	n1.stop() // That ends its announcement.
+	start(n1, n2)
+	n1.touch()
+
+	eventually(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, n2.consider(t.Context(), n1.State()), "no operator has told it")
+		require.Equal(c, "n2", namesOf(n1.OnOtherCatalogs(t.Context(), n1.State().Nodes)))
+	})
+	eventually(t, func(c *assert.CollectT) {
+		err := n1.gather(t.Context(), false)
+		require.Equal(c, n1.State().Charter.ID, n2.State().Charter.ID, err)
+	})
+	requireListed(n1, n2)
+}
+
+func TestNoAcceptedLossUndoesARetirementOrAnUpgrade(t *testing.T) {
+	ours := newWorld(t, 3).latest["first"]
+	retired, upgraded := ours.draft(), ours.draft()
+	retired.Retired = true
+	upgraded.Formats.Required++
+	for _, rival := range []*State{retired, upgraded} {
+		require.ErrorContains(t, ours.draft().supersede([]*State{rival}), "can't be undone")
+	}
+}
+
+func TestEditIsNotConfirmedOnceItsCatalogWasLeft(t *testing.T) {
+	c := recoveredAlone(t)
+	kept, lost := c.State().draft(), c.State().draft()
+	lost.Revision++
+	moved := c.State().draft()
+	moved.Revision += revisionLeap
+	moved.Charter = Charter{ID: "rebuilt", Revision: moved.Revision, Earlier: map[string]uint64{kept.Charter.ID: kept.Revision}}
+	c.state.Store(moved.seal())
+	require.NoError(t, c.confirm(kept))
+	require.ErrorIs(t, c.confirm(lost), ErrDown)
+}
