@@ -14,6 +14,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -61,8 +62,7 @@ func TestCopyThatRanAtTheSameAddressesLeavesTheMapAlone(t *testing.T) {
 	}
 	putIn(n1)
 	require.NoError(t, errors.Join(n1.Restart(), n2.Restart()))
-	// Nothing shows that a map was refused, so n2 is given the time to ask for it, and to find the catalog down.
-	time.Sleep(10 * time.Second)
+	c.awaitLogged(n2, "this node takes no map from a peer")
 	require.NoError(t, n3.Restart())
 	c.awaitStatus("the disk of n1 has forked")
 	var view admin.Whereabouts
@@ -86,9 +86,8 @@ func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
 	require.NoError(t, n2.Restart())
 	c.decide("rehearsal", n1, n3)
 	// Nothing shows that a node is ignored, so they are given the time to meet.
-	require.Never(t, func() bool {
-		return len(setAsideIn(n1)) > 0 || try(n2, "/v1/record?key="+parcel, nil).Status == http.StatusOK
-	}, 3*time.Second, 50*time.Millisecond)
+	c.refusesReads(n2)
+	require.Empty(t, setAsideIn(n1))
 	c.collect(n3, parcel)
 	require.Equal(t, "12000", c.record(n1, parcel).Counters["cod_cents"])
 }
@@ -115,7 +114,7 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	// They go on beside the copy. Nothing shows that its packets were ignored, so they are given the time to read some.
 	require.NoError(t, n3.Restart())
 	c.awaitAnswering(n1)
-	require.Never(t, func() bool { return len(setAsideIn(n1))+len(setAsideIn(n2)) > 0 }, 2*time.Second, 50*time.Millisecond)
+	devtest.Throughout(2*time.Second, func() { require.Empty(t, append(setAsideIn(n1), setAsideIn(n2)...)) })
 	for _, node := range []*devcluster.Node{n1, n2} {
 		require.Equal(t, "4000", c.record(node, parcel).Counters["cod_cents"])
 	}
@@ -124,6 +123,15 @@ func TestCopyOfAStoppedNodeCondemnsNobody(t *testing.T) {
 	require.NoError(t, n3.Wipe())
 	c.restart(n3)
 	require.Empty(t, append(setAsideIn(n1), setAsideIn(n2)...))
+}
+
+// refusesReads waits until a node answers, and then wants a refusal for every read that is sent in the next 3 s, however late.
+func (c cluster) refusesReads(node *devcluster.Node) {
+	require.Eventually(c.t, func() bool { return getJSON(node.URL()+admin.Prefix+"whereabouts", new(admin.Whereabouts)) }, patience, 50*time.Millisecond)
+	devtest.Throughout(3*time.Second, func() {
+		answer := try(node, "/v1/record?key="+parcel, nil)
+		require.Equal(c.t, http.StatusServiceUnavailable, answer.Status, "%s answered %+v", node.Name, answer)
+	})
 }
 
 // decide waits until a rival map has stopped the nodes, sees that they say so and serve nothing, and gives them an operator's word.

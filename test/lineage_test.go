@@ -1,7 +1,6 @@
 package test
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestRecoveryFencesEarlierIDsWhateverTheirClock(t *testing.T) {
 
 func recoverFromN1(c cluster) {
 	c.loseDisks(c.Nodes()[1:])
-	begin(c.t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(c.t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 }
 
 // They are a majority of the rehearsal's shard and of its catalog. The real cluster may have a recovery of its own.
@@ -73,7 +72,7 @@ func TestTwoRehearsedDisksServeNothing(t *testing.T) {
 			}
 			c.awaitLogged(n1, "this node stops serving")
 			for _, node := range c.Nodes() {
-				require.Never(t, func() bool { return try(node, "/v1/record?key="+parcel, nil).Status == http.StatusOK }, 3*time.Second, 50*time.Millisecond)
+				c.refusesReads(node)
 			}
 
 			c.decide("rehearsal", n1)
