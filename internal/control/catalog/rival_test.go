@@ -218,7 +218,9 @@ func TestRebuildBehindACutGivesWayOnlyIfTheLossIsAccepted(t *testing.T) {
 	start(nodes[2])
 	nodes[2].touch()
 	require.Error(t, nodes[2].consider(t.Context(), nodes[0].State()))
-	eventually(t, func(c *assert.CollectT) { require.ErrorContains(c, nodes[0].Rebuild(t.Context()), "give --accept-loss") })
+	eventually(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, nodes[0].Rebuild(t.Context()), "give --accept-loss")
+	})
 	nodes[0].gatherWithLoss(nodes[2])
 	awaitCharter(charter, nodes...)
 	requireListed(nodes...)
