@@ -105,8 +105,12 @@ func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool
 	}
 }
 
-// KeepersAreLost reports whether fewer than half of the keepers are among the disks that nodes run on.
-// No closed link can then open. And if the missing machines still run, they can let a replica go on by a statement.
-func (m *Map) KeepersAreLost(disks map[NodeID]DiskID) bool {
-	return !m.Keepers.List.Half(func(k Keeper) bool { return disks[k.Node] == k.Disk })
+// KeepersAreLost reports whether over half of the keepers have been removed, or have reported another disk.
+// No closed link can then open, and the keepers can't be changed, until an operator gives them up.
+func (m *Map) KeepersAreLost(reports map[NodeID]Report) bool {
+	return !m.Keepers.List.Half(func(k Keeper) bool {
+		_, listed := m.Node(k.Node)
+		report, answered := reports[k.Node]
+		return listed && (!answered || report.Disk == k.Disk)
+	})
 }

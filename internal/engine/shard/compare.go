@@ -76,8 +76,10 @@ func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	c.passed = slices.DeleteFunc(c.passed, func(old comparison) bool { return old.replica.Node() == from })
 	c.passed = append(c.passed, r.comparisonWith(w.Replica))
 	if held := c.held; held != nil && held.From == uint64(w.Replica) {
-		c.held = nil
-		r.Step(held)
+		// Words pass a link that has been closed since, but the request must not.
+		if c.held = nil; r.roster.env.Statements.Listens(from) {
+			r.Step(held)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/statement"
@@ -14,9 +15,10 @@ import (
 // A replica in doubt may take a statement in place of an absent voter's word: see package statement.
 
 // Position returns how far the replica has got, for a statement. It returns false if the replica may have
-// forgotten something, or has taken a message whose effect its log does not show yet.
+// forgotten something, or has taken a message whose effect its log does not show yet. So it does amid a change of
+// members: the two ends could go on under a new voter, which the statement would not tell of.
 func (r *Replica) Position() (statement.Position, bool) {
-	if !r.isWhole() || r.Superseded() || r.raft.HoldsMessages() || r.raft.HasUnsent() {
+	if !r.isWhole() || r.Superseded() || r.doubt.changing() || r.raft.HoldsMessages() || r.raft.HasUnsent() {
 		return statement.Position{}, false
 	}
 	return statement.Position{
@@ -28,19 +30,37 @@ func (r *Replica) Position() (statement.Position, bool) {
 // isWhole reports whether the replica has all that it ever acknowledged, and takes part.
 func (r *Replica) isWhole() bool { return !r.InDoubt() && !r.doubt.silences() }
 
+func (r *Replica) listsComingVoters() bool {
+	isNew := func(m membership.Member) bool {
+		_, listed := r.state.Group.Member(m.ID)
+		return m.Votes() && !listed
+	}
+	return !slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
+		if !e.ChangesMembers() {
+			return false
+		}
+		_, next, err := consensus.ReadChange(&e)
+		return err != nil || slices.ContainsFunc(next.Members, isNew)
+	})
+}
+
 func digestOf(g *membership.Group) uint64 { return xxhash.Sum64(g.Append(nil)) }
 
 // statements returns a position for each of the absent nodes, or nil unless the replica may go on without them all.
 //
 // A statement covers only what this replica and one absent voter have decided by themselves. For all else the
 // voters that did answer must know. So they must be a majority with this replica, and must have forgotten nothing.
-// Nor may they have logged a change of members, under which this replica could have served with a voter that it has not asked.
 func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statement.Position {
 	present := func(m membership.Member) bool { return q.spoke(m) || m.ID == q.state.Replica }
 	if len(absent) == 0 || !q.env.Map.Keepers.InForce() || !q.group.HasMajority(present) {
 		return nil
 	}
-	found := map[cluster.NodeID]statement.Position{}
+	// This disk may have gone on without a member in a copy of the cluster, and only the absent voter may be able to tell.
+	readmitted := func(m membership.Member) bool { return slices.Contains(q.env.Identity.Readmitted, m.Disk) }
+	if slices.ContainsFunc(slices.Concat(q.group.Members, q.state.Group.Members), readmitted) {
+		return nil
+	}
+	found, changing := map[cluster.NodeID]statement.Position{}, false
 	for _, m := range q.group.Members {
 		node := m.ID.Node()
 		switch w := q.words[node]; {
@@ -48,7 +68,7 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 		case q.waived(node):
 			return nil
 		case q.spoke(m):
-			if !w.Whole || w.Changing {
+			if changing = changing || w.Changing; !w.Whole {
 				return nil
 			}
 		case q.forgot(m) || q.estranged(m):
@@ -61,10 +81,30 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 			found[node] = p
 		}
 	}
-	if len(found) < len(absent) {
+	if len(found) < len(absent) || changing && !q.coverChange(found) {
 		return nil
 	}
 	return found
+}
+
+// coverChange is for when a voter has logged a change of members, which may have committed. This replica may then have
+// served under a learner that was promoted, even together with the absent voter. So all learners must answer as voters
+// do, and nobody may have logged a vote for any further replica. Two absent voters could have made such a change by themselves.
+// It reports whether all that holds, and raises the one statement to what the learners have logged.
+func (q inquiry) coverChange(found map[cluster.NodeID]statement.Position) bool {
+	for absent, p := range found {
+		for _, m := range q.group.Members {
+			switch w := q.words[m.ID.Node()]; {
+			case m.ID == q.state.Replica || m.Votes() && m.ID.Node() == absent:
+			case !q.spoke(m) || !w.ListsVoters:
+				return false // That is so of a second absent voter too.
+			case !m.Votes() && p.Last.Before(w.Last):
+				p.Last = w.Last
+			}
+		}
+		found[absent] = p
+	}
+	return true
 }
 
 // statedBeyond returns the absent nodes whose statements tell of more than a log that ends at last.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
 // The faults in this file reboot machines, and put their disks back, while a minority is away. They try package statement.
@@ -107,6 +108,9 @@ func (s *spells) next() {
 	if s.dice.chance(0.15) {
 		pick(s.dice, side...).restart(s.anyEnding(), s.dice.upTo(time.Second))
 	}
+	if s.dice.chance(0.2) {
+		s.after(s.dice.between(0, span), func() { s.moveAndReboot(side) })
+	}
 	if s.dice.chance(0.07) {
 		s.toggleDraining(s.anyMember())
 	}
@@ -172,6 +176,31 @@ func (s *spells) harmVictim() {
 		s.reach(OldKeepersRestored)
 	}
 	m.disk.image, m.disk.harmed, m.layout = back.image.clone(s.dice, false), true, back.layout
+}
+
+// moveAndReboot moves a replica of shard 0 to the side, and may harm the victim as soon as some replica has logged a step of that.
+func (s *spells) moveAndReboot(side []*machine) {
+	nodes, to := slices.Clone(s.layout().Placements[0].Nodes), pick(s.dice, side...)
+	seat := s.dice.IntN(len(nodes))
+	if s.calm || !to.member || slices.Contains(nodes, to.id) || nodes[seat] == s.victim.id {
+		return
+	}
+	nodes[seat] = to.id
+	s.place(0, nodes...)
+	changing := func(m *machine) bool {
+		return m.process != nil && m.process.core != nil && m.process.core.Replica(0) != nil &&
+			slices.ContainsFunc(m.process.core.Replica(0).Log().Unapplied(), raftlog.Entry.ChangesMembers)
+	}
+	steps, end := len(s.ledgers[0].groups)+s.dice.IntN(3), s.now+3*time.Second
+	var watch func()
+	watch = func() {
+		if len(s.ledgers[0].groups) >= steps && slices.ContainsFunc(side, changing) && !s.calm {
+			s.harmVictim()
+		} else if s.now < end {
+			s.after(s.shape.latency, watch)
+		}
+	}
+	watch()
 }
 
 // toggleDraining changes nothing but the keepers, as no node that drains is one.
