@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,11 +50,18 @@ func newShardRecoverCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
+		keepers, err := backup.FindLostKeepers(cmd.Context(), client)
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was changed", err)
+		}
 		for _, loss := range losses {
 			printLoss(out, loss)
 		}
+		if keepers.Lost {
+			fmt.Fprintln(out, "most keepers have lost their disks. --accept-loss chooses new ones, which by itself loses nothing")
+		}
 		printDoubts(out, losses, inDoubt)
-		if err := backup.CheckOldMachines(losses); err != nil && !*oldAreOff {
+		if err := cmp.Or(backup.CheckOldMachines(losses), keepers.CheckOldMachines()); err != nil && !*oldAreOff {
 			if *accept {
 				return fmt.Errorf("%w\nNo shard was revived", err)
 			}
@@ -67,6 +75,9 @@ func newShardRecoverCommand() *cobra.Command {
 		}
 		if !*accept {
 			return nil
+		}
+		if err := keepers.Drop(cmd.Context(), client, sayTo(cmd)); err != nil {
+			return err
 		}
 		err = backup.Recover(cmd.Context(), client, losses, inDoubt, wasAhead, sayTo(cmd))
 		if gone, some := errors.AsType[backup.Gone](err); some {

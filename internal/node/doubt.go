@@ -54,6 +54,18 @@ func (n *Node) vouchForMember() {
 	}
 }
 
+// report adds to the core's own waits those of the catalog's member. It waits on, when statements have let the replicas go ahead.
+func (n *Node) report(c *core.Core) cluster.Report {
+	report := c.Report()
+	for _, id := range c.Witnesses() {
+		named := slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == id })
+		if n.trusted != nil && !named && n.catalog.Awaits(id) && slices.Contains(n.directory.Identity.Spared, id) {
+			report.Waits = append(report.Waits, cluster.Wait{For: id, Silent: true})
+		}
+	}
+	return report
+}
+
 // serveDoWithout takes an operator's leave to go on without a node's word. It names
 // the cluster, as a stranger may have this node's address in its map.
 func (n *Node) serveDoWithout(w http.ResponseWriter, r *http.Request) {

@@ -122,6 +122,8 @@ func collectReplicas(m metricSink, stats *core.Stats) {
 	m.gauge("replicas", "Replicas on this node.", stats.Replicas)
 	m.gauge("shards_owned", "Shards that this node owns.", stats.Owned)
 	m.gauge("shards_short_of_a_replica", "Shards owned here with a replica that is down, lost, behind, unable to vote or still being made.", stats.Short)
+	m.gauge("statement_positions", "Positions of replicas that this node keeps for others, which have lost a peer. It is 0 before format 9.",
+		stats.StatedPositions)
 	m.counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
 	m.counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)
 	m.counter("owner_changes", "Terms won by replicas here.", stats.Elections)

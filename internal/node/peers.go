@@ -68,7 +68,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	n.catalog.NoteCaller(r)
 	ctx, cancel := context.WithTimeout(r.Context(), askTime)
 	defer cancel()
-	report, err := ask(ctx, n, (*core.Core).Report)
+	report, err := ask(ctx, n, n.report)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

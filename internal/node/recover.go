@@ -23,6 +23,7 @@ func (t *transfer) sendRemains() error {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)
 		held.FoundingDisk = self.FoundingDisk
+		held.Disk, held.Keepers = t.node.directory.Identity.Disk, c.Map().Keepers
 		held.Replicas, known = c.Remains()
 		held.Terms = c.WitnessedTerms()
 		return known

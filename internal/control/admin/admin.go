@@ -61,6 +61,7 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 	route("GET", "shards/{shard}", h.shard)
 	route("POST", "shards/{shard}/move", h.move)
 	route("POST", "shards/recover", h.recover)
+	route("POST", "keepers/drop", h.dropKeepers)
 	route("POST", "nodes/drain", h.setDraining(true))
 	route("POST", "nodes/undrain", h.setDraining(false))
 	route("POST", "nodes/do-without", h.doWithout)

@@ -79,6 +79,7 @@ type Status struct {
 	KeepLog string          `json:"keep_log"`
 
 	Catalog CatalogStatus `json:"catalog"`
+	Keepers KeepersStatus `json:"keepers,omitzero"`
 
 	// Restoring is true from when a restore begins until its fence has passed.
 	Restoring bool `json:"restoring,omitempty"`
@@ -169,6 +170,8 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Problems = append(status.Problems, catalog.ErrClosed.Error())
 	}
 	status.Problems = append(status.Problems, lostMembers(state, seen, health)...)
+	status.Keepers = sumUpKeepers(seen)
+	status.Problems = append(status.Problems, status.keeperProblems()...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if status.Waits = describeWaits(state, seen); status.Waits != "" {

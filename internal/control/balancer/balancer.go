@@ -109,5 +109,8 @@ func (b *balancer) round(ctx context.Context, state *catalog.State) (busy bool, 
 	if err == nil && d.seats != nil {
 		b.log.Info("changed the catalog's seats", "from", state.Seats, "to", d.seats)
 	}
+	if err == nil && d.keepers != nil && !d.keepers.Changing {
+		b.log.Info("settled the keepers of statements", "count", len(d.keepers.List))
+	}
 	return true, err
 }

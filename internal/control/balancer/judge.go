@@ -51,12 +51,14 @@ type decision struct {
 	joined []cluster.NodeID
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
+	// keepers is nil if they stay as they are.
+	keepers *cluster.Keepers
 	// unfinished is true if something is under way that should soon end.
 	unfinished bool
 }
 
 func (d decision) empty() bool {
-	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone)+len(d.joined) == 0 && d.seats == nil
+	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone)+len(d.joined) == 0 && d.seats == nil && d.keepers == nil
 }
 
 func (d decision) apply(s *catalog.State) {
@@ -77,6 +79,9 @@ func (d decision) apply(s *catalog.State) {
 	}
 	if d.seats != nil {
 		s.Seats = d.seats
+	}
+	if d.keepers != nil {
+		s.Keepers = *d.keepers
 	}
 }
 
@@ -120,7 +125,10 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	d.joined = joined(seen, !d.unfinished && len(d.changes) == 0)
 	d.seats = nextSeats(state, nodes, seen, voters)
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
-	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered)
+	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered) || state.Keepers.Changing
+	if keepers, changed := state.NextKeepers(seen.Reports); changed {
+		d.keepers = &keepers
+	}
 	return d
 }
 

@@ -284,6 +284,7 @@ func (c *Catalog) firstState(roll []hello) *State {
 			ClientAddr: addr, PeerAddr: withPort(addr, peerPort),
 		})
 	}
+	s.FoundKeepers()
 	s.Founding = placement.Found(s.Nodes, s.Settings)
 	for _, nodes := range s.Founding {
 		s.Placements = append(s.Placements, cluster.Placement{Nodes: nodes})

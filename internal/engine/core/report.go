@@ -87,6 +87,7 @@ type Stats struct {
 	Slow                                                                         bool
 	Pressure                                                                     admission.Pressure
 	Replicas, Owned, Short, Remembered, Parked, WaitingForLink, SnapshotsWaiting uint64
+	StatedPositions                                                              uint64
 }
 
 // Stats returns the node's figures.
@@ -99,6 +100,7 @@ func (c *Core) Stats() Stats {
 		Pressure:         c.Pressure(),
 		ReplayedBytes:    c.fetches.replayed,
 		LogBytes:         c.log.End(),
+		StatedPositions:  uint64(c.statements.table.Kept()),
 	}
 	for _, l := range c.lanes {
 		owners, shards, routes := &l.shards.Owners.Stats, &l.shards.Stats, &l.routes.Stats

@@ -43,6 +43,14 @@ func (t *Table) serve(from cluster.NodeID, m message) {
 	}
 }
 
+// Kept counts the replicas' positions in all the statements that this node holds for others.
+func (t *Table) Kept() (count int) {
+	for _, h := range t.kept.statements {
+		count += len(h.positions)
+	}
+	return count
+}
+
 func (t *Table) held(author, peer cluster.NodeID) held {
 	if h, ok := t.kept.statements[ends{author, peer}]; ok {
 		return h

@@ -55,6 +55,9 @@ type Held struct {
 	// MachineDisks have run on the node's machine since it was booted. FoundingDisk is as in the map.
 	MachineDisks []cluster.DiskID `json:"machine_disks,omitempty"`
 	FoundingDisk cluster.DiskID   `json:"founding_disk,omitempty"`
+	// Disk is the one that the node runs on, and Keepers are as in the map.
+	Disk    cluster.DiskID  `json:"disk,omitempty"`
+	Keepers cluster.Keepers `json:"keepers,omitzero"`
 }
 
 // ImageHead says which state of a shard a snapshot holds.
