@@ -39,8 +39,11 @@ func requireCurrent(t *testing.T, name, text string) {
 	require.Equal(t, text, string(saved), "%s is out of date: run `%s`", path, renewReference)
 }
 
-// tableRow makes one row of a Markdown table.
+// tableRow makes one row of a Markdown table. It leaves out anything that needs format 9, which is still a draft.
 func tableRow(cells ...string) string {
+	if strings.Contains(strings.Join(cells, " "), "format 9") {
+		return ""
+	}
 	escape := strings.NewReplacer("|", `\|`, "\n", " ")
 	for i := range cells {
 		cells[i] = escape.Replace(cells[i])
@@ -65,8 +68,8 @@ func flagRow(f *pflag.Flag) string {
 // flagRows describes a command's own flags, in the order in which its help lists them.
 func flagRows(cmd *cobra.Command) (rows []string) {
 	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
-		if !f.Hidden {
-			rows = append(rows, flagRow(f))
+		if row := flagRow(f); row != "" && !f.Hidden {
+			rows = append(rows, row)
 		}
 	})
 	return rows
@@ -143,9 +146,7 @@ func TestReferenceOfErrors(t *testing.T) {
 			text += "\n## " + outcome[1] + "\n\n| Cause | Meaning |\n|---|---|\n"
 		} else if cause := value.FindStringSubmatch(line); cause != nil {
 			require.NotEmpty(t, comment, "the schema should explain the cause %s", cause[1])
-			if meaning := strings.Join(comment, " "); !strings.Contains(meaning, "format 9") { // That is still a draft.
-				text += tableRow("`"+cause[1]+"`", meaning)
-			}
+			text += tableRow("`"+cause[1]+"`", strings.Join(comment, " "))
 			comment = nil
 		} else if words, found := strings.CutPrefix(line, "// "); found {
 			comment = append(comment, words)

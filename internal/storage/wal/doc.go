@@ -76,7 +76,7 @@
 // One loss leaves no trace: a disk that undoes the last synced batch, by giving back
 // its sectors as they were before, or blank. That is exactly what a torn write looks
 // like. Only a peer that saw the node's mark can tell (package identity). A peer that has
-// only the entries is left to win the next election (restart.go in package shard).
+// only the entries is left to win the next election.
 //
 // ReadAt verifies nothing. Its caller keeps a checksum of each part that it may read
 // back, which also catches a write that was lost while the node ran.
