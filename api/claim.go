@@ -1,6 +1,9 @@
 package api
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
 
 // ClaimPrefix begins the keys of the records in which outboxes claim their ids. It starts with one of
 // the code points that Unicode keeps out of text for programs' own use, and which JSON, protobuf and URLs carry.
@@ -30,4 +33,17 @@ func (c *checker) claim(w *WriteRequest) {
 	if len(w.Then)+len(w.With) > 0 {
 		c.refuse(Cause_MALFORMED, "the key is that of an outbox's claims, which take no follow-ups and no parts")
 	}
+}
+
+// StreamMark begins the part after the last slash in the identity of an outbox's stream, as in "scanner-17/~7Q2M4X9B3TA".
+// Shards remember the highest id of such a client after they have dropped its outcomes.
+const StreamMark = '~'
+
+// IsStream reports whether a client is an outbox's stream.
+func IsStream(client []byte) bool {
+	if bytes.IndexByte(client, StreamMark) < 0 {
+		return false // This is asked of every write, and a search from the front is the quicker one.
+	}
+	slash := bytes.LastIndexByte(client, '/')
+	return slash >= 0 && slash+1 < len(client) && client[slash+1] == StreamMark
 }

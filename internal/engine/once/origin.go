@@ -69,11 +69,7 @@ func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
 	if o.layout == nil || len(o.layout.Generations) == 0 {
 		return 0
 	}
-	recovered := o.layout.RecoveredBy(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)))
-	if recovered == 0 {
-		return 0
-	}
-	return p.FenceAt(recovered)
+	return o.RecoveredBefore(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)), p)
 }
 
 func (o *Origins) ofOther(lineage cluster.LineageName, seq uint64, shard uint32) Origin {

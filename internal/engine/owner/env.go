@@ -78,6 +78,7 @@ type Env struct {
 
 	ownerships uint64
 	warmUps    int
+	sweeps     int
 	nextWarmUp time.Duration
 	evaluator  record.Evaluator
 	spareLoads *headLoad

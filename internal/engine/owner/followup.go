@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -81,10 +82,17 @@ func (o *Owner) awaitFollowUps(t *task) (known bool) {
 // loadFollowUps reads the state and then the slots. Nothing changes them meanwhile.
 func (o *Owner) loadFollowUps() {
 	var kept followup.State
+	var coverage once.Coverage
 	o.load(func(store state.Reader) (err error) {
+		if coverage, err = readCoverage(store, o.shard); err != nil {
+			return err
+		}
 		kept, err = readPrivate(store, o.shard, followup.StateKey(), followup.ReadState)
 		return err
-	}, func() { o.loadSlots(kept, nil) })
+	}, func() {
+		o.streams.coverage = coverage
+		o.loadSlots(kept, nil)
+	})
 }
 
 func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {

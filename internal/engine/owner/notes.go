@@ -3,6 +3,7 @@ package owner
 import (
 	"encoding/binary"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/digest"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
@@ -45,7 +46,11 @@ func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64, shown boo
 	if followup.ShardOf(source) == o.shard {
 		return
 	}
-	o.noteWith(once.FollowUpsOf(client, source), seq, entry.Completion{Answer: binary.BigEndian.AppendUint64(o.env.notedSeq[:0], seq)})
+	noted := entry.Completion{Answer: binary.BigEndian.AppendUint64(o.env.notedSeq[:0], seq)}
+	if api.IsStream(client) && o.trackStream() {
+		noted.Fingerprint = uint64(once.FollowUpsFrom(string(client)))
+	}
+	o.noteWith(once.FollowUpsOf(client, source), seq, noted)
 	if shown {
 		o.note(once.FollowUpOf(client, seq), seq)
 	}

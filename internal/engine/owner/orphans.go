@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/parcelwise/waybill/api"
@@ -31,12 +32,17 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 		return
 	}
 	// That there is no sign says nothing of the time before the outcomes that are kept.
+	tableFrom, lost := answer.KeptFrom, o.applied.Times.Lost
 	answer.KeptFrom, answer.ClaimsLost = o.applied.Times.KeptFrom, o.env.Origins.ClaimsLost(id.Client, o.env.Policy)
-	if id.Seq >= o.applied.Times.Lost {
+	// A stream table reaches further back, which matters only if a claim may be lost. Then so does any recovery of this shard.
+	if tableFrom != 0 && id.Seq < answer.ClaimsLost {
+		answer.KeptFrom, lost = tableFrom, cmp.Or(lost, o.env.Origins.RecoveredBefore(o.shard, o.env.Policy))
+	}
+	if id.Seq >= lost {
 		o.answer(t, answer)
 		return
 	}
-	if !o.needFollowUps() || !o.followUps.source.knowsOrphans() {
+	if !o.needFollowUps() || !o.followUps.source.knowsOrphans(lost) {
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the shard was recovered, and has yet to learn which of its follow-ups were done"))
 		return
 	}
@@ -56,19 +62,23 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 	}
 	id = id.CloneVT()
 	s.inquiries[id] = &inquiry{task: t, answer: answer, open: len(s.orphanedIn)}
+	var lostUpTo *api.DeliveryMark
+	if o.streams.coverage.From != 0 && api.IsStream([]byte(id.Client)) && id.Seq < answer.ClaimsLost {
+		lostUpTo = &api.DeliveryMark{Number: min(s.orphaned, answer.ClaimsLost)}
+	}
 	for _, line := range s.orphanedIn {
-		o.env.Deliver(followup.Address(&api.Delivery{Source: o.shard, Term: o.applied.Term, Sought: id}, line), o)
+		o.env.Deliver(followup.Address(&api.Delivery{Source: o.shard, Term: o.applied.Term, Sought: id, After: lostUpTo}, line), o)
 	}
 }
 
 // knowsOrphans logs that it does, so that later owners need not ask every shard again, or wait for a dead one.
-func (s *source) knowsOrphans() bool {
+func (s *source) knowsOrphans(lost uint64) bool {
 	o := s.owner
-	if s.orphansBelow != o.applied.Times.Lost && s.allAgree() && o.HasRoom() {
-		s.orphansBelow = o.applied.Times.Lost
+	if s.orphansBelow != lost && s.allAgree() && o.HasRoom() {
+		s.orphansBelow = lost
 		o.logFollowUpState()
 	}
-	return s.orphansBelow == o.applied.Times.Lost
+	return s.orphansBelow == lost
 }
 
 func (s *source) takeSign(id *api.WriteID, done *api.Delivered) {
@@ -83,27 +93,42 @@ func (s *source) takeSign(id *api.WriteID, done *api.Delivered) {
 	}
 }
 
-// seek answers only on a commit, as a deposed owner may lack notes.
+// seek answers only on a commit, as a deposed owner may lack notes. If the delivery has a mark, the stream table is
+// asked too, and the mark's number is at or above the seq of each write that was lost together with its claim.
 func (tg *target) seek(t *task, d *api.Delivery) {
 	o, done := tg.owner, new(api.Delivered)
 	note, floor := once.FollowUpsOf([]byte(d.Sought.Client), followup.LineFrom(d)), d.Sought.Seq
-	o.load(func(store state.Reader) error {
-		// A note's own seq is above its write's, and both rise from one to the next.
-		for at := floor; done.Sign < floor; {
-			found, err := store.Find(o.shard, state.Query{Client: string(note[:]), Seq: at, Since: at})
-			switch {
-			case found.Record != nil:
-				done.Sign, at = binary.BigEndian.Uint64(found.Record.Answer), at+1
-			case found.Latest > at:
-				at = found.Latest
-			default:
-				done.Sign = 0
-				return err
-			}
+	row, lostUpTo := once.FollowUpsFrom(d.Sought.Client), d.After.GetNumber()
+	var table remembered
+	o.load(func(store state.Reader) (err error) {
+		if done.Sign, err = notedFrom(store, o.shard, note, floor); err != nil || lostUpTo == 0 {
+			return err
 		}
-		return nil
+		return table.read(store, o.shard, row)
 	}, func() {
-		done.KeptFrom = o.applied.Times.KeptFrom
+		// The row does not say from which shard a follow-up came, so it counts only where the notes may be gone.
+		keptFrom := o.applied.Times.KeptFrom
+		if floor < keptFrom && (table.Highest >= floor && table.Lowest <= min(lostUpTo, keptFrom) || table.hides(floor)) {
+			done.Sign = max(done.Sign, table.Highest, table.folded)
+		}
+		done.KeptFrom = table.knownFrom(&o.applied.Times)
 		o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
 	})
+}
+
+// notedFrom returns the seq of a write from floor on that one of these notes has, or 0.
+func notedFrom(store state.Reader, shard uint32, note once.Note, floor uint64) (seq uint64, _ error) {
+	// A note's own seq is above its write's, and both rise from one to the next.
+	for at := floor; seq < floor; {
+		found, err := store.Find(shard, state.Query{Client: string(note[:]), Seq: at, Since: at})
+		switch {
+		case found.Record != nil:
+			seq, at = binary.BigEndian.Uint64(found.Record.Answer), at+1
+		case found.Latest > at:
+			at = found.Latest
+		default:
+			return 0, err
+		}
+	}
+	return seq, nil
 }

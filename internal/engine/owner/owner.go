@@ -96,6 +96,7 @@ type Owner struct {
 	deadlineSet time.Duration
 	patrol      patrol
 	rolling     rolling
+	streams     streams
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
 }
@@ -119,6 +120,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		reach:     reach{swept: env.Now.Mono},
 
 		deadlineSet: env.Now.Mono,
+		streams:     streams{untracked: applied.Highest != 0},
 	}
 	// A shard that has had neither a write nor a follow-up has no records. Nearly all its first keys are new.
 	if applied.Highest != 0 || applied.Private {
@@ -207,6 +209,7 @@ func (o *Owner) Tick() {
 		o.parts.tick()
 	}
 	o.makeRolls()
+	o.sweepStreams()
 	if !o.rolling.reading && o.owesTime() { // Before the patrol or the sweep, that entry could take their room at every tick.
 		o.LogTime()
 	}
@@ -242,6 +245,7 @@ func (o *Owner) Suspend() []*call.Call {
 func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
 	o.leaveRoom()
+	o.dropSweep()
 	if o.followUps.known() {
 		o.followUps.source.queue.Close()
 	}

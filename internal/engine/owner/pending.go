@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -39,6 +40,9 @@ func (o *Owner) charge(e *batch, size int) {
 
 // add puts w into the open entry, and returns that entry's number.
 func (o *Owner) add(w *entry.Write) uint64 {
+	if api.IsStream(w.Client) && w.Completes() {
+		o.trackStream()
+	}
 	p, open := &o.pending, o.open()
 	before := len(open.data)
 	open.data = entry.AppendWrite(open.data, w)

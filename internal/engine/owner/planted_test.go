@@ -22,7 +22,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"target-not-listed", "followup_reconcile.go", "append(s.orphanedIn, line)", "nil"},
 		{"targets-forgotten-by-the-next-owner", "followup.go", "kept.OrphanedIn,", "nil,"},
 		{"search-before-all-agree", "orphans.go", " && s.allAgree()", ""},
-		{"sign-below-the-floor", "orphans.go", "done.Sign < floor;", "done.Sign == 0;"},
+		{"sign-below-the-floor", "orphans.go", "seq < floor;", "seq == 0;"},
 		{"follow-up-hides-later-records", "signs.go", "if found.Latest > t.call.Brief().Seq {", "if false {"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

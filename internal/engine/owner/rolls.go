@@ -72,7 +72,7 @@ func (o *Owner) roll(names []once.Revoked) {
 			}
 			if err := store.Decided(o.shard, names[i].Name+"/", r.From, func(d state.Decision) {
 				if d.Seq < r.To {
-					r.Highest[d.Client] = max(r.Highest[d.Client], d.Seq)
+					r.Highest[strings.Clone(d.Client)] = max(r.Highest[d.Client], d.Seq)
 				}
 			}); err != nil {
 				return err

@@ -75,6 +75,7 @@ func (o *Owner) judge(t *task) {
 		case o.isEarly(t):
 			o.holdEarly(t)
 		case !o.knowsPredecessor(t):
+		case !o.awaitStreams(t):
 		case o.HasRoom():
 			o.evaluate(t)
 		default:

@@ -112,7 +112,7 @@ func (m *Memory) Decided(shard uint32, prefix string, since uint64, visit func(D
 	for client, records := range m.shard(shard).records {
 		for _, r := range records {
 			if r.seq >= since && strings.HasPrefix(client, prefix) {
-				visit(Decision{client, r.seq})
+				visit(Decision{client, r.seq, r.Completion})
 			}
 		}
 	}

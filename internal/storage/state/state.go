@@ -92,10 +92,11 @@ type Found struct {
 	Latest uint64
 }
 
-// Decision is the id of a completion record.
+// Decision is a completion record with its id. Its client and its answer are good only while it is visited.
 type Decision struct {
 	Client string
 	Seq    uint64
+	entry.Completion
 }
 
 // Summary is what a replica knows of its applied state, besides the data.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -16,9 +17,9 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 	defer r.finish(&err)
 
 	start := []byte(prefix)
-	take := func(client []byte, seq uint64) {
+	take := func(client []byte, seq uint64, record entry.Completion) {
 		if seq >= since {
-			visit(state.Decision{Client: string(client), Seq: seq})
+			visit(state.Decision{Client: codec.ViewString(client), Seq: seq, Completion: record})
 		}
 	}
 	var w entry.Write
@@ -26,7 +27,7 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 		for e := range b.blocks.each(b.entries) {
 			for range walk(0, b.blocks.writes(e), &w) {
 				if w.Completes() && bytes.HasPrefix(w.Client, start) {
-					take(w.Client, w.Seq)
+					take(w.Client, w.Seq, w.Completion)
 				}
 			}
 		}
@@ -39,7 +40,7 @@ func (s *Store) Decided(shard uint32, prefix string, since uint64, visit func(st
 			var c recordCursor
 			more = c.start(s, in, from, slotKey(nil, r.slot+1))
 			for ; more && c.slot == r.slot && len(c.client) == size && bytes.HasPrefix(c.client, start); more = c.next() {
-				take(c.client, c.seq)
+				take(c.client, c.seq, c.Completion)
 			}
 			size, more = max(size+1, len(c.client)), more && c.slot == r.slot
 			c.close()

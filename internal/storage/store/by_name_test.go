@@ -28,9 +28,9 @@ func TestDecidedFindsAllOfANamesRecords(t *testing.T) {
 		}
 	}
 	for shard := range uint32(4) {
-		for _, name := range append(names, "none/") {
-			decided := func(from state.Reader) (all []state.Decision) {
-				require.NoError(t, from.Decided(shard, name, 700, func(d state.Decision) { all = append(all, d) }))
+		for _, name := range append(names, "none/", "") {
+			decided := func(from state.Reader) (all []string) {
+				require.NoError(t, from.Decided(shard, name, 700, func(d state.Decision) { all = append(all, fmt.Sprint(d)) }))
 				return all
 			}
 			require.ElementsMatch(t, decided(model), decided(s), "%s in shard %d", name, shard)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ type client struct {
 }
 
 func (w *world) newClient() *client {
-	c := &client{world: w, name: fmt.Sprintf("c%d", len(w.clients)+1)}
+	c := &client{world: w, name: w.newClientName()}
 	w.clients = append(w.clients, c)
 	return c
 }
@@ -41,6 +40,9 @@ func (w *world) startClients() {
 		w.every(time.Second/2, w.tendRefused)
 	}
 	w.startParts()
+	if w.shape.hasStreams() {
+		w.every(time.Second/4, w.openOutbox)
+	}
 	w.startSubscribers()
 	if w.shape.staleReads {
 		w.startStaleReaders()

@@ -192,6 +192,9 @@ type world struct {
 }
 
 func newWorld(shape shape, dice dice, log io.Writer) *world {
+	if shape.hasStreams() {
+		shape.useStreams()
+	}
 	return &world{
 		shape:     shape,
 		dice:      dice,
@@ -229,6 +232,9 @@ func (w *world) play(story func(*world)) (result Result) {
 		w.every(watchPeriod, w.tendSubscribers)
 	}
 	story(w)
+	if w.calm && w.shape.hasStreams() {
+		w.checkStreams()
+	}
 	return result
 }
 
