@@ -80,8 +80,8 @@ type driver struct {
 func newDriver(o *Outbox, writes []machine.Write) *driver {
 	return &driver{Outbox: o, machine: machine.New(machine.Config{
 		Name: o.config.Client.Name, MaxInFlight: int64(o.config.MaxInFlight), Jitter: 750 + mathrand.Int64N(501),
-		Epoch: time.Now().UnixMicro() - now(),
-		Tag:   func() string { return rand.Text()[:session.SuffixSize] },
+		Epoch: time.Now().UnixMicro() - now(), Heard: o.file.queue.heard,
+		Tag: func() string { return rand.Text()[:session.SuffixSize] },
 	}, writes)}
 }
 
@@ -133,7 +133,7 @@ func (d *driver) step() time.Duration {
 	d.latest = max(d.latest, now())
 	puts, forgets := d.takePuts(), d.takeForgets()
 	out, last := d.machine.Step(d.latest), d.file.queue.last
-	r, results := record{Last: counter(last + uint64(len(puts))), Steps: stepsOf(forgets)}, false
+	r, results := record{Last: counter(last + uint64(len(puts))), Heard: d.machine.Heard(), Steps: stepsOf(forgets)}, false
 	for _, save := range out.Saves {
 		s := stepOf(save)
 		if s.Number > last {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -10,8 +11,10 @@ import (
 // record is one record of the log, in JSON.
 type record struct {
 	// Last is the highest number given out so far.
-	Last  counter `json:"last"`
-	Steps []step  `json:"steps"`
+	Last counter `json:"last"`
+	// Heard, unless it is 0, is the latest cluster time that the outbox knows of.
+	Heard int64  `json:"heard,omitempty"`
+	Steps []step `json:"steps"`
 }
 
 // counter is written as a string. Versions 1.0 and 1.1 wrote a number, and so refuse a file that has
@@ -45,6 +48,7 @@ const stepOverhead = 64
 // queue holds the latest step of each write that is not forgotten.
 type queue struct {
 	last     uint64
+	heard    int64
 	byNumber map[uint64]step
 	// The numbers, in order.
 	unsettled, settled []uint64
@@ -57,7 +61,7 @@ type queue struct {
 func newQueue() queue { return queue{byNumber: map[uint64]step{}} }
 
 func (q *queue) apply(r record) {
-	q.last = uint64(r.Last)
+	q.last, q.heard = uint64(r.Last), cmp.Or(r.Heard, q.heard)
 	for _, s := range r.Steps {
 		old, known := q.byNumber[s.Number]
 		if s.forgets() && !old.Settled {
@@ -98,7 +102,7 @@ func (q *queue) placeOf(s step) (list *[]uint64, at int) {
 
 // snapshot returns one record that stands for all so far.
 func (q *queue) snapshot() record {
-	return record{Last: counter(q.last), Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
+	return record{Last: counter(q.last), Heard: q.heard, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
 }
 
 func (q *queue) stepsOf(numbers []uint64) []step {

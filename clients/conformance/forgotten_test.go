@@ -2,11 +2,15 @@ package conformance
 
 import (
 	"os"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // outboxLostClaim opens a file whose claims a recovery may have lost, once a search could find nothing. It may be a backup, and must say so.
@@ -29,6 +33,36 @@ func outboxLostClaim(t *testing.T, r *rig) {
 	require.Equal(t, "EXPIRED", d.wait(2).Outcome)
 	requireApplied(t, d.wait(d.put(parcel, "new")), collected(2)...)
 	r.requireStored(parcel, "later", "new")
+}
+
+// TestAFileRemembersTheTime queues a write in an opening that hears from no node. The search for that write must
+// start above what an earlier opening has heard, as the write's age would otherwise rest on the device's clock.
+func TestAFileRemembersTheTime(t *testing.T) {
+	for language := range strings.SplitSeq(*languages, ",") {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			_, driver := install(t, language)
+			r := newRig(t, driver, time.Hour, 1)
+			settings, _ := withOutbox(t)
+			d := r.start(settings)
+			heard, err := strconv.ParseUint(d.wait(d.put(parcel, "0")).ID.Seq, 10, 64)
+			require.NoError(t, err)
+			d.kill()
+			queueOffline(r, settings, 1)
+
+			var search atomic.Pointer[api.WriteRequest]
+			r.network.decideFates(func(i item) fate {
+				if i.kind == "look" {
+					search.CompareAndSwap(nil, i.CloneVT())
+				}
+				return fate{}
+			})
+			r.network.setOnline(true)
+			requireApplied(t, r.start(settings).wait(2), collected(2)...)
+			require.Greater(t, search.Load().GetSeq(), heard)
+			require.True(t, api.IsStream([]byte(search.Load().Client)), search.Load().Client)
+		})
+	}
 }
 
 // TestOlderFilesThatHaveLainForLong has two writes that an older library queued, longer ago than outcomes are kept. They must be sent.

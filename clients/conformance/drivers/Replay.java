@@ -46,7 +46,7 @@ public final class Replay {
                     writes.add(fill(new Queued(), event.getJSONArray("writes").getJSONObject(i)));
                 }
                 machine = new Machine(config.getString("name"), config.getLong("maxInFlight"), config.getLong("jitter"),
-                        () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"));
+                        () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"), config.optLong("heard"));
             }
             case "token" -> machine.token(event.optLong("issued"), event.optLong("expires"));
             case "put" -> machine.put(now, event.getLong("number"), event.getString("key"), event.optLong("size"));

@@ -35,7 +35,7 @@ def play(event):
         case "open":
             config, tags = event["config"], (f"{event['tags']}{n}" for n in itertools.count(1))
             writes = [Write(**write) for write in event.get("writes", [])]
-            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"])
+            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("heard", 0))
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
         case "put":

@@ -73,7 +73,9 @@ class Keeper(Dispatcher[FilePut]):
             if not self._machine:
                 self._at_hand.clear()
             try:
-                machine = self._machine or self._start_machine(rows.state_in(*row) for row in self._queue.unsettled())
+                machine = self._machine or self._start_machine(
+                    (rows.state_in(*row) for row in self._queue.unsettled()), self._queue.heard
+                )
                 puts = self._take_puts(machine)
             except Exception as error:
                 while self._waiting:  # A doubt is of an earlier change.
@@ -81,6 +83,7 @@ class Keeper(Dispatcher[FilePut]):
                 self._machine = None
                 return self._fail(error)
             out = machine.step(self._now)
+            self._queue.heard = machine.high
             try:
                 kept = self._commit(out, puts)
             except Exception as error:

@@ -121,6 +121,8 @@ class Queue:
         self._path = os.path.realpath(os.fsdecode(path))
         self._room, self._connection = files.Room(self._path), contextlib.ExitStack()
         self._connected = False
+        # The latest cluster time that the outbox knows of. Each commit saves it.
+        self.heard = 0
         # The head of a commit that failed, and may have been made all the same.
         self._doubted: _Head | None = None
         # It was made, and the disk may lack it.
@@ -282,7 +284,8 @@ class Queue:
             text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
             if checksum != _checksum(text) or int(text.split()[1]) != count:
                 raise Damaged(f"{self._path} is damaged")
-            last, _, _, owner = text.split()
+            last, _, change, owner = text.split()
+            self.heard = int(change.partition("@")[2] or 0)
             if files.runs_elsewhere(owner):
                 raise Locked(f"process {owner.partition(':')[0]} has {self._path} open")
         else:
@@ -290,7 +293,7 @@ class Queue:
             for statement in _ADD_HEAD:
                 self._db.execute(statement)
         self._db.execute(f"PRAGMA user_version = {_VERSION}")
-        self._head = _Head(int(last), count, secrets.token_hex(8), files.process())
+        self._head = _Head(int(last), count, self._new_change(), files.process())
         self._commit(self._head)
 
     def _confirm(self) -> None:
@@ -326,7 +329,7 @@ class Queue:
                 raise
 
     def _try_change(self, *statements: Statement, **changes: int | str) -> None:
-        head = self._head._replace(change=secrets.token_hex(8), **changes)
+        head = self._head._replace(change=self._new_change(), **changes)
         try:
             self._db.execute("BEGIN IMMEDIATE")
             self._check_head()
@@ -337,6 +340,10 @@ class Queue:
             self._head, self._doubted = head, None
         finally:
             self._roll_back()
+
+    def _new_change(self) -> str:
+        """The time is part of the head's random word, where older libraries pass it over."""
+        return f"{secrets.token_hex(8)}@{self.heard}"
 
     def _commit(self, head: _Head) -> None:
         self._db.execute("UPDATE head SET head = ?, checksum = ?", (str(head), _checksum(head)))

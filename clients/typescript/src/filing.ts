@@ -96,7 +96,7 @@ export class Filing extends Dispatcher<FilePut> {
       this.damage = error;
       this.tell();
     }
-    this.start(writes);
+    this.start(writes, this.queue.heard);
     return this.machine!;
   }
 
@@ -115,6 +115,7 @@ export class Filing extends Dispatcher<FilePut> {
       }
     });
     const out = machine.step(now);
+    this.queue.heard = machine.lastHeard;
     try {
       for (const entry of batch.commit(out.saves)) {
         if (entry.outcome) {

@@ -61,7 +61,8 @@ export interface Batch {
 type Admitted = Pick<Entry, "write" | "note"> & { size: number };
 
 const textOf = ({ last, count, change, owner }: Head) => `${last} ${count} ${change} ${owner}`;
-const newChange = () => randomBytes(8).toString("hex");
+/** The time is part of the head's random word, where older libraries pass it over. */
+const newChange = (heard: number) => `${randomBytes(8).toString("hex")}@${heard}`;
 const missing = (number: number) => new Damaged(`write ${number} is missing from the outbox`);
 const fromSQLite = (error: unknown, code = /./) => error instanceof Database.SqliteError && code.test(error.code);
 
@@ -78,6 +79,8 @@ export class Queue {
   /** The writes that have ids. The others are read from the file when they are needed. */
   readonly #atHand = new Map<number, Admitted>();
   #db!: Database.Database;
+  /** The latest cluster time that the outbox knows of. Each commit saves it. */
+  heard = 0;
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */
   #doubted?: Head;
@@ -299,14 +302,14 @@ export class Queue {
       let last: number;
       if (found >= 2) {
         const [text, sum] = this.#rows("SELECT head, checksum FROM head")[0] ?? ["", -1];
-        const [lastThen, countThen, , owner] = String(text).split(" ");
+        const [lastThen, countThen, change, owner] = String(text).split(" ");
         if (sum !== checksum(text) || Number(countThen) !== count) {
           throw new Damaged(`${this.#path} is damaged`);
         }
         if (files.runsElsewhere(owner)) {
           throw new Locked(`process ${owner.split(":")[0]} has ${this.#path} open`);
         }
-        last = Number(lastThen);
+        [last, this.heard] = [Number(lastThen), Number(change.split("@")[1] ?? 0)];
       } else if (count > 0 && !this.#value(ownRow)) {
         throw new Damaged(`${this.#path} is damaged, or is from another language's library`);
       } else {
@@ -314,7 +317,7 @@ export class Queue {
         this.#db.exec(addHead);
       }
       this.#db.exec(`PRAGMA user_version = ${version}`);
-      this.#head = { last, count, change: newChange(), owner: files.processName() };
+      this.#head = { last, count, change: newChange(this.heard), owner: files.processName() };
       this.#commit(this.#head);
     });
   }
@@ -350,7 +353,7 @@ export class Queue {
   }
 
   #tryChange(changes: Partial<Head>, work?: () => void): void {
-    const head = { ...this.#head, ...changes, change: newChange() };
+    const head = { ...this.#head, ...changes, change: newChange(this.heard) };
     this.#transact(() => {
       this.#checkHead();
       work?.();

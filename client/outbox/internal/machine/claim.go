@@ -3,6 +3,8 @@ package machine
 import (
 	"slices"
 	"strings"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // maxRecordCalls bounds the claims and reads under way. The files of older libraries have a stream for each write.
@@ -21,7 +23,10 @@ type stream struct {
 	trouble                      *Answer
 }
 
-func (m *Machine) newStream() *stream { return &stream{name: m.config.Name + "/" + m.config.Tag()} }
+// newStream marks the name, so that shards remember the stream's highest id after they have dropped its outcomes.
+func (m *Machine) newStream() *stream {
+	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:]}
+}
 
 func (s *stream) known() bool { return !s.stale && !s.busy }
 

@@ -57,6 +57,8 @@ type cluster struct {
 	restores, recoveries    int
 	restoredAt, recoveredAt int64
 	lostClaims              bool
+	// tables is set if the shards have stream tables, as from format 9 on.
+	tables bool
 	// missed has each stream, with a shard's number, in which a search has found no sign.
 	missed map[Item]bool
 }
@@ -151,6 +153,13 @@ func (c *cluster) lookUp(s *shard, id Item) Answer {
 		return refusal(api.Cause_NEVER_ARRIVED)
 	}
 	return refusal(api.Cause_STILL_OPEN)
+}
+
+// hasLostNothingSince reports whether an id has a lineage, and no restore or recovery of its shard has come after that.
+func (c *cluster) hasLostNothingSince(s *shard, id Item) bool {
+	var restores, recoveries int
+	_, err := fmt.Sscanf(id.Lineage, "c%dr%d", &restores, &recoveries)
+	return err == nil && restores == c.restores && recoveries >= s.recovered
 }
 
 // decide returns the answer for a write or a cancel, unless it is to be evaluated.
@@ -275,19 +284,26 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}
-			if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && s.latest[id.Client] >= c.now-c.keep {
+			keptFrom := c.now - c.keep
+			if c.tables && api.IsStream([]byte(id.Client)) {
+				keptFrom = 1
+			}
+			if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && s.latest[id.Client] >= max(keptFrom, id.Seq) {
 				a.Position = s.latest[id.Client]
+			}
+			if a == (Answer{Outcome: "EXPIRED"}) && id.Seq >= keptFrom && c.hasLostNothingSince(s, id) && s.latest[id.Client] < id.Seq {
+				a = refusal(api.Cause_NEVER_ARRIVED)
 			}
 			if id.Doubted {
 				a = c.doubt(id, scans[i], a)
 			}
 			for _, r := range s.orphans {
-				if a.Outcome == "EXPIRED" && id.Lineage == "" && r.client == id.Client && r.seq >= id.Seq && r.at >= c.now-c.keep {
+				if a.Outcome == "EXPIRED" && id.Lineage == "" && r.client == id.Client && r.seq >= id.Seq && r.at >= keptFrom {
 					a.Position = r.seq
 				}
 			}
 			if a.Outcome == "EXPIRED" && id.Lineage == "" && a.Position == 0 {
-				a.KeptFrom, a.ClaimsLost = c.now-c.keep, c.shardOf(api.ClaimKey(id.Client)).recoveredAt
+				a.KeptFrom, a.ClaimsLost = keptFrom, c.shardOf(api.ClaimKey(id.Client)).recoveredAt
 			}
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
 				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true

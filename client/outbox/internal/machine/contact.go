@@ -22,7 +22,7 @@ type contact struct {
 	// A node read clusterTime between askedAt and heardAt.
 	clusterTime, askedAt, heardAt int64
 	patience                      int64
-	// high is the highest seq that this opening has given or taken, or time that it was told.
+	// high is the highest seq that the file has given or taken, or time that it was told.
 	high int64
 
 	// The token's last moments are from one cluster time to the other. Calls up to tokenCall had an earlier token.
@@ -47,6 +47,10 @@ func (m *Machine) Token(issued, expires int64) {
 		l.retryAt, l.writes[0].stream.retryAt = 0, 0
 	}
 }
+
+// Heard returns the latest cluster time that the file knows of. The driver saves it with each commit. A write that a
+// later opening queues offline is then known to be younger than that, whatever the device's clock says.
+func (m *Machine) Heard() int64 { return m.high }
 
 func (m *Machine) inTouch() bool { return m.greeted && m.now-m.askedAt <= m.patience }
 

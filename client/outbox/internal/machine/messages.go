@@ -16,6 +16,8 @@ type Config struct {
 	Jitter int64 `json:"jitter"`
 	// Epoch is what the device's wall clock read when `now` was 0.
 	Epoch int64 `json:"epoch"`
+	// Heard is what [Machine.Heard] returned at the file's last commit, or 0.
+	Heard int64 `json:"heard,omitempty"`
 	// Tag returns a new random text of 12 letters or digits.
 	Tag func() string `json:"-"`
 }

@@ -26,6 +26,8 @@ var mixes = []string{
 	"copy late sleep recover",
 	"late sleep cancel undo",
 	"copy late sleep undo",
+	"copy late sleep forget cancel tables",
+	"copy late sleep forget recover restore tables",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -77,6 +79,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 	if has("forget") {
 		w.keep = pick[int64](w, hour, day)
 	}
+	w.tables = has("tables")
 	first := w.newDevice(file{})
 	if has("old") && w.chance(50) {
 		first.queueOldWrites(has("copy"))

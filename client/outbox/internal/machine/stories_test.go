@@ -333,6 +333,40 @@ var stories = []story{
 		w.sleep(w.keep)
 		restored.open()
 	}, "APPLIED,EXPIRED APPLIED"},
+	{"lost-claim-on-a-clock-set-back", "A recovery loses a claim, and a backup is opened by a clock that makes its write look young. The stream table has a sign.", func(w *world, d *device) {
+		w.tables = true
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		queued := backup.rows[1]
+		queued.Since += 2 * w.keep
+		backup.rows[1] = queued
+		w.drain(5 * second)
+		w.recover(claims, 0)
+		w.sleep(w.keep + hour)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
+	{"clock-behind-after-a-recovery", "A write is queued offline by a clock that is a month behind. Its file has heard from a node since the recovery, so the write is sent.", func(w *world, d *device) {
+		for _, s := range w.shards {
+			w.recover(s, 0)
+		}
+		w.sleep(hour)
+		d.scan(here)
+		w.drain(5 * second)
+		w.sleep(2 * w.keep)
+		w.offline = true
+		d.open().scanOffline(here)
+		queued := d.rows[2]
+		queued.Since -= 30 * day
+		d.rows[2] = queued
+		d.open()
+	}, "APPLIED APPLIED"},
+	{"away-for-long-with-ids", "Ids are saved and never leave, and the device is away for a month. The stream tables show that, so the writes get new ids.", func(w *world, d *device) {
+		w.tables = true
+		withIDs(d, here, here, there)
+		w.sleep(30 * day)
+		d.open()
+	}, "APPLIED APPLIED APPLIED"},
 	{"offline-for-long", "Writes wait for longer than outcomes are kept, past a restore and a recovery of another shard than their claims'. They are sent.", func(w *world, d *device) {
 		key, _ := d.keyApartFromClaims()
 		d.scanOffline(key)

@@ -102,13 +102,14 @@ type row struct {
 // file has the unsettled writes.
 type file struct {
 	rows map[int64]row
-	last int64
+	// heard is what the machine has had saved.
+	last, heard int64
 }
 
 // skew is how wrong each device's wall clock is.
 const skew = -3 * day
 
-func (f file) copy() file { return file{maps.Clone(f.rows), f.last} }
+func (f file) copy() file { return file{maps.Clone(f.rows), f.last, f.heard} }
 
 // device drives a machine as the libraries do.
 type device struct {
@@ -141,6 +142,7 @@ func (d *device) open() *device {
 		writes = append(writes, d.rows[number].Write)
 	}
 	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - second}
+	config.Heard = d.heard
 	d.life = newTranscript(config, fmt.Sprint("t", len(d.lives), "x"), writes)
 	d.lives, d.opened, d.wakeAt, d.waiting = append(d.lives, d.life), d.now, 0, nil
 	d.step()
@@ -208,6 +210,9 @@ func (d *device) step() {
 		d.life.unsaved()
 		d.wake(d.now + 100*millisecond)
 		return
+	}
+	if len(out.Saves) > 0 {
+		d.heard = d.life.machine.Heard()
 	}
 	for _, s := range puts {
 		d.queue(s, Write{})

@@ -40,7 +40,7 @@ class State:
         # A node read cluster_time between asked_at and heard_at.
         self.cluster_time = self.asked_at = self.heard_at = 0
         self.patience = FIRST_PATIENCE
-        # The highest seq that this opening has given or taken, or time that it was told.
+        # The highest seq that the file has given or taken, or time that it was told. The driver saves it with each commit.
         self.high = 0
         # The token's last moments are from one cluster time to the other. Calls up to token_call had an earlier token.
         self.token_fades = self.token_ends = self.token_call = 0
@@ -52,7 +52,8 @@ class State:
         self.refusal: Answer | None = None
 
     def new_stream(self) -> Record:
-        return Record(f"{self.name}/{self.tag()}")
+        """The tilde makes shards remember the stream's highest id after they have dropped its outcomes."""
+        return Record(f"{self.name}/~{self.tag()[1:]}")
 
     def shard_of(self, key: str) -> int:
         return hash_of(key) % self.shards if self.shards > 1 else 0

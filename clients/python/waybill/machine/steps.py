@@ -25,12 +25,15 @@ _LAST_MOMENTS = 5 * SECOND
 class Machine(State):
     """One opening of an outbox. Each `now` is from a clock that counts through sleep, and is never set."""
 
-    def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int) -> None:
+    def __init__(
+        self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int, heard: int
+    ) -> None:
         """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text.
 
-        epoch is what the device's wall clock read when `now` was 0.
+        epoch is what the device's wall clock read when `now` was 0, and heard what `high` was at the file's last commit.
         """
         super().__init__(name, max_in_flight, jitter, tag, epoch)
+        self.high = heard
         # The writes of the last step.
         self._saving: list[Entry] = []
         records: dict[str, Record] = {}

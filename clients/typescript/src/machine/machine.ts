@@ -49,6 +49,7 @@ export class Machine extends Contact {
   /** It starts from the file's unsettled writes, in the order of their numbers. */
   constructor(readonly config: Config, writes: readonly Write[]) {
     super();
+    this.high = config.heard ?? 0;
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.#own = this.#newStream();
     const streams = new Map<string, Stream>();
@@ -84,6 +85,11 @@ export class Machine extends Contact {
     }
     this.wanted = true;
     return !this.greeting || now - this.greeting.sentAt < putWait;
+  }
+
+  /** The latest cluster time that the file knows of. The driver saves it with each commit. */
+  get lastHeard(): number {
+    return this.high;
   }
 
   /** Queues a write. The next step saves it. */
@@ -208,8 +214,9 @@ export class Machine extends Contact {
     return failures && divide(Math.min(250 * millisecond * 2 ** Math.min(failures - 1, 7), longest) * this.config.jitter, 1000);
   }
 
+  /** The tilde makes shards remember the stream's highest id after they have dropped its outcomes. */
   #newStream(): Stream {
-    return new Stream(`${this.config.name}/${this.config.tag()}`);
+    return new Stream(`${this.config.name}/~${this.config.tag().slice(1)}`);
   }
 
   /** A put asks three times. */

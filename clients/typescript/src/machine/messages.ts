@@ -13,6 +13,8 @@ export interface Config {
   jitter: number;
   /** What the device's wall clock read when `now` was 0. */
   epoch: number;
+  /** What the machine's `lastHeard` was at the file's last commit. */
+  heard?: number;
   /** Returns a new random text. */
   tag: () => string;
 }

@@ -55,7 +55,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         super(client);
         this.writer = writer;
         writer.turns.wakeBatches = () -> post(() -> { });
-        startMachine(new ArrayList<>());
+        startMachine(new ArrayList<>(), 0);
         start("waybill writes");
     }
 

@@ -85,9 +85,9 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         return trouble;
     }
 
-    final void startMachine(List<Queued> writes) {
+    final void startMachine(List<Queued> writes, long heard) {
         long epoch = 1000 * System.currentTimeMillis() - Moment.micros();
-        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch);
+        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch, heard);
         knownToken = null;
         noteToken();
     }

@@ -154,7 +154,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         } catch (Damaged e) {
             fault = damage = e;
         }
-        startMachine(writes);
+        startMachine(writes, queue.heard);
     }
 
     /** This follows a commit that may have been made. If the file can't tell yet, the waiting puts fail, and are in no doubt themselves. */
@@ -189,6 +189,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         }
         putsFailed = !puts.isEmpty();
         Output out = machine.step(now);
+        queue.heard = machine.heard();
         List<Entry> entries = new ArrayList<>();
         try {
             readInactive(out.saves, atHand);

@@ -49,7 +49,7 @@ final class Queue {
     private static final int LARGE_ROW = 4000;
 
     /** One row that each commit changes. If it is not as this process left it, another has the file. */
-    private static final class Head {
+    private final class Head {
         final long last, count;
         final String owner, text;
 
@@ -57,7 +57,8 @@ final class Queue {
             this.last = last;
             this.count = count;
             this.owner = owner;
-            text = last + " " + count + " " + Writer.newTag() + " " + owner;
+            // The time is part of the random word, where older libraries pass it over.
+            text = last + " " + count + " " + Writer.newTag() + "@" + heard + " " + owner;
         }
     }
 
@@ -120,6 +121,9 @@ final class Queue {
             room.lengthenJournal(2 * COMMIT_ROOM + (int) Math.min(used + bytes, MOST_CHANGED));
         }
     }
+
+    /** The latest cluster time that the outbox knows of. Each commit saves it. */
+    long heard;
 
     private final Storage storage;
     private Room room;
@@ -271,6 +275,8 @@ final class Queue {
         if (Processes.runsElsewhere(parts[3])) {
             throw new Locked("process " + parts[3].split(":")[0] + " has the outbox open");
         }
+        String[] change = parts[2].split("@");
+        heard = change.length > 1 ? Long.parseLong(change[1]) : 0;
         return Long.parseLong(parts[0]);
     }
 

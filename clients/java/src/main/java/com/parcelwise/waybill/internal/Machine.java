@@ -58,9 +58,10 @@ public final class Machine {
 
     /**
      * Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. Epoch is what
-     * the device's wall clock read when "now" was 0.
+     * the device's wall clock read when "now" was 0, and heard is what heard() returned at the file's last commit.
      */
-    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch) {
+    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long heard) {
+        contact.high = heard;
         this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
@@ -79,6 +80,11 @@ public final class Machine {
             }
             enqueue(write);
         }
+    }
+
+    /** The latest cluster time that the file knows of. The driver saves it with each commit. */
+    public long heard() {
+        return contact.high;
     }
 
     /** Says that calls now carry another token, with these times, or with 0 for none. */
@@ -342,7 +348,8 @@ public final class Machine {
         return KeyHash.shardOf(key, contact.shards);
     }
 
+    /** The tilde makes shards remember the stream's highest id after they have dropped its outcomes. */
     private Stream newStream() {
-        return new Stream(name + "/" + tags.next());
+        return new Stream(name + "/~" + tags.next().substring(1));
     }
 }
