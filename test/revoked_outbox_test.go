@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/auth/token"
+	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
@@ -62,11 +63,27 @@ func TestAQueuedWriteOutlastsAKeyThatIsRetiredInItsAbsence(t *testing.T) {
 	})
 }
 
-// retireKeyOf replaces the key that signs tokens, and shows the node an old token until it is refused.
-func (c secured) retireKeyOf(t *testing.T, old string) {
+// No node knows that the device was cut off, so only the shard's stream table can settle its id.
+func TestAQueuedWriteOutlastsAKeyThatIsRetiredUnderAStoppedNode(t *testing.T) {
+	first := func(c secured) string { return c.issue("scanner-17", token.Write) }
+	queuedWriteUnderOutlasts(t, first, func(c secured, _ string) string {
+		c.Node("n1").Kill()
+		c.replaceKey(t)
+		require.NoError(t, c.Node("n1").Restart())
+		return c.issueNew("scanner-17")
+	}, layout.DraftSwitch+"=9")
+}
+
+// replaceKey replaces the key that signs tokens.
+func (c secured) replaceKey(t *testing.T) {
 	fresh := c.foreignKeys()
 	require.NoError(t, os.Rename(filepath.Join(fresh, "token.key"), filepath.Join(c.KeysDir(), "token.key")))
 	require.NoError(t, os.Rename(filepath.Join(fresh, "token.pub"), filepath.Join(c.KeysDir(), "nodes", "n1", "token.pub")))
+}
+
+// retireKeyOf also shows the node an old token until it is refused.
+func (c secured) retireKeyOf(t *testing.T, old string) {
+	c.replaceKey(t)
 	for end := time.Now().Add(patience); c.ask(c.Node("n1"), old, "/v1/time", nil).Status != http.StatusUnauthorized; {
 		require.True(t, time.Now().Before(end), "the key is still taken")
 		time.Sleep(10 * time.Millisecond)
@@ -96,8 +113,8 @@ func queuedWriteOutlasts(t *testing.T, end func(c secured, old string) (next str
 	queuedWriteUnderOutlasts(t, func(c secured) string { return c.issue("scanner-17", token.Write) }, end)
 }
 
-func queuedWriteUnderOutlasts(t *testing.T, first func(secured) string, end func(c secured, old string) (next string)) {
-	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second})
+func queuedWriteUnderOutlasts(t *testing.T, first func(secured) string, end func(c secured, old string) (next string), env ...string) {
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second, Env: env})
 	stopper := new(writeStopper)
 	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
 		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: first(c), Tap: stopper,

@@ -4,8 +4,11 @@
 package outbox_test
 
 import (
+	"bytes"
 	"fmt"
 	"os/exec"
+	"regexp"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +19,8 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
+	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
+	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -23,13 +28,18 @@ import (
 func TestABackupDoesNotRepeatTheFollowUpOfAWriteThatWasLostWithItsClaim(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	t.Run("outcomes are kept", func(t *testing.T) { loseClaimAndWrite(t, 0) })
-	t.Run("outcomes are forgotten", func(t *testing.T) { loseClaimAndWrite(t, 5*window) })
+	t.Run("outcomes are kept", func(t *testing.T) { loseClaimAndWrite(t, 0, false) })
+	t.Run("outcomes are forgotten", func(t *testing.T) { loseClaimAndWrite(t, 5*window, false) })
+	t.Run("stream tables need no clock", func(t *testing.T) { loseClaimAndWrite(t, 10*window, true) })
 }
 
 // loseClaimAndWrite waits for outcomes to go, unless keep is 0.
-func loseClaimAndWrite(t *testing.T, keep time.Duration) {
-	cluster := startCluster(t, devcluster.Config{Nodes: 5, KeepOutcomes: keep})
+func loseClaimAndWrite(t *testing.T, keep time.Duration, withTables bool) {
+	shape := devcluster.Config{Nodes: 5, KeepOutcomes: keep}
+	if withTables {
+		shape.Env = []string{layout.DraftSwitch + "=9"}
+	}
+	cluster := startCluster(t, shape)
 	verb := func(args ...string) {
 		assert.Eventually(t, func() bool {
 			output, err := exec.Command(binary, append(args, "--addr", cluster.Node("n1").URL())...).CombinedOutput()
@@ -82,6 +92,12 @@ func loseClaimAndWrite(t *testing.T, keep time.Duration) {
 	verb("shard", "recover", "--accept-loss")
 	if keep != 0 {
 		awaitForgetting(t, bystander.Client, "parcel", "driver")
+	}
+	if withTables {
+		// Both clocks were wrong at the put. The backup's write looks young, and the one that was never sent looks old.
+		shiftClock(t, backup, 30*24*time.Hour)
+		shiftClock(t, bystander, -30*24*time.Hour)
+	} else if keep != 0 {
 		// The first is now as much in doubt as the backup.
 		bystander = configFor(t, bystander.Client.Addrs...)
 		queueOffline(t, bystander, write)
@@ -90,6 +106,19 @@ func loseClaimAndWrite(t *testing.T, keep time.Duration) {
 	require.ErrorIs(t, await(t, open(t, backup), 1).Err, client.ErrExpired)
 	requireTotal(t, open(t, bystander), 1, 4000)
 	awaitOneMore()
+}
+
+// shiftClock changes a closed outbox's file, as if the device's clock had been so far ahead at each put.
+func shiftClock(t *testing.T, config outbox.Config, by time.Duration) {
+	log, records, err := mirror.Open(config.Path)
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	since := regexp.MustCompile(`"since":(\d+)`).FindSubmatch(records[0])
+	require.NotNil(t, since, "%s", records[0])
+	was, err := strconv.ParseInt(string(since[1]), 10, 64)
+	require.NoError(t, err)
+	require.NoError(t, log.Replace(bytes.Replace(records[0], since[0], fmt.Append(nil, `"since":`, was+by.Microseconds()), 1), 0))
+	require.NoError(t, log.Close())
 }
 
 // awaitForgetting returns once the shards of the keys have forgotten all outcomes so far.

@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 
 func startCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	config.Dir, config.Binary, config.Shards, config.Window = t.TempDir(), binary, 8, window
-	config.Env = []string{"GOMAXPROCS=2"}
+	config.Env = append(config.Env, "GOMAXPROCS=2")
 	config.OnExit = func(node *devcluster.Node, err error) { t.Errorf("%s ended by itself: %v", node.Name, err) }
 	cluster, err := devcluster.Start(t.Context(), config)
 	require.NoError(t, err)
