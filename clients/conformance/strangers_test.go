@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,11 +36,20 @@ func proxyTo(t *testing.T, node *devcluster.Node) *httputil.ReverseProxy {
 	return proxy
 }
 
-func proxyToStranger(t *testing.T) http.Handler {
+// startOtherCluster returns the only node of a new cluster without TLS.
+func startOtherCluster(t *testing.T) *devcluster.Node {
 	other, err := devcluster.Start(t.Context(), devcluster.Config{Dir: t.TempDir(), Binary: binary, Nodes: 1, Shards: shards})
 	require.NoError(t, err)
 	t.Cleanup(func() { other.Close() })
-	return proxyTo(t, other.Nodes()[0])
+	return other.Nodes()[0]
+}
+
+// restoreInto fills another cluster from a backup of the rig's, which goes on running.
+func (r *rig) restoreInto(other *devcluster.Node) {
+	archive := r.t.TempDir()
+	r.operate(r.cluster.Nodes()[0], "backup", "--to", archive)
+	output, err := exec.Command(binary, "restore", "--from", archive, "--beside-old", "--addr", other.Listen).CombinedOutput()
+	require.NoError(r.t, err, "%s", output)
 }
 
 // plainAddresses are three without TLS. The first that a client tries leads to a stranger, and the others to the rig's cluster.
@@ -50,7 +60,7 @@ type plainAddresses struct {
 }
 
 func newPlainAddresses(t *testing.T, r *rig) *plainAddresses {
-	a, stranger := new(plainAddresses), proxyToStranger(t)
+	a, stranger := new(plainAddresses), proxyTo(t, startOtherCluster(t))
 	var first atomic.Value
 	oursAnswers := make(chan struct{})
 	r.network.change(func() {

@@ -66,7 +66,10 @@ func gatewayAnswers(t *testing.T, r *rig) {
 
 // startStranger starts another cluster, and returns the means to give it addresses.
 func startStranger(t *testing.T, r *rig) (giveAway func(given func(*http.Request) bool)) {
-	stranger := proxyToStranger(t)
+	other := startOtherCluster(t)
+	// The cases end with the device following its addresses there. Only a restored cluster may settle a write that is in flight then.
+	r.restoreInto(other)
+	stranger := proxyTo(t, other)
 	return func(given func(*http.Request) bool) {
 		r.network.change(func() {
 			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
@@ -120,12 +123,13 @@ func restoredClusterLosesAnAddress(t *testing.T, r *rig) {
 
 // requireFollows makes a write, which must be the first in the other cluster.
 func requireFollows(t *testing.T, r *rig, d *driver) {
-	if r.language == "go" {
-		// A write could be put on a stream to the old cluster that has just broken. The other cluster was not restored
-		// from that one, and can't settle the write's id. So a read finds the way first.
-		require.Empty(t, d.do("get", object{"key": parcel}).Counters)
+	moved := d.write(parcel, collect("moved")...)
+	if r.language == "go" && moved.Cause == "NEVER_ARRIVED" {
+		// It was put on a stream to the old cluster that had just broken, so its lineage fences it. The total below shows that it did not apply.
+		require.Equal(t, "NOT_APPLIED", moved.Outcome)
+		moved = d.write(parcel, collect("moved")...)
 	}
-	requireApplied(t, d.write(parcel, collect("moved")...), collected(1)...)
+	requireApplied(t, moved, collected(1)...)
 }
 
 // garbledOnTheWay has a proxy drop the bodies of requests, so that a node calls them INVALID.
