@@ -106,6 +106,8 @@ of seats, under its fence, and the members remove whoever has none.
 
 ## Rival maps
 
+This section is history. Nodes no longer count who runs on a catalog: [an operator moves them](operator-moves-catalogs.md).
+
 In 1.0.0 a node took any map of its cluster with a higher revision. A rebuild leaps the revision, so one node with an old map, or on a copy that had been tried out, replaced the map everywhere, and nodes that it did not list stopped as removed.
 
 Revisions order the maps of one **charter**, which is one etcd cluster, and no others. We weighed three ways to choose between charters:

@@ -36,6 +36,8 @@ And a node takes no map whose trail shows that it lacks the node's own. It asks 
 
 That left [a map that is over 64 edits ahead](stray-map-far-ahead.md), and [a copy's edits if the original has made none](copys-edits-pass-for-forgotten.md).
 
+The rebuild has since become [an operator's step](../operator-moves-catalogs.md#forgotten-edits).
+
 **Left.** The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
 
 **Test.** `TestMembersThatAreBehindDoNotElectEachOther`, `TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart` and those of `forgotten_test.go` and `trail_test.go` in `internal/control/catalog`.

@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Open in part. The case that showed it is fixed. What is left needs a copy that did without a node or made the same move, or the removal of all of a replica's old peers.
+**State.** Open in part. A copy's disk is now kept apart whenever the two lists of terms overlap. What is left needs a copy that was not [detached](../operator-moves-catalogs.md#a-new-id-for-a-copy), and either over 32 elections since the copy or a copy from before format 6.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -39,34 +39,43 @@ A copy's replica that a snapshot used to replace now waits for an operator.
 It names those peers as waited for, and `do-without` lets it go on. A sound replica pays the same wait if it was away for 32 elections, and all its old peers are down or have lost their disks. Its shard serves meanwhile, but with a replica less.
 
 An independent test found two faults in that fix. A node that was only paused named no wait, so `do-without` could not end it: waits were listed only after a start or without an owner. This one now always is.
-And a replica waited for nodes that had been removed. Like every other wait for a witness, it now passes over those, and those that are drained and off. That gives up the third row below, for the sake of plain replacement of machines.
+And a replica waited for nodes that had been removed. Like every other wait for a witness, it now passes over those, and those that are drained and off. That gives up the first row below, for the sake of plain replacement of machines.
 The tests are `TestRunningReplicaThatNoTermLooksBackOnGoesOnWithLeave` and `TestReplicaThatNoTermLooksBackOnWaitsForNoRemovedNode`.
 
-**Left.** In each case a real disk has not seen the original since the copy, and the shard has moved.
+**Fourth fix.** Votes and appends name no id, so two histories that had added the same member could mix, though their lists differed. Seeds 6000000000024007472 and 6000000000026000510 of 11942f21 each told a consumer that its cursor was rewound.
+A replica now compares lists with a member before it votes for that member or follows it, once for each pair of runs (`shard/compare.go`). It uses the question and the word that format 8 already has, so it works beside nodes of 1.3.0.
+Those seeds no longer replay, so a story plays both cases: the member from the copy would follow the real owner, or would win a real vote.
+
+A start costs each replica one exchange with each voter, in both directions. A replica asks at its next tick, so that a later election need not wait, and holds the one request that comes sooner. A write pays nothing, as the fast path is not checked.
+We did not measure the cost on real nodes. The simulator's default tests keep their limits on failover and load.
+
+**Fifth fix, in format 9.** A voter that the copy did without has no mark against it, and yet it counted as a witness once the lists no longer overlapped. The disk now notes such a voter when it heeds it again (`Identity.Readmitted`), until its doubt has ended.
+An outrun replica then neither follows that voter nor takes its snapshot, and waits for its other old voters or for `do-without`. Unlike "every old peer" below, that costs nothing unless the disk has done without a node.
+
+**Left.** In each case a real disk has not seen the original since the copy, and the disks that ran in both histories are gone.
 
 | Besides | Then |
 |---|---|
-| The copy did without a voter that stays, and the disks that ran in both histories are gone. The original has had over 32 terms since. | That voter has no mark against the copy, which follows it. A snapshot may then replace the copy's history unasked, or the histories mix. |
-| The disks that ran in both are gone, and the copy last served before format 6. The original has had under 32 terms since its upgrade. | The copy has no ids, and a snapshot replaces its history unasked. |
 | The replica's other voters were all removed, or drained and switched off. The history that did so has had over 32 terms since. | The snapshot replaces the replica's history unasked. |
-| Both histories move the shard to one node. The real one reboots while it is still empty, and gives way to the copy's mark. | It then votes for the copy, which **told a consumer that its cursor was rewound**, in seed 6000000000024007472. |
-| Both move it to one node, and the copy has done without the real owner. | The new member from the copy follows that owner. A consumer was then told that its cursor was rewound, in seed 6000000000026000510. |
+| The copy last served before format 6, and the original has had under 32 terms since its upgrade. | The copy has no ids, and a snapshot replaces its history unasked. |
+| The copy did without a real voter, and it is the copy that has had over 32 terms since. | The real voter has no note of that, so the copy's snapshot may replace its history. We found this by reasoning, and have not played it. |
+| The copy did without a voter that stays, the original has had over 32 terms since, and the cluster has not finalized format 9. | The copy follows that voter. |
 
-The seeds are those of 11942f21. We did not play the last two rows again, and take them to be open, as their replicas need exchange only votes and appends.
+This is not a proof that nothing more can be done. A list of all terms would tell these histories apart, except in the second row. It would need a home outside the summary, which each checkpoint writes, and we did not build it.
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 
 **Built, and left out: every old peer.** With [this patch](../runs/outrun-replica-needs-every-peer.patch) a replica hears nothing from over 32 terms ahead until all its old peers' disks have weighed it.
-That mends the first row's story, and the simulator's other default tests pass. But in a story with no copy, n3 was away for 40 elections, n1 died, and n3 came back. The shard had no owner 75 s later, though a majority was up on sound disks.
+That mends the story of the fifth fix, and the simulator's other default tests pass. But in a story with no copy, n3 was away for 40 elections, n1 died, and n3 came back. The shard had no owner 75 s later, though a majority was up on sound disks.
 One dead node must not stop a shard, so it is not in.
 
 **Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
-A replica could instead compare lists with each member once after its start, before it hears it. That would close the last row, and cost every start a round trip.
 To look back further, a list could hold only the terms that began after an unproven start. But only the leader knows that, so it would take a new kind of entry.
 To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine, and not only after 32 elections.
 
-**Way out.** Wipe a copy's disks when it has done its work.
+**Way out.** Run `waybill detach` on a copy before it starts.
 
 **Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
 For the ids, `past_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-of-new-disks-*` and `fork-leaves-a-false-goal`.
+For the comparison, `compare_test.go` in the simulator, and the planted bugs `fork-of-a-common-member-unseen` and `fork-vouched-for-by-a-skipped-voter`.
 `test/known/copy-meets-only-new-disks` plays the first row of what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # copys-edits-pass-for-forgotten
 
-**State.** Fixed, unless most of the catalog's members are away or have just come through a reboot: there no fix is possible.
+**State.** Fixed. Where no node can tell whose the edits are, the catalog now waits for an operator.
 
 **Found by** an independent test of the fixes to [catalog-forgets-an-edit](catalog-forgets-an-edit.md), by reading. It was then shown on real catalog members.
 
@@ -15,7 +15,7 @@ That is one edit, which changes nothing and leaps over the stray's numbers. Node
 
 **Cost.** Until the catalog is back, nodes still act on the copy's map, as they must on a real one that they had missed. A node that it has removed must be started again.
 
-**What can't be fixed.** These are the same in every disk and packet, once n2 starts unproven and n1 is done without:
+**What no node can decide.** These are the same in every disk and packet, once n2 starts unproven and n1 is done without:
 
 1. n1 and n2 run on from a snapshot's moment, confirm an edit, and pass it to n4. n1 dies, and n2 is put back to the snapshot.
 2. Copies of n1, n2 and n4 do just that. The real n1 dies, the real n2 boots, and the copy's n4 is started.
@@ -35,5 +35,8 @@ On five real nodes, n1 and n3 restarted proven and n2 rebooted, and the catalog 
 
 What is left also takes a copy's disk that has no mark against the real members. In our trials, one that had met their copies was named as a fork if they had served since. If they had not, they passed for disks that had gone back, and waited for an operator.
 
-**Test.** `TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem` and `TestOneRebootedMemberAmongProvenOnesCanHaveForgottenNoEdit` in `internal/control/catalog`.
-`test/known/copys-edits-pass-for-forgotten` plays the second history, and is expected to fail.
+**Third fix.** The proof shows that no node can choose between the two histories, but nothing has to choose. The catalog is no longer rebuilt unasked. It is [closed](../operator-moves-catalogs.md#forgotten-edits), and `status` names both ways on:
+`waybill catalog rebuild` keeps the edits, and `waybill catalog decide rehearsal` undoes them. The first history so keeps its confirmed edit, at the price of one command.
+The cost above remains: nodes act on the copy's map until then. A node of 1.3.0 may still rebuild the catalog unasked during the upgrade.
+
+**Test.** `TestOperatorUndoesTheEditsThatAClosedCatalogLacks`, `TestCatalogThatForgotAnEditIsRebuiltWithIt`, `TestCopysEditsAreUndoneIfNoMemberCanHaveForgottenThem` and `TestOneRebootedMemberAmongProvenOnesCanHaveForgottenNoEdit` in `internal/control/catalog`.

@@ -35,5 +35,8 @@ Today's program passes all three mirrors. With its rule, each got a strong read 
 
 So the argument covers all shards. One that was not revived has a majority here only if the rival runs it on copies, or has lost it. Either way `decide real` sets aside whatever it acknowledges here.
 
+**With a new id.** `waybill detach` [gives a copy a cluster id of its own](../operator-moves-catalogs.md#a-new-id-for-a-copy), and the manual now makes that the first step of a rehearsal. The real nodes take neither a map nor a packet from such a copy.
+That ends the bug for whoever takes the step (`TestDiskOfADetachedRehearsalStopsNobody` in `test`). A copy that keeps the id still looks like the survivor of a real recovery, so the argument above holds for it, and so does the expected failure.
+
 **Test.** `TestRehearsedDiskOverrulesNobody` in `test`. `TestALoneDisksRecoveryIsNeitherTakenNorIgnored` and its story in `internal/control/catalog`.
 `test/known/rehearsed-disk-overrules-sound-nodes` shows that the sound nodes stop, and is expected to fail.

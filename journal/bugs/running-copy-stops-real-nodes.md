@@ -1,6 +1,6 @@
 # running-copy-stops-real-nodes
 
-**State.** Open. It is the cost of [a fix for lost writes](old-machines-serve-beside-a-survivor.md), and 1.0.0 does not have it.
+**State.** Open for a copy that was not detached. It is the cost of [a fix for lost writes](old-machines-serve-beside-a-survivor.md), and 1.0.0 does not have it.
 
 **Found by** an independent test of that fix.
 
@@ -14,5 +14,8 @@ Nor does it help that the original of the survivor's disk runs too: [a real reco
 To have the copy stop in their place would let old machines stop a real recovery. [The other ways](rehearsed-disk-overrules-sound-nodes.md) fail as for a single disk.
 To ignore a caller while all the originals run [was built](../runs/serve-beside-a-rival.patch). This bug's script then passes, and after a real recovery from a copy the old machines give reads that lack an acknowledged write.
 Keep a copy on a network that can't reach the cluster.
+
+**With a new id.** `waybill detach` [gives a copy a cluster id of its own](../operator-moves-catalogs.md#a-new-id-for-a-copy), and the manual now makes that the first step of a rehearsal. The real nodes take neither a map nor a packet from such a copy.
+That ends the bug for whoever takes the step (`TestDiskOfADetachedRehearsalStopsNobody` in `test`). A copy that keeps the id still looks like the survivor of a real recovery, so the argument above holds for it, and so does the expected failure.
 
 **Test.** `test/known/running-copy-stops-real-nodes` is expected to fail.

@@ -214,28 +214,21 @@ If you give a node's DNS name to a new machine, and the old one returns, that st
 
 ## Rival maps
 
-If its members have forgotten an edit that their nodes know of, as when a disk went back and the member with the edit is gone, one of them rebuilds it unasked, with the edit. That takes a map which was made from the catalog's own.
-If no member can have forgotten anything, such edits are a copy's, which a node took while the catalog was down. The catalog then undoes them.
+If the nodes' map has edits that the catalog lacks, and no member can have forgotten anything, the edits are a copy's, and the catalog undoes them. If a member may have, and most seated nodes have the edits, the catalog is closed until an operator decides.
 
 A founder that stops while it moves the catalog to [new addresses](../../docs/operators/nodes.md#change-addresses) repeats that by itself.
 
-A rebuild makes a second catalog, and so does a copy of the cluster that is started at other addresses. A node goes by who runs on the other catalog's map.
-It takes no map on a peer's word, and does not count that peer, if that peer's disk is an old one or has run in a copy. The first row that fits decides:
+A rebuild makes a second catalog, and so does a copy of the cluster that is started at other addresses. [Only an operator moves a node](../operator-moves-catalogs.md) from one to another.
+A node takes no map on a peer's word if that peer's disk is an old one or has run in a copy. Otherwise the first row that fits decides:
 
 | The other map | |
 |---|---|
 | has another [lineage](#lineages) | That decides, whoever passes it on. |
 | is from before a rebuild, a retirement or an upgrade that the node's own has | Refused. |
-| has a retirement that the node's own lacks, and a node of the node's own map runs on it, at the known address | **Taken**, whatever the numbers. |
-| lacks edits of the node's own, and its catalog is down | Refused. |
-| has none of the nodes that the node's own map or flags name running on it, at those addresses | Refused, unless the node's own catalog was made from that one. |
-| has the node at the address where it now waits to be recorded, and its catalog works | **Taken.** |
-| would take a running node's address away, or has never known the node | Refused. |
-| has a catalog that works while the node's own is down, and all the edits or all the nodes of the node's own | **Taken.** |
-| any other | **Taken** if more nodes run on it. While either catalog is down, those must also be most of its nodes. |
-
-The nodes of both maps count, and in a tie the catalog that began later wins. The edits of the one that loses are lost.
-So a node that returns on an old map, or on a copy's, goes over to the cluster's. If it can't, it logs a warning and keeps its data. One from a copy that was recovered or retired never does.
+| has a retirement that the node's own lacks, and a node of the node's own map runs on it, at the known address | **Taken.** |
+| lacks edits of the node's own, does not have the node in its place, or has a catalog that is down | Refused. |
+| runs on a node that the flags name, and that node or this one has a new address | **Taken**, if the node's own catalog is down or a rebuild has told it to follow. |
+| any other | **Taken** only if a rebuild has told the node to follow, and a node of its own map runs on the other at the known address. |
 
 A node on an empty disk takes the map of a catalog that was ever rebuilt or moved only from a node that its flags name, as a copy may be calling it. If those are all gone, give it `--join`.
 

@@ -5,24 +5,22 @@ package sim
 import (
 	"os"
 	"testing"
-
-	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 func TestKnownCopyMeetsOnlyNewDisks(t *testing.T) {
-	tellFork(t, 4, stopN3, rehearseOn(2, 3), func(s script, copied *world) {
-		n3 := s.machine(3)
-		s.moveAndWipe(1, 4, 3)
+	shape := calmShape(6)
+	shape.format = newestFormat
+	tellForkOn(t, shape, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
+		n1, n2, n3 := s.cast()
+		s.moveAndWipe(4, 5, 3)
+		s.destroy(n1)
+		s.destroy(n2)
 		if os.Getenv("CONTROL") == "" {
 			s.outrun()
 		}
 		s.bringBack(n3, copied, true)
 		n3.start()
-		s.runFor(2 * timeout.Longest)
-		s.serve()
-		if leader, _ := n3.process.core.Replica(0).Leader(); leader != 0 {
-			s.violate(SameEntries, "n3 follows the real owner with a copy's log")
-		}
+		s.keepsItsHistory(n3)
 		s.giveUp(n3)
 	})
 }
