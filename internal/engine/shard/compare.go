@@ -19,7 +19,9 @@ import (
 type comparisons struct {
 	passed []comparison
 	// held is the last request that came from a member which has yet to pass, without its entries.
-	held *wire.RaftMessage
+	// It is dropped if another run of that node passes, which may be on another history's disk.
+	held     *wire.RaftMessage
+	heldFrom comparison
 }
 
 // comparison names a replica whose list showed no fork, and the run of its node that sent the list.
@@ -56,7 +58,7 @@ func (r *Replica) awaitsComparison(m *wire.RaftMessage) bool {
 	}
 	held := *m
 	held.Context, held.Entries, held.Age = bytes.Clone(m.Context), nil, 0
-	r.comparisons.held = &held
+	r.comparisons.held, r.comparisons.heldFrom = &held, r.comparisonWith(from)
 	r.doubt.askHowFar(from.Node())
 	return true
 }
@@ -75,7 +77,7 @@ func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	c := &r.comparisons
 	c.passed = slices.DeleteFunc(c.passed, func(old comparison) bool { return old.replica.Node() == from })
 	c.passed = append(c.passed, r.comparisonWith(w.Replica))
-	if held := c.held; held != nil && held.From == uint64(w.Replica) {
+	if held := c.held; held != nil && c.heldFrom == r.comparisonWith(w.Replica) {
 		// Words pass a link that has been closed since, but the request must not.
 		if c.held = nil; r.roster.env.Statements.Listens(from) {
 			r.Step(held)
