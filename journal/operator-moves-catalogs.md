@@ -55,7 +55,7 @@ Someone will start a copy without that step, so disputes and the marks of disks 
 
 An operator needs one more command for a node that missed a rebuild, for a copy's disk with a rebuilt map, and for a catalog that has forgotten an edit. Until then such a node serves on its old map, as it does while the catalog is down.
 
-We had expected to delete some 900 lines, and the package grew instead. The counting, its tie-break and the unasked rebuild are gone. But the trail, the vetting of disks, standing back and stranded rebuilds guard one catalog against old disks and crashes, and do not choose between two.
+We had expected to delete some 900 lines, and the package grew by about 225 instead. The counting, its tie-break and the unasked rebuild are gone. But the trail, the vetting of disks, standing back and stranded rebuilds guard one catalog against old disks and crashes, and do not choose between two.
 The command that gathers nodes, and `detach`, are new.
 
 ## Beside nodes of 1.3.0
@@ -64,4 +64,5 @@ The request that tells a node to follow is the one with which 1.3.0 announces a 
 
 ## Evidence
 
-The model in `catalog/world_test.go` has a fourth rule, that no node loses an edit unasked. It holds in all the stories and in 4,000 generated histories. Six stories in which nodes used to choose now end with the command.
+The model in `catalog/world_test.go` has a fourth rule, that no node loses an edit unasked. It holds in all the stories and in 4,000 generated histories. The stories in which nodes used to choose now end with the command.
+On real nodes, a rebuild on either program moved the nodes of both. That was a single run of each, and is not among the tests.
