@@ -30,5 +30,5 @@ and `jq` in the middle of a recovery.
 - One page for all commands had over 2,500 words, so there is one page for each group of `waybill --help`.
 
 **What is not tested.** The procedures for halted nodes, forked disks and a full disk were run once by hand to get their
-output. They need copies of a cluster or a mounted disk, and other tests in `test` cover their steps. The procedure for
-a node that stays on an old map was not run again.
+output. They need copies of a cluster or a mounted disk, and other tests in `test` cover their steps. The procedures for
+a node that follows another catalog, and for a catalog that lacks edits, show no output.
