@@ -6,7 +6,7 @@ const streamSeeds = StrictSeeds + InNewestFormat
 
 func TestStreamSeeds(t *testing.T) {
 	checkSeeds(t, streamSeeds, defaultSeeds/10).checkReached(t, seedsToReachAll/10, StreamRemembered)
-	for _, family := range []uint64{RealStoreSeeds, FollowUpSeeds, DisasterSeeds, ClockSeeds} {
+	for _, family := range []uint64{RealStoreSeeds, FollowUpSeeds, DisasterSeeds, RecoveredFollowUpSeeds, ClockSeeds} {
 		checkSeeds(t, family+streamSeeds, defaultSeeds/30)
 	}
 	checkSeeds(t, StrictSeeds+Upgrading, defaultSeeds/10)
@@ -32,7 +32,7 @@ func init() {
 			file: "engine/owner/write.go", old: "case !o.awaitStreams(t):", new: "",
 		},
 		{
-			name: "table-ignores-a-recovery", breaks: TrueRefusals, seeds: DisasterSeeds + streamSeeds,
+			name: "table-ignores-a-recovery", breaks: TrueRefusals, seeds: RecoveredFollowUpSeeds + streamSeeds,
 			file: "engine/owner/signs.go", old: " && o.attemptOf(t.call.Brief()).Origin == once.Here", new: "",
 		},
 	}...)
