@@ -109,7 +109,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has a follow-up that is not valid for this shard"))
 		return false
 	}
-	if !o.HasRoom() {
+	if !o.hasRoomFor(queued.Client) {
 		o.awaitRoom(t)
 		return false
 	}

@@ -79,7 +79,7 @@ func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has an end that is not valid for this shard"))
 		return false
 	}
-	if !o.HasRoom() {
+	if !o.hasRoomFor([]byte(end.Client)) {
 		o.awaitRoom(t)
 		return false
 	}

@@ -23,8 +23,10 @@ import (
 const (
 	// maxSweeps bounds the sweeps of one lane, as each holds its rows in memory.
 	maxSweeps = 8
-	// A sweep merges at most so many buckets in a tick, and stops early once they come to so many bytes.
-	bucketsAtOnce, bucketBytesAtOnce = 256, 64 << 10
+	// A sweep reads about so many records in a tick. One long read would hold up the node's stop, and the shard's move.
+	recordsAtOnce = 64 << 10
+	// It then merges at most so many buckets in a tick, and stops early once they come to so many bytes.
+	bucketsAtOnce, bucketBytesAtOnce = 256, 256 << 10
 )
 
 // streams is what an owner knows of its stream table, pending entries included.
@@ -40,9 +42,10 @@ type streams struct {
 
 type sweep struct {
 	once.Sweep
-	// left has the buckets that are yet to be merged. reading is set while the store is read.
-	left    []uint16
-	reading bool
+	// next is where the next piece of the records begins. Once all are read, left has the buckets that are yet to be merged.
+	next             string
+	left             []uint16
+	reading, readAll bool
 	// The sweep has seen the entries up to applied, whose times had this horizon, and all records from keptFrom on.
 	applied, horizon, keptFrom uint64
 }
@@ -66,19 +69,35 @@ func (o *Owner) startStreams() bool {
 	return s.coverage.From != 0
 }
 
-// trackStream comes before a stream's record is added to the open entry.
+// expectStream logs that the table is about to lack a record, unless the coverage says so already.
 // It reports whether the shard has a table.
-func (o *Owner) trackStream() bool {
+func (o *Owner) expectStream() bool {
 	s := &o.streams
 	if !o.startStreams() {
-		s.untracked = true
 		return false
 	}
-	open := o.open()
-	if s.lastRecord = open.number; s.coverage.Unswept == 0 {
-		s.coverage.Unswept = max(open.times.Horizon, 1)
+	if s.coverage.Unswept == 0 {
+		s.coverage.Unswept = max(o.open().times.Horizon, 1)
 		o.logCoverage()
 	}
+	return true
+}
+
+// hasRoomFor is HasRoom for a client's write or follow-up. A stream's may need a coverage first, which takes room too.
+func (o *Owner) hasRoomFor(client []byte) bool {
+	if api.IsStream(client) && o.HasRoom() {
+		o.expectStream()
+	}
+	return o.HasRoom()
+}
+
+// trackStream comes before a stream's record is added to the open entry. It reports whether the shard has a table.
+func (o *Owner) trackStream() bool {
+	if !o.expectStream() {
+		o.streams.untracked = true
+		return false
+	}
+	o.streams.lastRecord = o.open().number
 	return true
 }
 
@@ -99,29 +118,35 @@ func (o *Owner) sweepStreams() {
 	case !o.knowsStreams() || !o.env.Now.Sure() || !o.Serves() || o.patrolRests():
 	case s.coverage.From == 0:
 		o.startStreams()
-	case s.sweep != nil:
+	case s.sweep != nil && s.sweep.reading:
+	case s.sweep != nil && s.sweep.readAll:
 		o.mergeBuckets()
+	case s.sweep != nil:
+		o.readRecords()
 	case o.env.sweeps == maxSweeps || o.pending.applied < s.lastSweep: // A merge must read what the last one wrote.
 	case o.times().Horizon >= s.coverage.Unswept+o.env.Policy.SweepPeriod():
-		o.beginSweep()
+		s.sweep = &sweep{applied: o.pending.applied, horizon: o.applied.Times.Horizon}
+		o.env.sweeps++
+		o.readRecords()
 	}
 }
 
-func (o *Owner) beginSweep() {
-	w := &sweep{reading: true, applied: o.pending.applied, horizon: o.applied.Times.Horizon}
-	o.streams.sweep = w
-	o.env.sweeps++
-	since := o.streams.coverage.Unswept
-	o.scan(func(store state.Reader) error { return store.Decided(o.shard, "", since, w.Add) }, func() {
-		w.reading, w.keptFrom, w.left = false, o.applied.Times.KeptFrom, slices.Sorted(maps.Keys(w.Buckets))
+func (o *Owner) readRecords() {
+	w, since := o.streams.sweep, o.streams.coverage.Unswept
+	w.reading = true
+	o.scan(func(store state.Reader) (err error) {
+		w.next, err = store.DecidedPiece(o.shard, w.next, since, recordsAtOnce, w.Add)
+		return err
+	}, func() {
+		if w.reading, w.readAll = false, w.next == ""; w.readAll {
+			w.keptFrom, w.left = o.applied.Times.KeptFrom, slices.Sorted(maps.Keys(w.Buckets))
+			o.mergeBuckets()
+		}
 	})
 }
 
 func (o *Owner) mergeBuckets() {
 	w := o.streams.sweep
-	if w.reading {
-		return
-	}
 	w.reading = true
 	var merged []entry.Write
 	o.scan(func(store state.Reader) error {

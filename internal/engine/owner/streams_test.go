@@ -184,6 +184,20 @@ func TestASweepDoesNotMissAWriteThatCommitsAfterItsRead(t *testing.T) {
 	require.True(t, r.neverArrived("van/~b", later+1))
 }
 
+func TestASweepReadsABusyShardInPieces(t *testing.T) {
+	r := newStreamsRig(t)
+	for i := range uint64(67_000) {
+		r.send(addOne(fmt.Sprint("hub/", i%100), start-67_000+i, 0))
+		if i%100 == 99 {
+			r.settle()
+		}
+	}
+	r.settled(r.send(addOne("van/~a", start, 0))).total()
+	r.forget()
+	require.False(t, r.neverArrived("van/~a", start))
+	require.True(t, r.neverArrived("van/~a", start+1))
+}
+
 func TestASearchNeedsNoAgeOnceOutcomesAreGone(t *testing.T) {
 	r := newStreamsRig(t)
 	r.settled(r.send(addOne("van/~sent", start, 0)))

@@ -76,7 +76,7 @@ func (o *Owner) judge(t *task) {
 			o.holdEarly(t)
 		case !o.knowsPredecessor(t):
 		case !o.awaitStreams(t):
-		case o.HasRoom():
+		case o.hasRoomFor(brief.Client()):
 			o.evaluate(t)
 		default:
 			o.awaitRoom(t)

@@ -119,6 +119,26 @@ func (m *Memory) Decided(shard uint32, prefix string, since uint64, visit func(D
 	return nil
 }
 
+// DecidedPiece implements Reader.
+func (m *Memory) DecidedPiece(shard uint32, from string, since uint64, limit int, visit func(Decision)) (string, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	records := m.shard(shard).records
+	for _, client := range slices.Sorted(maps.Keys(records)) {
+		if client < from {
+			continue
+		} else if limit <= 0 {
+			return client, nil
+		}
+		for _, r := range records[client] {
+			if limit--; r.seq >= since {
+				visit(Decision{client, r.seq, r.Completion})
+			}
+		}
+	}
+	return "", nil
+}
+
 // Due implements Reader.
 func (m *Memory) Due(shard uint32, after Deadline, now uint64, limit int) ([]Deadline, error) {
 	m.mu.Lock()

@@ -51,6 +51,11 @@ type Reader interface {
 	// Decided visits, in any order, the completion records from a seq on of all clients with a prefix, in one consistent view.
 	Decided(shard uint32, prefix string, since uint64, visit func(Decision)) error
 
+	// DecidedPiece is Decided for all clients, in pieces of a few times limit records. A piece begins at a client,
+	// or at "" for the first, and returns where the next begins, or "" after the last. Together the pieces visit,
+	// at least once, each record that is there throughout.
+	DecidedPiece(shard uint32, from string, since uint64, limit int, visit func(Decision)) (next string, _ error)
+
 	// Due returns, in order, up to limit deadlines that come after the given one
 	// and have passed by now. Unlike the others, it sees only durable state.
 	// If they are many, or take long to find, it may hold the later ones back for now.

@@ -35,5 +35,20 @@ func TestDecidedFindsAllOfANamesRecords(t *testing.T) {
 			}
 			require.ElementsMatch(t, decided(model), decided(s), "%s in shard %d", name, shard)
 		}
+
+		want := map[string]bool{}
+		require.NoError(t, model.Decided(shard, "", 700, func(d state.Decision) { want[fmt.Sprint(d)] = true }))
+		for _, from := range []state.Reader{model, s} {
+			for _, limit := range []int{1, 20, 5000} {
+				got, pieces := map[string]bool{}, 0
+				for next := ""; pieces == 0 || next != ""; pieces++ {
+					var err error
+					next, err = from.DecidedPiece(shard, next, 700, limit, func(d state.Decision) { got[fmt.Sprint(d)] = true })
+					require.NoError(t, err)
+				}
+				require.Equal(t, want, got, "shard %d in pieces of %d", shard, limit)
+				require.Equal(t, len(want) > limit, pieces > 1)
+			}
+		}
 	}
 }

@@ -97,6 +97,11 @@ func (s *realStore) Decided(shard uint32, prefix string, since uint64, visit fun
 	return s.real.Decided(shard, prefix, since, visit)
 }
 
+// DecidedPiece makes the pieces tiny, so that checkpoints and merges come between them.
+func (s *realStore) DecidedPiece(shard uint32, from string, since uint64, _ int, visit func(state.Decision)) (string, error) {
+	return s.real.DecidedPiece(shard, from, since, 8, visit)
+}
+
 // Due implements state.Reader.
 func (s *realStore) Due(shard uint32, after state.Deadline, now uint64, limit int) ([]state.Deadline, error) {
 	got, err := s.real.Due(shard, after, now, limit)

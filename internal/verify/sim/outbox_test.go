@@ -6,7 +6,7 @@ const streamSeeds = StrictSeeds + InNewestFormat
 
 func TestStreamSeeds(t *testing.T) {
 	checkSeeds(t, streamSeeds, defaultSeeds/10).checkReached(t, seedsToReachAll/10, StreamRemembered)
-	for _, family := range []uint64{RealStoreSeeds, FollowUpSeeds, DisasterSeeds, RecoveredFollowUpSeeds, ClockSeeds} {
+	for _, family := range []uint64{RealStoreSeeds, TightSeeds, FollowUpSeeds, DisasterSeeds, RecoveredFollowUpSeeds, ClockSeeds} {
 		checkSeeds(t, family+streamSeeds, defaultSeeds/30)
 	}
 	checkSeeds(t, StrictSeeds+Upgrading, defaultSeeds/10)
