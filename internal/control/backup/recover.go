@@ -183,7 +183,7 @@ func (r *remote) gatherAnswers(ctx context.Context, view *admin.Whereabouts) (ma
 				return fmt.Errorf("%s: %w", name, err)
 			}
 			if held.Revision < view.Revision && !view.Stranded || held.Lineage != view.Lineage {
-				return fmt.Errorf("%s %w", name, errOldMap)
+				return fmt.Errorf("%s %w: `waybill status` says if it follows another catalog", name, errOldMap)
 			}
 			mu.Lock()
 			defer mu.Unlock()
