@@ -6,6 +6,57 @@ the race detector, nothing ran `-planted` or `-guards`, and an expected failure 
 **The choice.** Stages run side by side in lanes. A lane with real nodes has cores of its own, and the others run at idle priority on all cores.
 The two stages that judge waits [run first, and alone](bugs/drill-loses-its-room.md). How many tests a stage runs at once is fixed, so a wider lane gives each more room.
 
+## A short run for every change
+
+**The problem.** The run grew to 23 minutes, and refused three finished pieces of work. It ran most tests of real nodes three times:
+in `go test ./...`, thorough, and raced. Each repeat was another chance for a rare failure that had nothing to do with the change.
+
+**The choice.** `.ci/run` now has five stages, and runs each test of real nodes once, on lanes of 16 cores. Only the Go library's
+basic conformance cases run twice. `.ci/run --all` keeps the lanes described above, and all that ran before.
+The stage `slow` reads the log of `readme`, and runs the thorough form of exactly the tests that were skipped there. So it needs no list of tests.
+
+These figures are from five crowded cores of a busy machine, with four to seven tests at once. Crowding inflates the CPU times too.
+The last two columns are estimates from those figures. Replace them with the table that a whole run prints.
+
+| Stage | CPU, s | Sum of its tests' times, s | Its longest test, s | Estimate for 32 cores, s | For 2 cores, min |
+|---|--:|--:|--:|--:|--:|
+| `build`, with the dependencies in the cache | 590 | | | 40 | 5, or 10 with an empty cache |
+| `readme` | 1,340 | 1,570 in `./test` | 70 | 250 | 13 |
+| `slow`, after `readme` | 900 | about 2,600 in `./test` | 200 | 280 | 12 |
+| `conformance`, with 20 kills | 2,810 | 7,020 | 107 | 480, with 80 for SQLite | 31 |
+| `simulator` | 2,010 | | 272 | 400 | 17, so it is left out |
+| `lint` | about 400 | | | 250 | 5 |
+
+That comes to about 10 minutes on 32 cores, and 70 on two. If a new test makes the run too long, look first for a test of real nodes
+that takes minutes or lacks `t.Parallel`, since no number of cores shortens those.
+
+| Option | Why not |
+|---|---|
+| Run `readme` and all of `plain` side by side | It would save about three minutes, but some 150 tests of real nodes would run twice. |
+| Give `go test ./...` the tag `thorough` through the environment | That is no longer the command that a newcomer runs. |
+| Find the slow tests by reading the source | Helpers and subtests call `SkipUnlessThorough` too, and a test that was missed would be missed in silence. |
+| Run the conformance suite in one process | Eight of its top-level tests run one after another, with few subtests each. They left the lane nearly idle for over five minutes. |
+| On two cores, run the simulator at idle priority beside the nodes | The nodes leave too little time there, and the simulator could meet its time-out. |
+
+## Checks that could pass on nothing
+
+| Check | What was wrong | Now |
+|---|---|---|
+| The expected failures | A script passed whether or not it showed its bug. | It must show the bug, unless it is marked as depending on timing. |
+| `require.Never` | It passes if its condition never returns. | `devtest.Throughout` waits for each check, and makes one more after the span. |
+| `TestShortDrill` | It skips its limit of 10 s on a machine without room. | The stage `waits` gives `-conclusive`, and that skip is then a failure. |
+| `TestChangesDoNotWaitForANodeThatIsKnownToBeSilent` | It had a bound of 2 s, which a node also met if it never asked the paused one. | It waits for a counter of the queries that were given up early. |
+| `TestALostHandshakeGivesWayToTheNodesOwnLink` | It had a bound of 8 s. | Its handshake may take an hour, so a packet leaves only if the handshake gives way. |
+| `TestTheListOfRefusedFollowUpsPassesOverADeadShard` | It had a bound of 15 s. | A test in virtual time has that bound. It does not cover the nodes' own delays. |
+| `TestNeitherAFeedNorAReadWaitsForSilentFeeds` | It has a bound of 5 s. | The bound stays, and the test has moved to the quiet stage `waits`. |
+
+No counter can replace the last bound. With and without [the fix](bugs/feed-beside-silent-ones.md), a library cuts about as many silent polls short
+before the event comes. Only their length differs, and the libraries' timers are constants.
+
+Eight scripts are marked as depending on timing. Each races something, or judges the machine's speed, and its mark says which.
+In one run on crowded cores, 37 of the 38 scripts on real nodes showed their bugs. The exception was `busy-scanners-catch-up-late`,
+whose longest wait was 83 ms against a limit of 500. So that bug may be gone, or may need a slower machine.
+
 ## What each stage costs
 
 Measured on the code of 1.1.0 or just after, on six cores of a 32-core machine whose load was 20 to 70. Two or three stages often shared
@@ -52,7 +103,7 @@ The assertion that a leader wins its replayed election is in `raft.go`, outside 
 | Tell new code from old by a list of files | New functions in old files would go unchecked. The linters judge the lines that differ from 1.1.0, which needs the history. |
 | Linters from conda-forge, for ruff | Debian's come with the installer that CI already needs, and their versions stay put. |
 
-`go test ./...` is the only thing that runs twice, since the thorough tests include it. It is what a newcomer runs, at other sizes and with cgo.
+With `--all`, `go test ./...` is the only thing that runs twice, since the thorough tests include it. It is what a newcomer runs, at other sizes and with cgo.
 The Go library's conformance no longer runs in the plain and the race passes, where the detector saw only the suite, and neither the library nor the nodes.
 
 ## What the new checks found
@@ -97,8 +148,13 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 7c711116 | `TestConsumersThatNeverReadKeepNoWriteOut` | [It counted refused consumers as taken](bugs/refused-consumers-count-as-taken.md) |
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |
+| aca921a3 | `TestABraidedLinkTellsOfSilenceAndOfDeath`, raced | [It sent one packet, which a slow dial dropped](bugs/braided-link-test-sends-once.md) |
 
-The last three are all that failed in 20 runs of `./test`, thorough and eight at once, on the commits from a7a3e9dc to 7647a85c. In 18 of those runs the load was over 100 on 32 cores. None was raced.
+The tests of full disks and of the long log in `./test` passed 90 runs of 90 with nine clusters on one or two busy cores.
+With 27 clusters on one core, 13 runs failed. All 13 failed in their set-up, before any disk was full: `onSmallDisk` restarts a node on an empty disk,
+and the node was not ready within 90 s, mostly because its catalog member was still rejoining. No test was changed for that.
+
+The three at 7c711116, 44a367ed and 43a2e0d6 are all that failed in 20 runs of `./test`, thorough and eight at once, on the commits from a7a3e9dc to 7647a85c. In 18 of those runs the load was over 100 on 32 cores. None was raced.
 
 At bcdb96da the stage `simulator` met Go's time-out of 20 minutes. It gets only the time that the other stages leave, and had used as much CPU as ever. The time-out is now an hour on any machine.
 At c9cf9aa0 two scripts of `known-simulator` met their own limit of 20 minutes in the same way: the whole stage got 671 s of CPU in 1,359 s. They judge in virtual time, and that limit, which is only for a script that hangs, is now 55 minutes.
