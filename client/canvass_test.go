@@ -38,10 +38,10 @@ func TestANewClientTakesTheClusterThatListsItsAddresses(t *testing.T) {
 		for range 20 {
 			c, err := New(config)
 			require.NoError(t, err)
+			defer c.Close()
 			_ = c.Connect(within(t, 300*time.Millisecond)) // A caller that gives up must not end the canvass.
 			require.NoError(t, c.Connect(within(t, time.Minute)))
 			require.Equal(t, f.nodes[1].cluster, clusterOf(c))
-			c.Close()
 		}
 	})
 }
