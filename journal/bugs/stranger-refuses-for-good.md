@@ -35,4 +35,4 @@ Their writes in flight wait for the window and end as `EXPIRED`, where they were
 **Not chosen.** To keep `UNKNOWN` until the outcome is dropped would stop an outbox's shard for `keep-outcomes` after a migration. To record the list in format 8 would break the rolling upgrade, since a node of 1.3.0 drops fields that it does not know.
 
 **Test.** `TestUnrelatedClusterDoesNotRefuseAnAppliedWrite` and `TestRestoredClusterSettlesTheIDsOfAllThatItReplaces` in `test`, `TestOnlyAPredecessorsIDIsSettled` and `TestStrangersIDIsNeverRefusedForGood` in `internal/engine/once`,
-and `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`.
+and `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`. `test/known/stranger-refuses-for-good` plays what is left, and is expected to fail until new clusters have format 9.
