@@ -67,8 +67,8 @@ Without `--accept-loss` that command only says who waits. It needs no catalog, a
 Nodes also wait for each other if most of a shard's logs have lost their ends: those are garbled, or fall short of a mark. A shard's only replica then waits for its own node.
 So does a cluster that you put back on purpose, on machines that stayed up. Give `do-without` the names that `status` shows.
 
-The nodes that did without it have noted that on their disks. Before they heed it, their replicas ask all their peers once more, which costs their shards an election.
-While another node is down and their shards serve, they put that off, and the returned node waits.
+The nodes that did without it have noted that on their disks. Before they heed it, the replicas that it still votes with ask all their peers once more, which costs those shards an election.
+While those shards serve and one of them has another voter that is down, the nodes put that off, and the returned node waits.
 
 If it shows that a disk which went on without it had gone back, the shard has two histories. That is [a fork](../../docs/repair/copies.md#a-disk-has-forked).
 

@@ -130,7 +130,7 @@ func (c *Core) seconded(node cluster.NodeID, run identity.Mark) (some bool) {
 	return some
 }
 
-// tendVerdict puts all replicas in doubt, if a peer's packet has called for that.
+// tendVerdict puts replicas in doubt, if a peer's packet has called for that.
 func (c *Core) tendVerdict() {
 	d := &c.doubt
 	if d.verdict == identity.Sound || d.saving {
@@ -144,7 +144,11 @@ func (c *Core) tendVerdict() {
 	away := func(node cluster.NodeID) bool {
 		return !c.peers.InContact(node) && !c.knocks(node) && !slices.Contains(d.waived, node)
 	}
-	if id := c.config.Identity; id.TakesPart() && !id.Doubted() && c.Trusted() && !c.standing.health.ownerless && slices.ContainsFunc(c.standing.watched, away) {
+	stopsShards, relapse := !c.standing.health.ownerless && slices.ContainsFunc(c.standing.watched, away), c.relapse
+	if c.onlyReadmits(verdict, evidence) {
+		stopsShards, relapse = c.planReadmission(evidence.From, away)
+	}
+	if id := c.config.Identity; id.TakesPart() && !id.Doubted() && c.Trusted() && stopsShards {
 		return
 	}
 	c.amend(func(id *identity.Identity) {
@@ -154,16 +158,20 @@ func (c *Core) tendVerdict() {
 		id.Accept(verdict, evidence)
 	}, func() {
 		c.forgetLeads()
-		c.relapse()
+		relapse()
 	})
 }
 
 // relapse has all replicas ask their voters anew.
 func (c *Core) relapse() {
+	c.resetStatements()
+	c.askAnew(func(uint32) bool { return true })
+}
+
+func (c *Core) askAnew(which func(shard uint32) bool) {
 	d := &c.doubt
 	d.relapses++
 	c.dropHeld()
-	c.resetStatements()
 	c.waive(slices.DeleteFunc(d.waived, func(node cluster.NodeID) bool {
 		return c.peers.Agreed(node) != 0 || c.knocks(node)
 	}))
@@ -171,7 +179,7 @@ func (c *Core) relapse() {
 		l.shards.Nonce++
 	}
 	for _, s := range c.slots {
-		if replica := s.flushedReplica(); replica != nil {
+		if replica := s.flushedReplica(); replica != nil && which(s.shard) {
 			replica.Relapse()
 			s.touch()
 		}

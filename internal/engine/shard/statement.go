@@ -6,7 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/statement"
@@ -35,13 +34,7 @@ func (r *Replica) listsComingVoters() bool {
 		_, listed := r.state.Group.Member(m.ID)
 		return m.Votes() && !listed
 	}
-	return !slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
-		if !e.ChangesMembers() {
-			return false
-		}
-		_, next, err := consensus.ReadChange(&e)
-		return err != nil || slices.ContainsFunc(next.Members, isNew)
-	})
+	return !r.logHasMember(isNew)
 }
 
 func digestOf(g *membership.Group) uint64 { return xxhash.Sum64(g.Append(nil)) }

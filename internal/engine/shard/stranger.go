@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -32,17 +31,8 @@ func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id)
 
 // lists reports whether the log has a member on its node's present disk.
 func (r *Replica) lists(id membership.ReplicaID) bool {
-	isIn := func(g *membership.Group) bool {
-		m, listed := g.Member(id)
-		return listed && m.Disk == r.roster.env.Peers.Mark(id.Node()).Disk
-	}
-	return isIn(&r.state.Group) || slices.ContainsFunc(r.Log().Unapplied(), func(e raftlog.Entry) bool {
-		if !e.ChangesMembers() {
-			return false
-		}
-		_, next, _ := consensus.ReadChange(&e) // One that can't be read adds nobody.
-		return isIn(&next)
-	})
+	disk := r.roster.env.Peers.Mark(id.Node()).Disk
+	return r.logHasMember(func(m membership.Member) bool { return m.ID == id && m.Disk == disk })
 }
 
 // HearsStranger reports whether the leader's heartbeats are all that the replica has of it. Their logs may be of two histories.

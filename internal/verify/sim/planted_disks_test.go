@@ -216,7 +216,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "fork-asks-while-a-third-is-down", breaks: Liveness, script: "TestReturnOfASkippedNodeStopsNoShardThatServes",
 		file: "engine/core/doubt.go",
-		old:  "slices.ContainsFunc(c.standing.watched, away)", new: "away == nil",
+		old:  "c.Trusted() && stopsShards", new: "stopsShards && false",
 	},
 	{
 		name: "fork-cleared-before-a-skipped-node", breaks: SameEntries, script: "TestCopyOwnsUpToNoNodeThatItDidWithout", maskedByPast: true,
