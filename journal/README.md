@@ -74,6 +74,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The fleet](fleet.md) | What only scale showed |
 | [Times abreast](clocks-abreast.md) | Writes waited for as long as the nodes' clocks differed |
 | [No sidelining](no-sidelining.md) | Why a reboot waits for every peer again |
+| [Statements](statements.md) | A reboot beside a dead machine, without either loss of sidelining |
 | [The release that was never published](unpublished-release.md) | Which of its work was kept, and the bugs that it found |
 
 | The cluster | |

@@ -31,6 +31,7 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 | `Predecessors` in the map and in a backup's manifest, and `replaced` in a restore's requests | `base/cluster/predecessors.go` | [stranger-refuses-for-good](bugs/stranger-refuses-for-good.md) |
 | `Readmitted` in a disk's identity, which lists the voters that it did without and has heeded again | `storage/identity/judge.go` | [copy-meets-only-new-disks](bugs/copy-meets-only-new-disks.md) |
 | The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
+| The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |
 
 ## What guards the gate
 

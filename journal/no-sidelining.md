@@ -3,6 +3,8 @@
 [Sidelining](sidelining.md) let a machine reboot while another node was long away. It lost acknowledged writes in two ways that 1.1.0 does not, so it is gone.
 A replica in doubt again waits for all its voters, however long one has been away. A fault may cost time, but never an answer.
 
+Format 9 mends most of that cost in another way: see [statements](statements.md).
+
 ## The problem
 
 | Bug | What sidelining did |

@@ -1,6 +1,6 @@
 # reboot-during-rebuild-stops-shards
 
-**State.** The promise that it broke is withdrawn, and the wait stays. Nothing is lost.
+**State.** The promise that it broke is withdrawn, and in format 8 the wait stays. Nothing is lost. In format 9, [statements](../statements.md) end it on five nodes or more (`TestMachineRebootsAmidARebuild`).
 
 **Found by** an independent test of the core.
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -47,6 +48,14 @@ func (l KeeperList) Half(test func(Keeper) bool) bool {
 	return 2*passed >= len(l)
 }
 
+// diskOf returns 0 for a node that is no keeper.
+func (l KeeperList) diskOf(id NodeID) DiskID {
+	if i := slices.IndexFunc(l, func(k Keeper) bool { return k.Node == id }); i >= 0 {
+		return l[i].Disk
+	}
+	return 0
+}
+
 // chooseKeepers takes nodes from each zone in turn, so that the loss of a zone takes no more than its share.
 func chooseKeepers(nodes []Node, diskOf func(Node) DiskID) (chosen KeeperList) {
 	byZone := map[string]KeeperList{}
@@ -79,30 +88,65 @@ func (m *Map) FoundKeepers() {
 // NextKeepers returns the keepers for the map's next revision, given the reports of the nodes that have answered.
 // It returns false if they should stay as they are.
 //
-// A change begins only while every node that is not gone answers, and ends once all of those have saved its
-// beginning. So a disk that is put back to an older map learns of the change from any voter that it asks. If a node
-// falls silent in between, the old list returns, which is always safe.
+// The first edit of a change names both lists, and the second follows once enough nodes have saved the first. If those
+// fall silent in between, the old list returns, which is always safe. While a node is silent, no change is made only
+// to add a keeper: every change forgets all statements, and a silent node can't repeat its own.
 func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool) {
 	k := m.Keepers
-	next = Keepers{Revision: m.Revision + 1, List: k.List}
-	silent := func(n Node) bool { return reports[n.ID].Disk == 0 }
-	if !m.Formats.Uses(Format9) || slices.ContainsFunc(m.Present(0), silent) {
-		return next, k.Changing
+	if !m.Formats.Uses(Format9) {
+		return k, false
 	}
+	answers := func(id NodeID) bool { return reports[id].Disk != 0 }
+	saved := func(id NodeID) bool { return answers(id) && reports[id].Revision >= k.Revision }
 	runs := func(keeper Keeper) bool { return reports[keeper.Node].Disk == keeper.Disk }
-	lags := func(n Node) bool { return reports[n.ID].Revision < k.Revision }
-	saved := func(keeper Keeper) bool { return runs(keeper) && reports[keeper.Node].Revision >= k.Revision }
+	allAnswer := !slices.ContainsFunc(m.Present(0), func(n Node) bool { return !answers(n.ID) })
 
-	switch wanted := chooseKeepers(m.staying(), func(n Node) DiskID { return reports[n.ID].Disk }); {
-	case slices.Equal(wanted, k.List) || !k.List.Half(runs):
+	// A silent keeper stays one, and no other silent node becomes one.
+	diskOf := func(n Node) DiskID { return cmp.Or(reports[n.ID].Disk, k.List.diskOf(n.ID)) }
+	wanted := chooseKeepers(slices.DeleteFunc(m.staying(), func(n Node) bool { return diskOf(n) == 0 }), diskOf)
+	dropsOne := slices.ContainsFunc(k.List, func(keeper Keeper) bool { return !slices.Contains(wanted, keeper) })
+
+	next = Keepers{Revision: m.Revision + 1, List: k.List}
+	switch {
+	case slices.Equal(wanted, k.List), !allAnswer && !dropsOne, !wanted.Half(runs), !m.outlivesOldMaps(answers, runs):
 		return next, k.Changing
 	case !k.Changing || !slices.Equal(wanted, k.Next):
 		next.Changing, next.Next = true, wanted
 		return next, true
 	default:
 		next.List = wanted
-		return next, !slices.ContainsFunc(m.Present(0), lags) && k.List.Half(saved)
+		lags := func(n Node) bool { return answers(n.ID) && !saved(n.ID) }
+		return next, !slices.ContainsFunc(m.Present(0), lags) && m.outlivesOldMaps(saved, runs)
 	}
+}
+
+// outlivesOldMaps reports whether the old keepers may be given up, once the nodes that pass a test know of the change.
+//
+// Half of the old keepers must know, or the rest could still bear out a statement that was withdrawn only from the
+// new ones. And a disk that is put back to an older map must not be able to open a link by the old keepers. It can't
+// if every node knows, since any voter that it asks then tells it of the change. Otherwise each shard must have such
+// a voter, and the keepers that do not know must be fewer than half even with that disk.
+func (m *Map) outlivesOldMaps(knows func(NodeID) bool, runs func(Keeper) bool) bool {
+	list := m.Keepers.List
+	told := func(k Keeper) bool { return runs(k) && knows(k.Node) }
+	if !slices.ContainsFunc(m.Present(0), func(n Node) bool { return !knows(n.ID) }) {
+		return list.Half(told)
+	}
+	twoUntold := func(p Placement) bool { return len(slices.DeleteFunc(slices.Clone(p.Nodes), knows)) > 1 }
+	untold := len(slices.DeleteFunc(slices.Clone(list), told))
+	return 2*(untold+1) < len(list) && !slices.ContainsFunc(m.Placements, twoUntold)
+}
+
+// NeedsKeeper reports whether a node that runs must not be removed yet. That is so while it is about to be
+// replaced as a keeper, and while fewer than half of the keepers would run without it.
+func (m *Map) NeedsKeeper(id NodeID, reports map[NodeID]Report) bool {
+	runs := func(k Keeper) bool { return reports[k.Node].Disk == k.Disk }
+	if disk := m.Keepers.List.diskOf(id); disk == 0 || !runs(Keeper{id, disk}) {
+		return false
+	}
+	_, changes := m.NextKeepers(reports)
+	othersSuffice := m.Keepers.List.Half(func(k Keeper) bool { return k.Node != id && runs(k) })
+	return changes || m.Keepers.Changing || !othersSuffice
 }
 
 // KeepersAreLost reports whether over half of the keepers have been removed, or have reported another disk.

@@ -149,6 +149,10 @@ func (h *handler) remove(r *http.Request) (any, error) {
 	if !row.Draining {
 		return nil, refuse(http.StatusConflict, "%s has not been drained", name)
 	}
+	if surveyed.NeedsKeeper(row.ID, seen.Reports) {
+		return nil, refuse(http.StatusServiceUnavailable, "%s is still one of the keepers. "+
+			"If that lasts, too many nodes are down to replace it: start or remove those first", name)
+	}
 	return h.edit(r, func(s *catalog.State) error {
 		n, listed := s.Node(row.ID)
 		placed := slices.ContainsFunc(s.Placements, func(p cluster.Placement) bool { return slices.Contains(p.Nodes, row.ID) })

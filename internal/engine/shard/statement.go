@@ -29,6 +29,12 @@ func (r *Replica) Position() (statement.Position, bool) {
 // isWhole reports whether the replica has all that it ever acknowledged, and takes part.
 func (r *Replica) isWhole() bool { return !r.InDoubt() && !r.doubt.silences() }
 
+// catchesUpInPlace reports whether a replica that is found to lack what it acknowledged keeps its data. One in doubt
+// already acts as if it had got as far as its owner. To set its disk aside beside a dead voter would end the shard's majority.
+func (r *Replica) catchesUpInPlace() bool {
+	return r.InDoubt() && r.roster.env.Map.Keepers.Revision != 0
+}
+
 func (r *Replica) listsComingVoters() bool {
 	isNew := func(m membership.Member) bool {
 		_, listed := r.state.Group.Member(m.ID)

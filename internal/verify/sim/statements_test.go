@@ -122,6 +122,37 @@ func TestDiskIsPutBackBesideADeadMachine(t *testing.T) {
 	})
 }
 
+// The owner still counts on what the follower had acknowledged. If that set the follower's data aside, the shard would have one replica left.
+func TestFollowerIsPutBackBesideADeadMachine(t *testing.T) {
+	tellOnEach(t, []int{9}, func(s script) {
+		a, b, c := s.cast()
+		s.lose(c)
+		b.backUp()
+		s.apply(a)
+		wr := s.apply(a)
+		b.stop(powerCut)
+		s.putBack(b)
+		s.rebootAndServe(b)
+		s.replays(b, wr)
+	})
+}
+
+// Three of the five keepers end up dead or removed, which leaves two of the three nodes.
+func TestClusterShrinksWhileANodeIsDead(t *testing.T) {
+	tellOnEach(t, []int{5}, func(s script) {
+		a, _, c := s.cast()
+		s.lose(c)
+		for _, m := range s.others() {
+			s.toggleDraining(m)
+			s.until("it may be removed", func() bool { return !s.layout().NeedsKeeper(m.id, s.keeperReports()) })
+			s.destroy(m)
+		}
+		a.restart(killed, 0)
+		s.runFor(time.Second)
+		s.insist(s.keys[0])
+	})
+}
+
 // A member of the catalog can't make up for what its disk has lost, so it must still wait for the absent node's mark.
 func TestSparedNodeStaysAWitness(t *testing.T) {
 	tellOnEach(t, []int{5}, func(s script) {

@@ -1,0 +1,84 @@
+# Statements: a reboot beside a dead machine
+
+One dead machine and one reboot used to stop the shards that the two shared, until a person ran `do-without`. With a zone dark, each reboot stopped all the shards of the rebooted node.
+In format 9, on five nodes or more, those shards now serve again about 2 s after the node's start. Raft's majorities and members are unchanged.
+
+## The problem
+
+Take a shard whose voters are A, B and C. After a reboot, A can't show that its disk has not been put back. So it asks B and C how far they have got, and then behaves as if it had got as far.
+It needs C's word too, because A and C may have committed a write while B was cut off. [Sidelining](no-sidelining.md) tried to do without that word, and lost writes in two ways.
+
+## The design
+
+C's word is given in advance. A node that loses a peer stops listening to that peer's Raft messages, which we call closing the link. It then leaves a **statement** with the other nodes, which says how far each shared replica has got.
+It withdraws the statement before it listens again. So while a statement by either node stands, the two have decided nothing beyond it.
+
+The nodes that hold statements are the **keepers**. The map lists them by disk: every node that is neither draining nor gone, or 127 of them spread over the zones.
+
+| Rule | Why | Where |
+|---|---|---|
+| A link closes a second after contact ends or the peer turns unfit. All links are closed at a start. | A start may have forgotten a statement of its own. | `statement/link.go` |
+| A statement leaves out replicas that are in doubt or amid a change of members, and waits for the log's sync. | A replica in doubt may have forgotten what it decided. | `shard/statement.go` |
+| Keepers hold statements in memory only. | A keeper's disk that is put back would revive a withdrawn statement. | `statement/keeper.go` |
+| A deposit quotes a ticket, which each withdrawal changes. | A late packet would revive one too. | |
+| A link opens once half of the keepers, counting its ends, have dropped the statement. | | `statement/link.go` |
+| A statement is used only if over half of the keepers hold one, not counting the ends. | The two sets overlap, so one holder has a statement from after the link was last open. | `statement/search.go` |
+| The voters that did answer must be a majority with the asker, and in no doubt themselves. No voter may be lost, done without, or back after it was done without. | They must know all that the asker decided with anyone else. | `shard/statement.go` |
+| The keepers change in two edits of the map. In between no statement exists, and a link needs half of both lists. | Old and new keepers need not overlap. | `cluster/keepers.go` |
+| A disk in doubt heeds no replica of a node whose map has later keepers. | Its own map may be from before the upgrade, and it would then listen without withdrawing. | `core/statements.go` |
+
+To forget a statement is always safe. It only brings back the wait for the absent voter.
+
+Three things keep their old rules:
+
+- **The catalog's member still waits for its seated peers' marks,** or [the map could split](bugs/sidelining-splits-the-map.md). The disk notes whom its replicas have spared, and `status` and `do-without` treat that as a wait. Writes go on meanwhile.
+- **A spared voter is not noted as skipped.** Otherwise a disk that had gone back and caught up would be taken for a fork when that voter returns.
+- **Format 8 has no keepers,** and nor has a cluster of under five nodes. No link closes there, and no packet has a new part. So a node can go back to 1.3.0 at any time before the upgrade is finalized.
+
+## What must still wait
+
+| Case | Why |
+|---|---|
+| Three or four nodes | Over half of the keepers can't be found besides the two ends. On three nodes no design can help: "C is down and A reboots" looks the same as "A and C commit while B is cut off, C stops, and A is put back". |
+| C dies, and A reboots within about 2.5 s | No statement has been made yet. |
+| A and B are in doubt together | Neither can vouch for the other. |
+| All lose power, and one stays off | The keepers have forgotten. A statement on disk would not help, as the last moment before the loss of power is not covered. |
+| Half of the keepers are down, counting A and C | A dark third needs about nine nodes. Of 36, four more may be down. |
+
+## What it costs
+
+- **One wait is new.** A link opens only with half of the keepers' own disks. If most keepers lose their disks before the balancer can replace them, a node that restarts can't rejoin. `status` says so, and `shard recover --accept-loss` gives the keepers up.
+- **One way to lose a write is wider.** If a recovery gives up over half of the keepers and their machines keep running, they serve old data even after one of them reboots. So `shard recover` refuses unless those machines are accounted for, or the operator gives `--old-machines-off` (`backup/keepers.go`).
+- `node remove` waits until a running node is no keeper, which takes about a second.
+- A peer that starts or returns is live one round trip later.
+
+## The options
+
+The design was chosen with a model of one shard, before any of this code. The model found no wrong answer in 600,000 random histories, and found both losses of sidelining. It had no marks, learners or snapshots.
+
+| Option | Why not |
+|---|---|
+| Log-only stand-ins for the absent voter | They would also restore a third copy. But in a dark zone two voters then share a zone and can be lost together, and the stand-in group repeats sidelining's second loss. The model showed both. |
+| Other nodes witness every mark | That closes the gap of 2.5 s, but adds a round trip after every sync. |
+| Five voters, two of them log-only | A dark zone takes two votes of most shards, so one reboot still stops them. |
+| Statements on disk | The model loses a write when a keeper's disk is put back. |
+
+## What we got wrong at first
+
+| We first thought | What showed otherwise |
+|---|---|
+| A replica that has logged a change of members may make a statement, as in the model. | By argument, and then by a story: the change commits, both ends go on under the new voter, and nothing that the rebooted replica hears names that voter. |
+| No statement may be used while a voter has logged a change, as in the model. | That is the state in which a reboot leaves a rebuild, so [those shards](bugs/reboot-during-rebuild-stops-shards.md) would have waited. With one absent voter it is enough that the learners answer too. |
+| A disk that was put back catches up once its doubt ends. | On 36 real nodes the owner's next heartbeat named an entry that the disk had lost. The node set its data aside, and 12 shards were left with one replica. A replica in doubt now forces a new term instead. The simulator had missed it, as its stories put only the owner back. |
+| The keepers need change only while every node answers. | Five nodes, of which one was dead and two were then removed, could open no link. A change now goes ahead beside silent nodes if each shard has at most one of them. |
+| Closing a link stops all of a peer's Raft messages. | A request that [waits for a comparison of terms](../internal/engine/shard/compare.go) is stepped when a word arrives, and words pass a closed link. Code that holds a Raft message back must ask `Listens` again. |
+
+## What is left
+
+- **The catalog stops** if one of its three seats is dead and another reboots, and so does the rebuild. Five seats would outlast that. Statements must not be used for the member without a model of the catalog.
+- **A disk that is put back to before it was given a replica** is still set aside as a whole. Beside a dead machine, that costs their shared shards the majority.
+- **No setting lets three nodes trust their disks.**
+- **The keepers do not follow joiners while a node is silent** and not yet gone. A cluster that grows in that time still rests on its old keepers.
+- **A machine whose memory is restored,** as from a snapshot of a running virtual machine, can bring back a withdrawn statement. It defeats the machine's mark in the same way.
+- **Nothing was run on more than 36 nodes,** so the limit of 127 keepers has only a unit test.
+- The manual describes format 8. When format 9 is frozen, these need the new rule: "Restart or reboot a node" in `docs/operators/nodes.md`, "Shards wait for an absent node" in `docs/repair/node.md`, the lost keepers in `docs/repair/majority.md`, `docs/guarantees.md` and `docs/known-issues.md`.
