@@ -3304,6 +3304,7 @@ type Delivery struct {
 	// The term of the owner that made it.
 	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// If set, nothing is delivered. It asks for a follow-up of this client with this seq or a later one.
+	// With `after`, the stream table is asked too, about writes up to that mark's number. That needs format 9.
 	Sought *WriteID `protobuf:"bytes,8,opt,name=sought,proto3" json:"sought,omitempty"`
 	// If set, this concerns the second line between the two shards, which has the commits and releases of locks.
 	Ends bool `protobuf:"varint,9,opt,name=ends,proto3" json:"ends,omitempty"`

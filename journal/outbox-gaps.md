@@ -54,3 +54,4 @@ Where a recovery has lost a claim, the outbox now says that nobody knows, as far
 | [A backlog whose claims' shard is dead](bugs/many-dead-shards-stop-sqlite-outbox.md) | Nothing was ever claimed. | The original of this file claimed and sent it, longer ago than outcomes are kept. Only the dead shard knows. |
 
 A lasting record for each stream in each shard that it writes to would settle those of the revoked token and the dead shard. A scanner's stream has about one write for each shard, so that is nearly a record for each write, for ever.
+[The stream table](stream-table.md) later bounded that, and settles the second and the third.

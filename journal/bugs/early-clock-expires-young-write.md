@@ -1,6 +1,6 @@
 # early-clock-expires-young-write
 
-**State.** Open. A fix was built and undone, as it doubled writes.
+**State.** Fixed in format 9, but for a remnant. An earlier fix was built and undone, as it doubled writes.
 
 **Found by** an independent test of the clients.
 
@@ -37,6 +37,12 @@ So any rule that sends the first doubles the second. That goes for reading the w
 | a device that is switched off between the put and the next opening | Its boot clock has the write's true age. The script's case is such a one, as only the program restarts. | The boot's id and clock in each queued write: a new format of the file, in four libraries. |
 | an outcome that is gone by the time of the recovery | Each shard could then make a [roll](revoked-token-expires-queued-write.md) of all streams. That would show for good which had sent anything, and no age would be needed. | A new kind of record, with an entry for each stream in each shard, and a new answer to a search. |
 
-Neither was built.
+**Fix.** The second of those was built, as [the stream table](../stream-table.md). A shard now knows for good whether a stream has sent anything, so the two histories differ: in the second, the table has the original's write.
+And the file keeps the latest cluster time that it has heard. A write is never taken to be older than that, also with nodes of format 8.
 
-**Test.** `test/known/early-clock-expires-young-write` is expected to fail. It runs Python's library.
+**What is left.** The wall clock still decides if the file has not heard from a node since the recovery, and the table can't speak either.
+That is so in format 8, for a stream of 1.3.0, and if the write's floor is from before the upgrade. A file that has never heard from a node has no floor, and for it a folded stream of the same name is enough.
+The two histories above hold there unchanged, as the cluster has nothing of the original's write that it could tell from another's.
+
+**Test.** The case "stream tables need no clock" of `lostclaim_test.go` in `client/outbox`, `TestASearchNeedsNoAgeOnceOutcomesAreGone` in `internal/engine/owner`,
+`TestAFileRemembersTheTime` in `clients/conformance`, and the story `clock-behind-after-a-recovery`. The script that showed the bug with Python's library passed in format 9, and still failed in format 8.

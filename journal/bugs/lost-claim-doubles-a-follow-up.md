@@ -1,6 +1,6 @@
 # lost-claim-doubles-a-follow-up
 
-**State.** Fixed in part. Once outcomes are gone, that rests on the device's wall clock. Version 1.1.0 has it.
+**State.** Fixed in format 9, but for a remnant. In format 8 the fix rests on the device's wall clock once outcomes are gone. Version 1.1.0 has the bug.
 
 **Found by** [an independent test of the outboxes](../runs/outboxes.md).
 
@@ -54,7 +54,13 @@ So did one of format 5 whose file's time was before both a recovery and all outc
 A clock goes back far more often than an old backup meets a lost claim, so all four libraries do again what 1f5343d6 did. Such a backup sends its write a second time.
 
 **A second look,** by reasoning alone, found that no rule of the outbox can tell those twins apart. But the cluster could, if it kept each stream's highest noted id from a recovery's lost span for good.
-That is the [roll of all streams](early-clock-expires-young-write.md), which needs a new kind of record and was not built. It would not help where the notes had gone before the recovery.
+
+**Fix in format 9.** [The stream table](../stream-table.md) keeps that id for all streams, for their writes and for their follow-ups, whenever the recovery comes. A search finds the sign by any clock, and a sound backlog is sent however old it is.
+If the stream's row has been folded, a file whose floor is below the fold counts as found.
+
+**What is left.** A backup whose write looks young by a wrong clock is still sent again if the table can't speak: for a stream of 1.3.0, for a write that was sent before the upgrade,
+and for a file that had never heard from a node and whose stream has been folded. The twins above hold there unchanged.
 
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
 and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `clock-set-back-after-a-recovery`, `format-5-through-a-recovery`, `offline-for-long` and `queued-after-a-recovery`.
+Format 9 has `TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone`, the third case of `lostclaim_test.go`, and the story `lost-claim-on-a-clock-set-back`.

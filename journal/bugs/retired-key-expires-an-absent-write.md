@@ -1,6 +1,6 @@
 # retired-key-expires-an-absent-write
 
-**State.** Fixed in part.
+**State.** Fixed in format 9, and in part in format 8.
 
 **Found by** an independent test of the operator's tools.
 
@@ -22,6 +22,8 @@ A moment only says when to make a roll, so a wrong one can't double a write.
 A change of keys that waits for a window and 80 s after the last old token's use still costs nothing. Each check of a writer's token reads one more word, and stores it once a second. That shows [no cost](../runs/bug-fixes.md#those-of-format-8).
 
 **Left.** In an independent test the write still expired if the nodes had restarted in turn since the device's last request, or if its node was paused over the retirement for longer than the window.
-Writers are only in memory, as for [a key that is retired under a stopped node](revoked-token-expires-queued-write.md), whose script shows that cause. The pause has no test.
+Writers are only in memory, as for [a key that is retired under a stopped node](revoked-token-expires-queued-write.md). The pause has no test.
+
+**Fix in format 9.** [The stream table](../stream-table.md) needs no list of writers, so none of that matters to it. `TestAQueuedWriteOutlastsAKeyThatIsRetiredUnderAStoppedNode` in `test` shows that.
 
 **Test.** `TestAQueuedWriteOutlastsAKeyThatIsRetiredInItsAbsence` in `test`, and `TestARetiredKeyCutsOffThoseWhoHaveUsedItWithinTheWindow` in `internal/auth/token`.

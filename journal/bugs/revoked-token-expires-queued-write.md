@@ -1,6 +1,6 @@
 # revoked-token-expires-queued-write
 
-**State.** Fixed, but for a remnant.
+**State.** Fixed in format 9. In format 8, and for the libraries of 1.3.0, a remnant is left.
 
 **Found by** an independent test of the clients, as part of [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md).
 
@@ -41,7 +41,7 @@ A roll has no keys and no results, which `erase-within` would cover. It is not u
 So an unhurried change of keys costs nothing, and whoever has stolen the old key can't add names afterwards. A roll of all names at each change of keys would be a share of all outcomes.
 A key that is retired under a whole fleet costs as much as revoking each of its names. The list takes 100,000 such entries in 366 days.
 
-**What is left.** Each of these ends as `EXPIRED`, which is true.
+**What rolls leave.** Each of these ends as `EXPIRED`, which is true.
 
 - A write that was decided, and whose answer was lost. It is not lost itself.
 - A key that is retired while a node is stopped. That node has forgotten its writers.
@@ -50,7 +50,10 @@ A key that is retired under a whole fleet costs as much as revoking each of its 
 
 **Built, and left out: a node saves its writers.** With [this patch](../runs/stopped-node-saves-its-writers.patch) a node writes them to a file as it stops, and cuts them off if it starts without their key.
 The script then passed. With a kill in place of the stop, the write still expired, and by reading it does after a stop of over a window. So the file would have to be written all along, with a line for each busy name.
-That is a new file in each node's directory, which this release does not add. It is a fix that is left to try: no two histories rule it out.
+That is a new file in each node's directory, which was not added.
 
-**Test.** The three `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.
-`test/known/revoked-token-expires-queued-write` retires a key while the node is stopped, and is expected to fail.
+**Fix in format 9.** [The stream table](../stream-table.md) says that an id never arrived, whatever kept the device away. So it needs no word of a revocation or a key, and ends the second and third cases above.
+The first and the last stay. An id also ends as `EXPIRED` if its shard is recovered or restored during that long absence, as the write may have been lost there.
+
+**Test.** The `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.
+Format 9 has `TestAQueuedWriteOutlastsAKeyThatIsRetiredUnderAStoppedNode` in `test`, and `TestAStreamsLastIDsCanBeSettledForGood` in `internal/engine/owner`.

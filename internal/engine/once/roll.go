@@ -13,6 +13,7 @@ import (
 
 // A device whose token is revoked can't ask about its last ids, and its next token may come after their outcomes are gone.
 // So each shard keeps a roll of that name's clients, for good. A revocation only says when to make one: what it states is true anyway.
+// In format 9 the stream table (streams.go) does this for all marked streams. Rolls stay for the others, which older libraries draw.
 
 // A name keeps its last maxRolls, each of at most maxRolled clients.
 const maxRolls, maxRolled = 8, 32

@@ -19,6 +19,7 @@
 //  6. A recovery or a restore may lose a claim, and older libraries made none. So a write that was queued under another
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
 //     So does its age, if a sign would be forgotten by now, and its claims' shard has since been recovered.
+//     From format 9 on a shard keeps those signs for good, and the age matters only where its stream table can't speak.
 //     For a write of 1.1.0, the owner also looks for its event (older.go).
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).
@@ -31,6 +32,6 @@
 // A shard's unanswered ids share a stream and a lineage, and lie within half the grace. So they expire together, and are
 // fenced together, and the first need not wait long for the last before all get new ones.
 //
-// An id that stays unanswered for longer than outcomes are kept ends as EXPIRED. So ids are given out sparingly: 16 after a
+// An id that stays unanswered for longer than outcomes are kept may end as EXPIRED. So ids are given out sparingly: 16 after a
 // silence, more only while batches are answered, and none to a shard that is in trouble.
 package machine
