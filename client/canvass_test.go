@@ -3,11 +3,14 @@ package client
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // withStranger gives the first node's address to another cluster, which answers sooner than the client's own.
@@ -100,5 +103,28 @@ func TestAClientThatHasSeenARecoveryLeavesTheOldMachines(t *testing.T) {
 		set(healthy, 1, 2)
 		_, err = c.Get(within(t, 5*time.Minute), keyOn(0))
 		require.NoError(t, err)
+	})
+}
+
+// Pages go over HTTP, and may be asked for before the client has any stream.
+func TestANewClientTakesNoPageFromAStranger(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, err := New(withStranger(f, Config{}, ""))
+		require.NoError(t, err)
+		defer c.Close()
+		source := newPageSource(c, nil)
+		answer := func(addr string, header http.Header) (*http.Request, error) {
+			request := &http.Request{Host: addr, Header: http.Header{}}
+			return request, source.aim(request)(t.Context(), &http.Response{Header: header})
+		}
+		_, err = answer("n0:7400", http.Header{api.ClusterHeader: {"theirs"}})
+		require.ErrorContains(t, err, "more than one cluster")
+		_, err = answer("n1:7400", http.Header{
+			api.ClusterHeader: {"ours"}, api.ListedHeader: {"true"}, api.LineageHeader: {"recovered"},
+		})
+		require.NoError(t, err)
+		next, _ := answer("n0:7400", nil)
+		require.Equal(t, "ours", next.Header.Get(api.ClusterHeader))
+		require.Equal(t, "recovered", next.Header.Get(api.LineageHeader))
 	})
 }

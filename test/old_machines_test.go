@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,30 @@ func TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks(t *testing.T) {
 			require.Equal(t, want == served, response.Header.Get(api.LineageHeader) == ours)
 		}
 	}
+}
+
+// A client that a rehearsal has served would otherwise be refused by the real nodes until it restarts.
+func TestDecisionForARehearsalLetsItsClientsBack(t *testing.T) {
+	var rehearsed string
+	c, putIn := rehearse(t, func(c cluster) {
+		recoverFromN1(c)
+		rehearsed = c.whereabouts().Lineage
+	})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	status := func() int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n1.URL()+"/v1/time", nil)
+		require.NoError(t, err)
+		request.Header.Set(api.LineageHeader, rehearsed)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusServiceUnavailable, status())
+	putIn(n2)
+	require.NoError(t, n2.Restart())
+	c.decide("rehearsal", n1, n3)
+	require.Eventually(t, func() bool { return status() == http.StatusOK }, patience, 50*time.Millisecond)
 }
