@@ -105,6 +105,7 @@ func (l *lane) takeConditions() {
 	l.shards.Map, l.routes.Map = c.layout, c.layout
 	l.shards.Owners.Policy.KeepOutcomes = c.layout.KeepOutcomes
 	l.shards.Owners.Formats = c.layout.Formats
+	l.shards.Owners.Delay = c.peers.Delay(c.config.Self)
 	l.shards.Owners.Revoked = c.host.Revoked()
 	l.shards.Owners.Origins.Use(c.layout)
 	l.shards.Owners.Origins.Coming = c.comingRecovery

@@ -23,6 +23,8 @@
 //     no deadlock, and since a retry keeps its age, no write starves. A lock has one question open at a time.
 //  8. Only an end removes a lock. The home drops an attempt that lasts a second, and answers UNKNOWN.
 //
+// On a slow node, each of those seconds grows to at most four, as the time-outs of failover do.
+//
 // While a record is locked, writes and follow-ups to it wait, and it is not erased. A strong read waits
 // until the end is applied, because the write may already show in another record.
 //

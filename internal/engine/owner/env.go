@@ -48,6 +48,8 @@ type Env struct {
 	Superseded func(shard uint32, term uint64) bool
 	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
 	Deliver func(d *api.Delivery, from *Owner)
+	// Delay is how long this node has lately taken to log an entry.
+	Delay time.Duration
 	// Congested means that the disk is far behind, so work that can wait should.
 	Congested bool
 	// DiskRoom, unless it is nil, is how many more bytes the node's owners may log in this round. All lanes share it.

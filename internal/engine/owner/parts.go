@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/lock"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -15,8 +16,11 @@ import (
 // decides (parts_home.go), and then queues the ends of the locks (parts_ends.go). As a part's shard, it votes and takes
 // ends (parts_vote.go), and keeps other calls away from the locked records meanwhile (parts_locks.go).
 
-// lockTime is far longer than a sound attempt takes. After it, the attempt is dropped and calls stop waiting for its locks.
-const lockTime = time.Second
+// isOverdue reports whether an attempt, a lock or a commit that began at a time has lasted far longer than a sound one does.
+func (o *Owner) isOverdue(since time.Duration) bool { return o.env.Now.Mono-since >= o.lockTime() }
+
+// lockTime is a second, or longer while this node is slow. No write with parts could otherwise end on slow disks.
+func (o *Owner) lockTime() time.Duration { return timeout.Scaled(time.Second, o.env.Delay) }
 
 // parts is what an owner knows of writes with parts, pending entries included. It is complete once the follow-ups are known.
 type parts struct {

@@ -136,7 +136,7 @@ func (e *ends) tick() {
 	for _, line := range slices.Sorted(maps.Keys(e.lines)) {
 		for _, end := range e.lines[line] {
 			write := end.write
-			if write == nil || o.env.Now.Mono-write.since < lockTime {
+			if write == nil || !o.isOverdue(write.since) {
 				continue
 			}
 			for _, t := range append(write.others, write.decider) {

@@ -331,7 +331,7 @@ func (h *home) takeAsk(t *task, d *api.Delivery) {
 
 // dropIfLate abandons an attempt that has lasted too long.
 func (h *home) dropIfLate(a *attempt) (dropped bool) {
-	if h.owner.env.Now.Mono-a.began < lockTime {
+	if !h.owner.isOverdue(a.began) {
 		return false
 	}
 	var refusal *api.Answer

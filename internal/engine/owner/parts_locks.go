@@ -158,7 +158,7 @@ func (ls *locks) wake() {
 		for len(r.prepares) > 0 && (r.held == nil || r.held.Lock == r.prepares[0].wanted) {
 			t := r.prepares[0].task
 			r.prepares = r.prepares[1:]
-			if !t.answered() && o.env.Now.Mono-(t.call.Deadline-timeout.Call) >= lockTime {
+			if !t.answered() && o.isOverdue(t.call.Deadline-timeout.Call) {
 				// Its home has given up by now, so its lock would only keep the others waiting.
 				o.answer(t, lockedAnswer("too many older writes want the record"))
 			}
@@ -169,14 +169,12 @@ func (ls *locks) wake() {
 
 // mayWait sets a task aside for a lock. It answers the task instead if the lock is old, and so may stay for long.
 func (ls *locks) mayWait(t *task, held *heldLock) bool {
-	if ls.isOld(held) {
+	if ls.owner.isOverdue(held.since) {
 		ls.refuse(t, held)
 		return false
 	}
 	return ls.owner.setAside(t)
 }
-
-func (ls *locks) isOld(held *heldLock) bool { return ls.owner.env.Now.Mono-held.since >= lockTime }
 
 func (ls *locks) refuse(t *task, held *heldLock) {
 	ls.owner.answer(t, lockedAnswer("the record is locked by a write that shard %d has yet to end", held.Home))
@@ -228,7 +226,7 @@ func (ls *locks) ask(held *heldLock) {
 func (ls *locks) asked(d *api.Delivery, response *api.Response) {
 	if held := ls.on(d.Ask.KeyHash); held != nil && held.Name == lock.NameOf(d.Ask) {
 		if held.asking = false; response.GetDelivered() != nil {
-			held.askAt = ls.owner.env.Now.Mono + lockTime
+			held.askAt = ls.owner.env.Now.Mono + ls.owner.lockTime()
 		}
 	}
 }
@@ -241,7 +239,7 @@ func (ls *locks) tick() {
 		}
 		r := held.record
 		r.prepares = slices.DeleteFunc(r.prepares, func(p waitingPrepare) bool { return p.task.answered() })
-		if !ls.isOld(held) {
+		if !ls.owner.isOverdue(held.since) {
 			continue
 		}
 		ls.ask(held)
