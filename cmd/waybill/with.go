@@ -16,7 +16,7 @@ const partForms = "'add KEY FIELD AMOUNT [min N] [max N]', 'move KEY FIELD FROM 
 
 func (f *writeFlags) registerWith(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.with, "with", nil,
-		"a change to another record, which applies together with this write or not at all: "+partForms+
+		"needs format 9: a change to another record, which applies together with this write or not at all: "+partForms+
 			`. A state that was never set is "". This needs format 9`)
 }
 

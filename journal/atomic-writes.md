@@ -1,0 +1,164 @@
+# One write that changes several records
+
+## The problem
+
+An independent test used Waybill as a carrier would, and could keep no rule across two records. A truck for 10 bags took 30,
+a sealed bag took a parcel, and a refund left a driver at −4,000. [Follow-ups](follow-ups.md) do not help with that,
+because a follow-up has no condition: its write has been answered before it applies.
+
+## What a client sees
+
+A write may have up to 16 **parts** in its field `with`. The write and all its parts apply together, once, or none does.
+This needs [format 9](format-9.md). Under format 8, the node that the client chose answers `INVALID`, and names `waybill upgrade finalize`.
+
+```json
+{"client":"hub-4/a1","seq":"1799070000123456","key":"truck/7",
+ "ops":[{"add":{"field":"bags","amount":1,"max":10}}],
+ "with":[{"key":"bag/31","ops":[{"move":{"field":"state","from":"sealed","to":"loaded"}}]}]}
+
+{"outcome":"APPLIED","results":[{"total":"10"}],"with":[{"results":[{"state":"loaded"}]}]}
+{"outcome":"NOT_APPLIED","cause":"CONDITION_FAILED","failedKey":"bag/31","failedPart":0,"reason":"with[0].ops[0] failed its condition"}
+{"outcome":"UNKNOWN","cause":"LOCKED"}
+```
+
+In Go it is `Client.WriteWith`, and on the command line `waybill add truck/7 bags 1 --max 10 --with 'move bag/31 state sealed loaded'`.
+
+- The keys must differ, and the parts count towards the write's 64 operations. A part can't have `expire`. The write may have `then` as well.
+- **Put the busiest record in `key`.** A part's record is locked for about two commits, and the write's own record is never locked by it.
+- A `move` from a state to the same state is a pure check. To read up to 17 counters at one moment, add 0 to each.
+- Strong reads, histories and feeds never show half of such a write. Stale reads, lists, live exports and changes may, while it is under way.
+  They show all of it once it has been acknowledged.
+- In the stream of changes, each part is a change of the kind `WRITE` in its own shard, under the write's id.
+- A narrow token must cover every part. A look-up or a cancel gets no states of parts, and under a token with prefixes no results of parts at all.
+- `after`, `strict` and `SUPERSEDED` concern only the shard of `key`. See [a client's order](#a-clients-order).
+
+## The design
+
+It is a two-phase commit with wound-wait locks. [`lock/doc.go`](../internal/engine/lock/doc.go) has the eight rules, and the files
+`internal/engine/owner/parts*.go` carry them out. The shard of `key` is the write's **home**, and its owner is the coordinator.
+The design adds little, because two things were there already:
+
+- **The decision is the write's completion record.** So retries, cancels, look-ups, the window and the fences of restores work unchanged.
+- **Commits and releases travel through the queue of follow-ups.** Each pair of shards gets a second line, which the queue takes
+  for a line to a shard with the top bit of its number set (`followup.Ends`). Slots, marks, receipts, backups' cuts and the listing of
+  a recovery's losses needed no new logic. Prepares and questions are deliveries too, so they are routed, relayed and admitted as those are.
+
+A write with n parts takes one round trip from the client, two between nodes, and three commits in a row.
+
+| What meets a lock | What happens |
+|---|---|
+| A plain write | It waits outside admission, and gets `LOCKED` once the lock is a second old. |
+| A follow-up | It waits, and so does its line. |
+| A prepare, or the decision of a write whose own record is locked | It waits for an older write, and has a younger one ended. |
+| A strong read | It waits until the end of that one lock is applied. |
+| The record's deadline | The erasure waits, and follows the commit. |
+
+When a lock ends, plain writes and follow-ups go first, and then the oldest prepare. A shard has at most 1,024 locks, and one home at most 256 of them.
+A lock is a private record of hashes and numbers, with no client's text. A flag in the shard's summary makes a new owner read the locks before it touches any record.
+
+| Fault | What happens |
+|---|---|
+| The home has no owner | Its locks stay until it has one. They hold up their own records, and the lines that have a follow-up for those. |
+| A part's shard has no owner | The attempt is dropped after a second. Later attempts prepare there first and alone, so retries lock nothing that is healthy. |
+| A restore | The cut has the locks of every write that it has decided. The restored cluster commits those, and releases the rest. An export of a cut shows open commits as `queued`. |
+| A forced recovery | It can tear a write, but `waybill refused list` then has the part, or a gap that covers it. A gap's count includes releases. |
+
+### A client's order
+
+An owner keeps a client's order only among the writes whose `key` is in its shard. A driver's hand-over could so pass that driver's own
+earlier collections. The Go library therefore adds one rule (`client/session/crossing.go`): **a write gets no id while an earlier
+write without a final answer has another home and shares a shard with it.** A client with one write in flight needs nothing.
+
+The price is that one client's writes with parts mostly run in turn. A server that needs many at once should use many clients.
+
+## Rules that came from failures
+
+A model of three shards and eight writes came before the code. It passed 300,000 seeds, and caught 16 planted mistakes.
+These are the ones that look like harmless simplifications.
+
+| Simplification | What broke in the model |
+|---|---|
+| One line for follow-ups and ends | A follow-up waited for a lock, ahead of the commit that would free it. |
+| Answer at the decision | A stale read or a list could miss a part of an acknowledged write. |
+| Let a read pass an end that is only pending | It saw the record from before a write that another record already showed. |
+| Keep a "no" when the same client has had another write recorded meanwhile | The "no" was from before that earlier write. It took 36,816 seeds to find. |
+| Name a lock by its write's id, and not by the attempt | A late release of one attempt freed the lock of the next. |
+| Leave the vote's time out | A cut had a decision without its lock. |
+
+The code added these.
+
+- **The home tries the write's own conditions before it prepares.** If one fails, the write fails as a plain write would, and locks nothing.
+  So the 20 racers who find the truck full cost one commit each.
+- **An attempt's number is never below cluster time.** A restored cluster may use the terms of its backup again.
+- **A prepare that has waited a second is refused when its turn comes**, and a later attempt at a write takes the place of an earlier one.
+  Otherwise a busy record would spend its time on locks that their homes have given up.
+- **Each line has its own notes of the ids that it has delivered.** The search for a write's traces needs the seqs under one note to rise, and the two lines pass each other.
+- **The second grows to four times what the node takes to log an entry, and to 4 s at most.** With a fixed second and syncs of 1.5 s on average,
+  72 simulated writes were told `LOCKED` 90 times. Now none is.
+- **Any prepare that gets no vote is answered `LOCKED`** (or `OVERLOADED`), and so is a write whose commit is overdue. `NO_OWNER` or `TIMED_OUT` would send the client to another node, which can do no better.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| Follow-ups with conditions, and compensation if one fails | A half-done state can be spent, so the undoing can fail too. The answer would come too early to tell. |
+| A routing key that puts related records into one shard | A parcel changes its bag, truck and driver, and can't share a shard with all of them. |
+| Escrow for additions | It can't give exact totals. `key` and `then` already serve hot records. |
+| Answering at the decision | It saves one commit, but the reads at every replica would have to know of locks. |
+| Locks in records' heads | To release the lock of a record that does not exist would take an erasure. |
+| A kind of change of its own for parts | A consumer that switches on the kind would skip parts without a word. |
+| [Admitting prepares and ends ahead of other calls](runs/parts-first-in-admission.patch) | No gain that we could measure: see below. |
+
+## Figures
+
+`go run ./bench/parts -waybill PROGRAM` measures, and checks every record afterwards. Its clients each wait for their last write.
+These runs had three nodes on **three** cores and the load on a fourth, with 64 shards. The machine was crowded by other work that shared
+its disk, and each figure is one run of 6 or 12 s. So they are rough.
+
+| Shape | Clients | Writes a second | p50 | p99 |
+|---|--:|--:|--:|--:|
+| A plain write, with Zipf 0.99 over 100,000 keys | 256 | 28,400 | 9 ms | 17 ms |
+| The same, with a follow-up for a key drawn evenly | 256 | 17,900 | 12 ms | 53 ms |
+| The same, with a part in place of the follow-up | 256 | 6,700 | 38 ms | 56 ms |
+| | 1,000 | 16,400 | 58 ms | 161 ms |
+| | 3,000 | 21,900 | 127 ms | 350 ms |
+| The Zipf key is the part | 64 | 1,640 | 11 ms | 493 ms |
+| | 1,000 | 2,020 | 25 ms | 6.2 s |
+| Writes that cross on four keys | 64 | 695 | 60 ms | 451 ms, and at most 547 ms |
+
+The hottest of 100,000 such keys takes 8% of the writes, so a part's record carried about 150 writes a second.
+The profile at 21,900 a second is flat: a quarter is system calls, and another quarter the owners' decisions.
+The target is 50,000 a second on 12 cores at a p99 of 100 ms. That has not been measured, nor has PostgreSQL beside it.
+
+**A plain write** tests one pointer twice, which is nil in a shard that has never had a part. In `BenchmarkWrite/add`, Cachegrind counts 43 more
+instructions for each write, and the allocations are the same. A whole write costs the three nodes 15 µs or more. The times of eight alternating runs could not be told apart.
+
+**In an overload**, a prepare waits in admission as any delivery does, and its attempt may run out of time. We tried ranking prepares and ends
+right behind the oldest write. The table has three alternating runs, with all nodes on one core. The spread is larger than any gain, so the patch is not used.
+
+| Load | As it is | Prepares and ends first |
+|---|---|---|
+| 6,000 clients with parts: writes a second | 5,959; 3,216; 3,277 | 1,926; 3,782; 4,298 |
+| 50 such clients beside 90,000 offered plain writes: their p99 in seconds | 11.2; 8.8; 8.4 | 5.5; 3.9; 10.4 |
+
+## How it is tested
+
+- **The simulator.** Add `WithParts` and `InNewestFormat` (or `Upgrading`) to a seed of any family. `sim/check_parts.go` demands that a locked record changes
+  only by its commit, that a part's results are those that were voted, that a strong read shows every part whose write was decided before it arrived,
+  and that nobody is told `APPLIED` early. `sim/planted_parts_test.go` has the mistakes that it must catch.
+- **The owner's own tests** let no time pass. They show that crossing writes end without a timer, which the simulator can't tell.
+- **The audit** checks each part as a write to its own key, and then that one moment fits all records of a write.
+- **Real processes** (`test/parts_test.go`) race for trucks and make transfers among 17 balances, while nodes are killed and paused. The sum must hold
+  in every read of all 17, in the exports of 20 cuts, and in one restored cluster.
+
+## What is left
+
+1. **The Python, TypeScript and Java libraries, and all four outboxes.** Each needs the field, the results, and the rule of [a client's order](#a-clients-order),
+   with cases in the conformance suite. `LOCKED` should set a write aside as `QUEUE_FULL` does. An outbox must also keep that rule across restarts,
+   and refill a look-up's states from its own write, as `api.Answer.RefillParts` does. The Go library has no form of `SaveAndWriteAsync` with parts yet.
+2. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
+3. **The figures** on 12 idle cores, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
+4. **The manual** describes format 8. When format 9 is frozen, it needs a page made from the section above, and its README says that there are no transactions.
+5. **A failed condition's current value** has no field yet. A `Result` in the answer would do for the write's own record. For a part it is not clear:
+   the home may keep none of a part's text, yet every retry must get the same answer, and a retry can't refill a state that it did not send.
+6. **A consumer that starts from the records** may get the commit of a part without its record, if the record passed its deadline under the lock.
