@@ -33,7 +33,7 @@ func TestAWriteWithPartsEndsOnSlowDisks(t *testing.T) {
 	tellOn(t, shape, func(s script) {
 		s.shape.diskLatency, s.partChance = 2*time.Second, 1
 		s.runFor(5 * time.Second)
-		for range 3 {
+		for range 12 {
 			wr := s.addParts(s.stamped(s.machine(1)))
 			for len(wr.request.With) == 0 {
 				wr = s.addParts(s.stamped(s.machine(1)))
