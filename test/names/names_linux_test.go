@@ -89,7 +89,7 @@ func requireRig(t *testing.T, err error) {
 }
 
 // start runs nodes at 127.0.1.1 and on, which all have the same port.
-func start(t *testing.T, nodes int) (*devcluster.Cluster, *nameServer, *rig.Firewall) {
+func start(t *testing.T, nodes int, env ...string) (*devcluster.Cluster, *nameServer, *rig.Firewall) {
 	firewall, err := rig.NewFirewall()
 	requireRig(t, err)
 	settings := filepath.Join(t.TempDir(), "resolv.conf")
@@ -108,6 +108,7 @@ func start(t *testing.T, nodes int) (*devcluster.Cluster, *nameServer, *rig.Fire
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{
 		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: 8,
 		Customize: func(index int, spec *devcluster.Spec) {
+			spec.Env = append(spec.Env, env...)
 			spec.Listen, spec.Advertise = ip(index+1).String()+":7400", host(index)+":7400"
 		},
 		Secure: true, // A node without TLS refuses HTTP under a name with dots.

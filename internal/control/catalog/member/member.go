@@ -69,6 +69,8 @@ func Start(spec Spec, log *slog.Logger) (*Process, error) {
 	cmd := exec.Command(executable())
 	cmd.Args = []string{"waybill-catalog", spec.Name}
 	cmd.Env = append(os.Environ(), childEnv+"=1", "GOMAXPROCS=1", "GOGC=50", "GOMEMLIMIT=off")
+	// Nodes always call each other directly, but etcd would send its traffic to a proxy that the environment names.
+	cmd.Env = append(cmd.Env, "NO_PROXY=*", "no_proxy=*")
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
