@@ -71,12 +71,8 @@ func pageOf(key, cursor string) *api.ChangePage {
 
 var destinations = map[string]func(*testing.T) destination{"PostgreSQL": startPostgres, "Kafka": startFakeKafka}
 
-func startPostgres(t *testing.T) destination {
-	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
-	if len(found) == 0 && os.Getenv("CI") != "true" {
-		t.Skip("Debian's postgresql is not installed")
-	}
-	require.NotEmpty(t, found)
+// unprivileged returns a directory, and the user to run a server in it as. PostgreSQL and PgBouncer refuse to run as root.
+func unprivileged(t *testing.T) (string, *syscall.SysProcAttr) {
 	dir, err := os.MkdirTemp("", "waybill-postgres") // Another user can't enter the test's own.
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
@@ -88,9 +84,19 @@ func startPostgres(t *testing.T) destination {
 		runAs.Credential = &syscall.Credential{Uid: uint32(id), Gid: uint32(id)}
 		require.NoError(t, os.Chown(dir, id, id))
 	}
+	return dir, &runAs
+}
+
+func startPostgres(t *testing.T) destination {
+	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+	if len(found) == 0 && os.Getenv("CI") != "true" {
+		t.Skip("Debian's postgresql is not installed")
+	}
+	require.NotEmpty(t, found)
+	dir, runAs := unprivileged(t)
 	command := func(program string, args ...string) *exec.Cmd {
 		cmd := exec.Command(filepath.Join(filepath.Dir(found[0]), program), append(args, "-D", dir)...)
-		cmd.Dir, cmd.SysProcAttr = dir, &runAs
+		cmd.Dir, cmd.SysProcAttr = dir, runAs
 		return cmd
 	}
 	output, err := command("initdb", "--no-sync", "--auth=trust", "--username=waybill", "--locale=C", "--encoding=UTF8").CombinedOutput()

@@ -290,6 +290,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [job-resumes-on-a-damaged-image](job-resumes-on-a-damaged-image.md)
+- [kafka-segment-below-a-hosted-minimum](kafka-segment-below-a-hosted-minimum.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
@@ -457,6 +458,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [passing-error-discards-the-map](passing-error-discards-the-map.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
+- [pgbouncer-stops-changes](pgbouncer-stops-changes.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
 - [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
@@ -467,6 +469,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [postgres-garbles-text](postgres-garbles-text.md)
 - [postgres-ignores-revoked-certificate](postgres-ignores-revoked-certificate.md)
 - [power-cut-ends-all-tokens](power-cut-ends-all-tokens.md)
+- [proxy-variable-stops-the-catalog](proxy-variable-stops-the-catalog.md)
 - [python-callback-ends-all-futures](python-callback-ends-all-futures.md)
 - [python-enum-reads-another-name](python-enum-reads-another-name.md)
 - [python-fork-crosses-answers](python-fork-crosses-answers.md)

@@ -145,15 +145,7 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 		return err
 	}
 	if errors.Is(topics[topic].Err, kerr.UnknownTopicOrPartition) {
-		const brokersChoice = -1
-		partitions, settings := int32(brokersChoice), map[string]*string{"max.message.bytes": new(strconv.Itoa(maxMessageSize))}
-		if topic == k.cursors {
-			// Each start reads all that is not compacted yet, which a segment is only once it is full.
-			partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(32<<20))
-		} else {
-			settings["cleanup.policy"] = new("delete")
-		}
-		if _, err := admin.CreateTopic(ctx, partitions, brokersChoice, settings, topic); !errors.Is(err, kerr.TopicAlreadyExists) {
+		if err := k.createTopic(ctx, admin, topic); !errors.Is(err, kerr.TopicAlreadyExists) {
 			k.isNew = k.isNew || topic == k.topic
 			return err
 		}
@@ -178,6 +170,27 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 	}
 	if topic == k.cursors && (settings["cleanup.policy"] != "compact" || len(topics[topic].Partitions) > 1) {
 		return fmt.Errorf("%w: %s must have one partition, and the cleanup.policy compact", ErrUnfit, topic)
+	}
+	return nil
+}
+
+// createTopic asks for three replicas, or one on each of fewer brokers. Apache Kafka's default is a single replica, and a
+// broker that then lost its disk would lose changes while their cursor lived on at another.
+func (k *kafka) createTopic(ctx context.Context, admin *kadm.Client, topic string) error {
+	brokers, err := admin.ListBrokers(ctx)
+	if err != nil {
+		return err
+	}
+	const brokersChoice = -1
+	partitions := int32(brokersChoice)
+	settings := map[string]*string{"max.message.bytes": new(strconv.Itoa(maxMessageSize)), "cleanup.policy": new("delete")}
+	if topic == k.cursors {
+		// Each start reads all that is not compacted yet, which a segment is only once it is full.
+		// Some hosted services allow no smaller segment than this.
+		partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(50<<20))
+	}
+	if created, err := admin.CreateTopic(ctx, partitions, int16(min(3, len(brokers))), settings, topic); err != nil {
+		return fmt.Errorf("creating the topic %s: %w %s", topic, err, created.ErrMessage)
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ func openPostgres(ctx context.Context, address string, share Share, pageTime tim
 	if err := checkUnheeded(config); err != nil {
 		return nil, err
 	}
+	// A named statement would outlive this client on a pooler's connection, and stop the next one.
+	config.DefaultQueryExecMode = pgx.QueryExecModeExec
 	table := cmp.Or(config.RuntimeParams["table"], "waybill_changes")
 	delete(config.RuntimeParams, "table")
 	if len(table[strings.LastIndex(table, ".")+1:]) >= maxNameSize {
