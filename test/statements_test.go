@@ -60,7 +60,7 @@ func TestShardsServeWhenAMachineRebootsBesideADeadOne(t *testing.T) {
 	require.NoError(t, rebooted.Restart())
 	require.Eventually(t, func() bool {
 		status := c.statusAt(witness)
-		return status.ShardsOwned == status.Shards && status.NodesUp == 4 && strings.Contains(status.Waits, "a node waits for "+dead.Name)
+		return status.ShardsOwned == status.Shards && status.NodesUp == 4 && strings.Contains(status.Waits, "a member of the catalog waits for "+dead.Name)
 	}, patience, 100*time.Millisecond)
 	c.requireOriginal(rebooted, w, original)
 

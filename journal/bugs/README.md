@@ -588,8 +588,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retired-majority-serves-again](retired-majority-serves-again.md)
 - [retry-passes-one-that-gave-way](retry-passes-one-that-gave-way.md)
 - [retry-passes-unknown-retry](retry-passes-unknown-retry.md)
+- [returned-node-deadlocks-a-rebuild](returned-node-deadlocks-a-rebuild.md)
 - [returned-node-makes-no-majority](returned-node-makes-no-majority.md)
 - [returning-follower-says-trimmed](returning-follower-says-trimmed.md)
+- [returning-node-stops-serving-shards](returning-node-stops-serving-shards.md)
 - [reused-seed-takes-clients](reused-seed-takes-clients.md)
 - [revocation-ahead-blocks-restore](revocation-ahead-blocks-restore.md)
 - [revocation-cuts-a-silent-node-off](revocation-cuts-a-silent-node-off.md)

@@ -17,6 +17,8 @@ type Wait struct {
 	Accuses bool `json:"accuses,omitempty"`
 	// Witness is a node whose mark has shown that the waiting disk is behind, or 0.
 	Witness NodeID `json:"witness,omitempty"`
+	// Member is set if only the node's member of the catalog waits, as statements have let its replicas go on.
+	Member bool `json:"member,omitempty"`
 }
 
 // DescribeWaits tells an operator who is waited for, and how to end that.
@@ -26,7 +28,7 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 	for _, w := range waits {
 		witness = max(witness, w.Witness)
 		names = append(names, m.NameOf(w.For))
-		parts = append(parts, fmt.Sprintf("%s for %s", describeWaiting(w.Shards), m.NameOf(w.For)))
+		parts = append(parts, fmt.Sprintf("%s for %s", w.describeWaiting(), m.NameOf(w.For)))
 		if w.Accuses {
 			accusers = append(accusers, m.NameOf(w.For))
 		}
@@ -61,10 +63,13 @@ func DescribeForkedLogs(one, others string) string {
 	return fmt.Sprintf("a shard has forked: one history of it is on %[1]s, and another on %[2]s. Either may be from a copy of the cluster. "+howToChoose, one, others)
 }
 
-func describeWaiting(shards []uint32) string {
+func (w Wait) describeWaiting() string {
 	const named = 8
+	shards := w.Shards
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(shards[:min(len(shards), named)]), "[]"), " ", ",")
 	switch {
+	case len(shards) == 0 && w.Member:
+		return "a member of the catalog waits"
 	case len(shards) == 0:
 		return "a node waits"
 	case len(shards) == 1:

@@ -201,7 +201,8 @@ func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
 	for _, report := range seen.Reports {
 		for _, w := range report.Waits {
 			m := merged[w.For]
-			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness)}
+			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness),
+				Member: m.Member || w.Member}
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(merged)) {
