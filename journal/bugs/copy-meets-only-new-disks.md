@@ -46,7 +46,7 @@ The tests are `TestRunningReplicaThatNoTermLooksBackOnGoesOnWithLeave` and `Test
 A replica now compares lists with a member before it votes for that member or follows it, once for each pair of runs (`shard/compare.go`). It uses the question and the word that format 8 already has, so it works beside nodes of 1.3.0.
 Those seeds no longer replay, so a story plays both cases: the member from the copy would follow the real owner, or would win a real vote.
 
-A start costs each replica one exchange with each voter, in both directions. A replica asks at its next tick, so that a later election need not wait, and holds the one request that comes sooner. A write pays nothing, as the fast path is not checked.
+A start costs each replica one exchange with each voter, in both directions. A replica asks at its next tick, so that a later election need not wait, and holds the last four requests that come sooner. Our first try held one, without its entries, and asked only once: a move could then take 1.6 s in place of under 0.5 s. A write pays nothing, as the fast path is not checked.
 We did not measure the cost on real nodes. The simulator's default tests keep their limits on failover and load.
 
 **Fifth fix, in format 9.** A voter that the copy did without has no mark against it, and yet it counted as a witness once the lists no longer overlapped. The disk now notes such a voter when it heeds it again (`Identity.Readmitted`), until its doubt has ended.
