@@ -49,3 +49,6 @@ const WindowHeader = "Waybill-Window"
 
 // RequestHeader has any text that a client gives a request over HTTP/1.1. The answer repeats it, and so shows which request it is for.
 const RequestHeader = "Waybill-Request"
+
+// CrowdedHeader comes with OVERLOADED if the token has no connection to the node left. The node also hangs up, but a gateway hides that.
+const CrowdedHeader = "Waybill-Crowded"

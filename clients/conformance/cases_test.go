@@ -121,7 +121,7 @@ var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines"}
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases)
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
-		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases, reissueCases, strangerCases)
+		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases, reissueCases, strangerCases, wayCases)
 	}
 	if language == "typescript" { // Node can't reset a connection with TLS, as Java and Python do.
 		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})

@@ -10,10 +10,11 @@ import socket
 import ssl
 import struct
 import threading
-from typing import Callable, Iterable
+from typing import Callable, Iterable, cast
 from urllib.parse import urlsplit
 
 from .canvass import CANVASSED, Answer, Canvass
+from .channel import Channel
 from .clock import uptime
 from .compass import Compass
 from .names import Name
@@ -21,6 +22,9 @@ from .names import Name
 _CONNECT_TIMEOUT = 3.0
 # A node answers within this, also in a failover. Each byte that moves starts it again.
 _SILENCE = 10.0
+# A machine that runs accepts a connection however busy its node is, so a dial tells a dark one from a slow one. An exchange
+# dials once nothing has moved for _LATE seconds. The first dial outlasts one lost packet, and later ones are quick.
+_LATE, _FIRST_DIAL, _QUICK_DIAL = 2.0, 1.25, 0.5
 # Buffers on the way hide a request's progress. So once a large one has timed out, the next get the time to go at this many bytes a second.
 _SLOWEST = 2000
 _LARGE, _READ_BYTES = 8 << 10, 120 << 10
@@ -54,8 +58,10 @@ class Link:
         # The last visit that a broken connection ended, and when.
         self._broke, self._broke_at = -1, -math.inf
         self._idle: list[socket.socket] = []
-        self._busy: set[socket.socket] = set()
+        # Each has whether the node may hold its request.
+        self._busy: dict[socket.socket, bool] = {}
         self._slow = self._closed = False
+        self._answered_at = [-math.inf] * len(self._nodes)
         self._wary_until = -math.inf
         # The cluster that requests are meant for, and the one that each address has named since that last answered.
         self._cluster, self._named = "", [""] * len(self._nodes)
@@ -86,22 +92,30 @@ class Link:
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
         idle = self._take(visit) if own is None else own.pop() if own else None
-        sock = idle or self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
+        try:
+            sock = idle or self._connect(self._names[visit % len(self._nodes)], allow(_CONNECT_TIMEOUT))
+        except OSError:
+            if own is None and uptime() - began > _LATE:
+                self._find_light(visit, allow)
+            raise
+        channel = Channel(sock, allow, lambda: own is None and self._is_dark(visit, allow))
         try:
             with self._lock:
-                self._busy.add(sock)
-            sock.settimeout(allow(_SILENCE))
+                self._busy[sock] = wait > 0
             if not idle and self._tls:
+                sock.settimeout(allow(_SILENCE))
                 sock.do_handshake()
             # Each call on the socket gives up the interpreter's lock, which a busy thread then keeps for 5 ms. So they are few.
             rest = memoryview(_head(node.netloc, path, token, names, tag := secrets.token_hex(8), len(data)) + data)
+            channel.late_after, channel.patience = _LATE, patience
             while rest:
-                sock.settimeout(allow(patience))
-                rest = rest[sock.send(rest) :]
+                rest = rest[channel.send(rest) :]
 
-            with http.client.HTTPResponse(sock) as response:
-                sock.settimeout(allow(patience + wait))
+            with http.client.HTTPResponse(cast(socket.socket, channel)) as response:
+                channel.late_after, channel.patience = _LATE + wait, patience + wait
                 response.begin()
+                channel.late_after, channel.patience = _LATE, _SILENCE
+                self._answered_at[visit % len(self._nodes)] = uptime()
                 if (echo := response.getheader("Waybill-Request")) and echo != tag:
                     self._wary_until = uptime() + _WARY
                     raise ConnectionError("the answer was that of another request")
@@ -110,7 +124,6 @@ class Link:
                         self._lineage = _name(response, "Waybill-Lineage") or named
                 body = bytearray()
                 while len(body) < _MAX_ANSWER_BYTES:
-                    sock.settimeout(allow(_SILENCE))
                     if not (piece := response.read1(_READ_BYTES)):
                         reusable = echo == tag and not response.will_close and uptime() > self._wary_until
                         break
@@ -157,14 +170,50 @@ class Link:
         with self._lock:
             self._closed = True
             self._drop_idle()
-            for sock in self._busy:
-                with contextlib.suppress(OSError):
-                    socket.socket.shutdown(sock, socket.SHUT_RDWR)  # SSLSocket's own would let its user go on in the clear.
+            _cut(list(self._busy))
+
+    def end_holds(self) -> None:
+        """Breaks off the reads that wait for events, and so frees their connections."""
+        with self._lock:
+            _cut([sock for sock, held in self._busy.items() if held])
 
     def _move(self, address: int) -> None:
         """The connections go in any case, as behind a balancer only a new one leads elsewhere."""
         self.visit += 1 + (address - self.visit - 1) % len(self._nodes)
         self._drop_idle()
+
+    def _is_dark(self, visit: int, allow: Callable[[float], float]) -> bool:
+        """Returns whether a visit's machine accepts no connection although another does. If so, the link has left it."""
+        here = visit % len(self._nodes)
+        if len(self._nodes) == 1 or uptime() - self._answered_at[here] < _LATE:
+            return False
+        return not self._accepts(here, allow(_FIRST_DIAL)) and self._find_light(visit, allow)
+
+    def _find_light(self, visit: int, allow: Callable[[float], float]) -> bool:
+        """Leaves a machine that accepts no connection for one that does. Returns False if the fault may be this device's."""
+        here, accepting = visit % len(self._nodes), set[int]()
+
+        def dial(address: int) -> float:
+            if self._accepts(address, allow(_QUICK_DIAL)):
+                accepting.add(address)
+            return 0 if accepting else math.inf
+
+        there = self.visit % len(self._nodes)  # Another thread may have found one already.
+        if there == here or dial(there):
+            there = self._compass.scout(here, dial) if len(self._nodes) > 1 else here
+        if there == here or there not in accepting or self._accepts(here, allow(_QUICK_DIAL)):
+            return False
+        with self._lock:
+            if self.visit % len(self._nodes) != there:
+                self._move(there)
+        return True
+
+    def _accepts(self, address: int, timeout: float) -> bool:
+        try:
+            self._names[address].connect(timeout).close()
+        except OSError:
+            return False
+        return True
 
     def _begin(self, survey: Callable[[int, str], None], visit: int, token: str, is_due: Callable[[], bool]) -> None:
         with self._lock:
@@ -238,13 +287,19 @@ class Link:
 
     def _give_back(self, visit: int, sock: socket.socket, reusable: bool, own: list[socket.socket] | None) -> None:
         with self._lock:
-            self._busy.discard(sock)
+            self._busy.pop(sock, None)
             if reusable and own is not None:
                 own.append(sock)
             elif reusable and visit == self.visit and len(self._idle) < _MAX_IDLE_CONNECTIONS and not self._closed:
                 self._idle.append(sock)
             else:
                 sock.close()
+
+
+def _cut(sockets: list[socket.socket]) -> None:
+    for sock in sockets:
+        with contextlib.suppress(OSError):
+            socket.socket.shutdown(sock, socket.SHUT_RDWR)  # SSLSocket's own would let its user go on in the clear.
 
 
 def _name(response: http.client.HTTPResponse, header: str) -> str:

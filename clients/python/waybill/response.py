@@ -14,7 +14,7 @@ class Response:
     body: dict
     # The key's shard, if the node got as far as asking that.
     shard: int | None = None
-    # Whether the node hangs up after this.
+    # Whether the node hangs up after this. A gateway hides that, so a node that refuses a connection also says so in a header.
     last: bool = False
     # The cluster's window in seconds, or 0 if the node did not say.
     window: int = 0

@@ -245,14 +245,16 @@ class Transport:
         except http.client.HTTPException as error:
             return _unknown("UNREACHABLE", type(error).__name__)  # Its text may quote an echo of the token.
         shard, window = _number(head, "Waybill-Shard"), _number(head, "Waybill-Window")
+        hangs_up = head.will_close or bool(head.getheader("Waybill-Crowded"))
         try:
-            response = Response(head.status, json.loads(body), shard, head.will_close, window or 0, data or path.partition("?")[2].encode())
+            response = Response(head.status, json.loads(body), shard, hangs_up, window or 0, data or path.partition("?")[2].encode())
             if response.is_from_node(path):
                 self._link.hear(visit, head.getheader("Waybill-Cluster", ""), token)
                 if isinstance(shards := response.body.get("shards"), int) and shards > 0:
                     self.shards, self._shards_told = shards, True
-                if response.crowded:
+                if response.crowded and not self._crowded:
                     self._crowded, self._line.places, self._holds.places = True, _CROWDED_PLACES, _FEED_PLACES
+                    self._link.end_holds()
                 return response
         except (ValueError, RecursionError):
             pass

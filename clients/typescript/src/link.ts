@@ -8,6 +8,7 @@ import type { SecureContextOptions } from "node:tls";
 
 import { type Answer, Canvass, canvassed } from "./canvass.js";
 import { Compass } from "./compass.js";
+import { accepts, findLight, late } from "./dark.js";
 import { newLookup } from "./names.js";
 
 /** A node answers within this many milliseconds, also in a failover. Each byte that moves starts it again. */
@@ -38,6 +39,9 @@ export class Link {
   readonly #lookup = newLookup();
   #agent: http.Agent;
   #slow = false;
+  /** The requests that a node may hold. */
+  readonly #holds = new Set<http.ClientRequest>();
+  readonly #answeredAt: number[] = [];
   #waryUntil = -Infinity;
   /** The last answer's connection could not be used again. Whoever closes first keeps a port taken for a minute, so the other end is asked to. */
   #singleUse = false;
@@ -93,24 +97,40 @@ export class Link {
     if (probe) { // It must not keep a program from ending.
       request.on("socket", (socket) => socket.unref());
     }
+    if (wait > 0) {
+      this.#holds.add(request);
+    }
     const [size, began] = [data?.length ?? 0, performance.now()];
     const patience = silence + (this.#slow ? size / slowest : 0);
 
     let timer: NodeJS.Timeout | undefined;
-    let sending = true;
-    const allow = (milliseconds: number) => {
+    let [sending, suspected] = [true, Boolean(probe)];
+    const giveUp = (): void => {
+      reset(request.socket);
+      request.destroy(new Error("the node did not answer"));
+    };
+    /** The node may keep the request for `held` of those milliseconds. */
+    const allow = (milliseconds: number, held = 0) => {
+      const timeOut = (after: number): NodeJS.Timeout =>
+        setTimeout(() => {
+          this.#slow ||= size > piece;
+          giveUp();
+        }, after).unref();
+      const suspect = async (): Promise<void> => {
+        const waiting = timeOut(milliseconds - late - held);
+        [timer, suspected] = [waiting, true];
+        if (await this.#leavesTheDark(visit, () => timer === waiting && !this.#closed) && !request.destroyed) {
+          giveUp();
+        }
+      };
       clearTimeout(timer);
-      timer = setTimeout(() => {
-        this.#slow ||= size > piece;
-        reset(request.socket);
-        request.destroy(new Error("the node did not answer"));
-      }, milliseconds).unref();
+      timer = suspected ? timeOut(milliseconds) : setTimeout(suspect, late + held).unref();
     };
     const sendFrom = (at: number) => {
       if (!sending) {
         return;
       }
-      allow(at > 0 || !data ? patience + wait : silence);
+      allow(at > 0 || !data ? patience + wait : silence, wait);
       if (at < size) {
         request.write(data!.subarray(at, at + piece), () => sendFrom(at + piece));
       } else {
@@ -135,6 +155,7 @@ export class Link {
       });
       sending = false;
       allow(silence);
+      this.#answeredAt[visit % this.#nodes.length] = performance.now();
       // A late answer to a request that named an earlier lineage must not take the client back.
       if (!this.#canvass && this.#lineage === named) {
         this.#lineage = nameIn(head, "waybill-lineage") || named;
@@ -164,6 +185,7 @@ export class Link {
     } finally {
       sending = false;
       clearTimeout(timer);
+      this.#holds.delete(request);
       if (!request.writableEnded) {
         request.destroy();
       }
@@ -211,6 +233,11 @@ export class Link {
     }
   }
 
+  /** Breaks off the reads that wait for events, and so frees their connections. */
+  endHolds(): void {
+    this.#holds.forEach((request) => request.destroy(new Error("the connection is needed for other calls")));
+  }
+
   close(): void {
     this.#closed = true;
     this.#canvass?.close();
@@ -224,6 +251,24 @@ export class Link {
     this.#agent.maxFreeSockets = 0;
     Object.values(this.#agent.freeSockets).flat().forEach((socket) => socket?.destroy());
     this.#agent = this.#newAgent();
+  }
+
+  /** Says whether a visit's machine accepts no connection although another does, while its caller `waits` for progress. If so, the link has left it. */
+  async #leavesTheDark(visit: number, waits: () => boolean): Promise<boolean> {
+    const count = this.#nodes.length;
+    if (count === 1 || performance.now() - (this.#answeredAt[visit % count] ?? -Infinity) < late) {
+      return false;
+    }
+    // A dial that nobody waits for counts as accepted, which ends the search.
+    const dial = async (address: number, limit: number): Promise<boolean> => !waits() || accepts(this.#nodes[address], this.#lookup, limit);
+    const there = await findLight(visit % count, () => this.visit % count, this.#compass, dial);
+    if (there === undefined || !waits()) {
+      return false;
+    }
+    if (this.visit % count !== there) {
+      this.#move(there);
+    }
+    return true;
   }
 
   async #survey(visit: number, token: string): Promise<void> {

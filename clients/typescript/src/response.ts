@@ -11,7 +11,7 @@ export interface Response {
   body: Body;
   /** The key's shard, if the node got as far as asking that. */
   shard?: number;
-  /** Whether the node hangs up after this. */
+  /** Whether the node hangs up after this. A gateway hides that, so a node that refuses a connection also says so in a header. */
   last?: boolean;
   /** The cluster's window in seconds, if the node said. */
   window?: number;

@@ -228,8 +228,9 @@ export class Transport {
 
   /** Returns whether the node has too many of this token's connections. */
   #noteCrowding(response: Response): boolean {
-    if (isCrowded(response)) {
+    if (isCrowded(response) && !this.#crowded) {
       [this.#crowded, this.#line.places, this.#holds.places] = [true, crowdedPlaces, feedPlaces];
+      this.#link.endHolds();
     }
     return isCrowded(response);
   }
@@ -329,7 +330,7 @@ export class Transport {
         body: parse(body),
         shard: number("waybill-shard"),
         window: number("waybill-window"),
-        last: head.headers.connection === "close",
+        last: head.headers.connection === "close" || "waybill-crowded" in head.headers,
         checksum: body.includes("INVALID") ? checksumOf(path, data) : undefined,
       };
       if (isFromNode(path, response)) {

@@ -36,6 +36,8 @@ type pass struct {
 	shared *shared
 	// lineage is the one that a stream was last told.
 	lineage string
+	// idleSince is shared with whoever makes room in the account: see idle.go.
+	idleSince *idleness
 }
 
 type passKey struct{}
@@ -44,7 +46,7 @@ func passOf(r *http.Request) *pass { return r.Context().Value(passKey{}).(*pass)
 
 // welcome gives a new connection its pass.
 func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
-	p := &pass{conn: conn, shared: &shared{}}
+	p := &pass{conn: conn, shared: &shared{}, idleSince: &idleness{}}
 	s.passes.Store(conn, p)
 	return context.WithValue(ctx, passKey{}, p)
 }
@@ -88,6 +90,8 @@ func (s *Server) guard(next http.Handler) http.Handler {
 		}
 		if refusal.Cause == api.Cause_UNAUTHENTICATED {
 			w.Header().Set("WWW-Authenticate", "Bearer")
+		} else if refusal.Cause == api.Cause_OVERLOADED {
+			w.Header().Set(api.CrowdedHeader, "true")
 		}
 		s.turnAway(w, refusal)
 	})
@@ -154,6 +158,7 @@ func (s *Server) authenticate(p *pass, header string) *api.Answer {
 	p.account = s.accounts.join(grant, p.conn)
 	if p.account == nil {
 		p.grant = nil
+		s.hangUpOnTheIdle(grant.Name)
 		s.callRoll(grant.Name)
 		return api.Refusal(api.Cause_OVERLOADED, fmt.Sprintf("%s has its %d connections to this node open, so nothing was read from this one: "+
 			"share one client, which takes many writes at once, or issue the token with more --clients", grant.Name, grant.Clients*connectionsPerClient))

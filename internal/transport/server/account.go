@@ -52,6 +52,8 @@ type account struct {
 	conns map[net.Conn]struct{}
 	// calling is set during a roll call of them.
 	calling atomic.Bool
+	// searchedAt is when they were last searched for idle ones, and is guarded by the lock of accounts.
+	searchedAt time.Time
 }
 
 type accounts struct {

@@ -20,6 +20,10 @@ func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
 			s.metrics.dropped(droppedTooMany)
 			conn.Close()
 		}
+	case http.StateActive, http.StateIdle:
+		if p, ok := s.passes.Load(conn); ok && s.tokens != nil {
+			p.(*pass).idleSince.note(state)
+		}
 	case http.StateClosed:
 		s.farewell(conn)
 	}

@@ -123,21 +123,28 @@ final class Connection {
         }
     }
 
-    private void open() throws IOException {
+    /** Connects to the node's machine, or to the system's proxy, and sends nothing. Returns the node's host and port. */
+    InetSocketAddress dial() throws IOException {
         URL url = node.toURL(); // A URI finds no host in a name with an underscore.
-        String host = url.getHost().replaceAll("[\\[\\]]", "");
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
-        boolean relayed = proxy.type() == Proxy.Type.HTTP;
-        InetSocketAddress to = relayed ? (InetSocketAddress) proxy.address() : InetSocketAddress.createUnresolved(host, port);
+        InetSocketAddress own = InetSocketAddress.createUnresolved(url.getHost().replaceAll("[\\[\\]]", ""), port);
+        InetSocketAddress to = proxy.type() == Proxy.Type.HTTP ? (InetSocketAddress) proxy.address() : own;
         connect(Host.named(to.getHostString()), to.getPort());
+        return own;
+    }
+
+    private void open() throws IOException {
+        InetSocketAddress own = dial();
+        String host = own.getHostString();
+        int port = own.getPort();
         socket.setTcpNoDelay(true);
         socket.setSoLinger(true, 0); // What was given up must not go on filling a slow link.
         use(socket);
         if (tls == null) {
             return;
         }
-        if (relayed) {
-            String target = url.getHost() + ":" + port;
+        if (proxy.type() == Proxy.Type.HTTP) {
+            String target = node.toURL().getHost() + ":" + port;
             write("CONNECT " + target + " HTTP/1.1\r\nHost: " + target + "\r\n\r\n");
             if (readHead().status != 200) {
                 throw new IOException("the system's proxy refused the connection");

@@ -7,12 +7,15 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -40,7 +43,10 @@ final class Link {
     private final SSLSocketFactory tls;
     private final Monitor monitor;
     private final Deque<Connection> idle = new ArrayDeque<>();
+    /** The connections whose requests a node may hold. */
+    private final Collection<Connection> holds = new ConcurrentLinkedQueue<>();
     private volatile boolean slow;
+    private final AtomicLongArray answeredAt;
     private volatile long waryUntil = Long.MIN_VALUE;
     /** The cluster that requests are meant for, and the one that each address has named since that last answered. */
     private volatile String cluster = "";
@@ -76,6 +82,10 @@ final class Link {
         this.monitor = monitor;
         named = new String[nodes.size()];
         compass = new Compass(nodes.size());
+        answeredAt = new AtomicLongArray(nodes.size());
+        for (int address = 0; address < nodes.size(); address++) {
+            answeredAt.set(address, -Monitor.NEVER);
+        }
         canvass = this.tls == null && nodes.size() > 1 ? new Canvass(nodes, monitor) : null;
     }
 
@@ -90,13 +100,26 @@ final class Link {
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
         String tag = Writer.newTag();
-        AtomicLong limit = new AtomicLong(began + SILENCE);
+        AtomicLong limit = new AtomicLong(began + SILENCE), movedAt = new AtomicLong(began);
         Connection old = take(visit), connection = old != null ? old : new Connection(nodes.get(addressOf(visit)), tls);
+        if (wait > 0) {
+            holds.add(connection);
+        }
         try {
             Task<Reply> task = new Task<>(monitor, () -> {
-                connection.send(path, token, names, tag, data, () -> limit.set(Moment.uptime() + patience));
-                return connection.receive(() -> limit.set(Moment.uptime() + SILENCE));
+                connection.send(path, token, names, tag, data, () -> limit.set(noteMove(movedAt) + patience));
+                return connection.receive(() -> limit.set(noteMove(movedAt) + SILENCE));
             });
+            long seen;
+            do {
+                seen = movedAt.get();
+            } while (!monitor.await(() -> task.done, Math.min(seen + wait + LightSearch.LATE, deadline)) && movedAt.get() != seen);
+            long stalledAt = seen;
+            // The search goes on if the exchange's own dial fails meanwhile.
+            Monitor.Condition moved = () -> task.done && task.failure == null || movedAt.get() != stalledAt;
+            if (!task.done && leavesTheDark(visit, moved, Math.min(limit.get(), deadline))) {
+                throw new SocketTimeoutException("the node's machine does not answer");
+            }
             while (!monitor.await(() -> task.done, Math.min(limit.get(), deadline))) {
                 if (monitor.stopped() || Moment.uptime() >= Math.min(limit.get(), deadline)) {
                     slow |= large;
@@ -109,6 +132,7 @@ final class Link {
                 }
                 throw task.failure instanceof IOException ? (IOException) task.failure : new IOException(task.failure);
             }
+            answeredAt.set(addressOf(visit), Moment.uptime());
             if (large) {
                 slow = Moment.uptime() - began > SILENCE / 2;
             }
@@ -125,6 +149,7 @@ final class Link {
             reusable = echo != null && !task.result.last && Moment.uptime() > waryUntil;
             return task.result;
         } finally {
+            holds.remove(connection);
             giveBack(visit, connection, reusable);
         }
     }
@@ -170,6 +195,13 @@ final class Link {
         }
     }
 
+    /** Breaks off the reads that wait for events, and so frees their connections. */
+    void endHolds() {
+        for (Connection connection : holds) {
+            connection.close();
+        }
+    }
+
     synchronized void dropIdle() {
         while (!idle.isEmpty()) {
             idle.pop().close();
@@ -179,6 +211,11 @@ final class Link {
     private synchronized void adopt(String found) {
         cluster = cluster.isEmpty() ? found : cluster;
         canvass = null;
+    }
+
+    private static long noteMove(AtomicLong movedAt) {
+        movedAt.set(Moment.uptime());
+        return movedAt.get();
     }
 
     private int addressOf(long visit) {
@@ -196,6 +233,22 @@ final class Link {
             broke = visit;
             brokeAt = Moment.uptime();
         }
+    }
+
+    /** Returns whether a visit's machine accepts no connection although another does. If so, the link has left it. */
+    private boolean leavesTheDark(long from, Monitor.Condition needless, long deadline) {
+        int here = addressOf(from);
+        LightSearch search = new LightSearch(nodes, tls, monitor, needless, deadline);
+        if (nodes.size() == 1 || Moment.uptime() - answeredAt.get(here) < LightSearch.LATE || !search.suspects(here)) {
+            return false;
+        }
+        int there = search.find(here, addressOf(visit), compass);
+        synchronized (this) {
+            if (there != LightSearch.NONE && there != addressOf(visit)) {
+                move(there);
+            }
+        }
+        return there != LightSearch.NONE;
     }
 
     private void survey(long from, String token) {

@@ -46,7 +46,8 @@ final class Response {
             response.now = now >= Checks.MIN_SEQ && now <= Checks.MAX_SEQ ? now : 0;
             response.shard = shard.matches("\\d{1,9}") ? Integer.valueOf(shard) : null;
             response.window = window.matches("\\d{1,9}") ? Long.parseLong(window) : 0;
-            response.last = reply.last;
+            // A gateway hides that the node hangs up, so a node that refuses a connection also says so in a header.
+            response.last = reply.last || reply.headers.containsKey("waybill-crowded");
             response.lineage = body.optString("lineage");
             if (text.contains("INVALID")) {
                 response.sentChecksum = checksum(sent.length > 0 ? sent : path.substring(path.indexOf('?') + 1).getBytes(UTF_8));

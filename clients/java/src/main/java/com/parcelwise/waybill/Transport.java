@@ -220,10 +220,11 @@ final class Transport {
     }
 
     private void noteCrowding(Response response) {
-        if (response.isCrowded()) {
+        if (response.isCrowded() && !crowded) {
             crowded = true;
             line.places = CROWDED_PLACES;
             holds.places = FEED_PLACES;
+            link.endHolds();
         }
     }
 
