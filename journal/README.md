@@ -82,6 +82,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The catalog](catalog.md) | Using etcd, and keeping it from mattering |
 | [Only an operator moves a node to another catalog](operator-moves-catalogs.md) | One command in place of counting nodes, and a new cluster id for a copy |
 | [Follow-ups](follow-ups.md) | Exactly once across shards, in records that were there already |
+| [One write that changes several records](atomic-writes.md) | Locks, and a two-phase commit whose decision is the completion record |
 | [Upgrades](upgrades.md) | Why finalizing takes two steps, and why one upgrade stops all nodes |
 | [Format 9](format-9.md) | One gate for all that 1.3.0 would not understand, and a switch while it is a draft |
 | [Placement](placement.md) | Where replicas go |

@@ -145,8 +145,9 @@ right behind the oldest write. The table has three alternating runs, with all no
 
 - **The simulator.** Add `WithParts` and `InNewestFormat` (or `Upgrading`) to a seed of any family. `sim/check_parts.go` demands that a locked record changes
   only by its commit, that a part's results are those that were voted, that a strong read shows every part whose write was decided before it arrived,
-  and that nobody is told `APPLIED` early. `sim/planted_parts_test.go` has the mistakes that it must catch.
+  and that nobody is told `APPLIED` early. `sim/planted_parts_test.go` has 17 mistakes, each of which it caught within 300 seeds.
 - **The owner's own tests** let no time pass. They show that crossing writes end without a timer, which the simulator can't tell.
+  They also catch three planted mistakes that 300 seeds missed: a stale "no", an answer without the time of a commit, and a second line that is not reconciled.
 - **The audit** checks each part as a write to its own key, and then that one moment fits all records of a write.
 - **Real processes** (`test/parts_test.go`) race for trucks and make transfers among 17 balances, while nodes are killed and paused. The sum must hold
   in every read of all 17, in the exports of 20 cuts, and in one restored cluster.

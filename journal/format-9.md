@@ -30,6 +30,7 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 |---|---|---|
 | `Predecessors` in the map and in a backup's manifest, and `replaced` in a restore's requests | `base/cluster/predecessors.go` | [stranger-refuses-for-good](bugs/stranger-refuses-for-good.md) |
 | `Readmitted` in a disk's identity, which lists the voters that it did without and has heeded again | `storage/identity/judge.go` | [copy-meets-only-new-disks](bugs/copy-meets-only-new-disks.md) |
+| Writes with parts: `with` in a request and an answer, prepares, questions and a second line in deliveries, locks among the private records, a flag for those in a shard's summary, and one for parts in a logged change | `engine/lock` | [atomic-writes](atomic-writes.md) |
 | The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
 | The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |
 | The stream table's private records, a fingerprint in the note of a stream's follow-up, and `after` in a delivery that seeks one | `engine/once/streams.go` | [stream-table](stream-table.md) |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 )
@@ -182,6 +183,50 @@ func TestAWriteWhoseCommitIsHeldUpIsNotCalledApplied(t *testing.T) {
 	}
 	require.EqualValues(t, 1, r.finished(r.send(w)).total())
 	require.EqualValues(t, 1, r.bagsIn(keyA))
+}
+
+func TestANoFromBeforeAnEarlierWriteOfTheClientIsNotKept(t *testing.T) {
+	r := newPartsRig(t)
+	earlier, later := addTo(1, keyA), addTo(1, keyB)
+	later.Seq, later.With = earlier.Seq+1, []*api.Part{client.With(keyA, client.AddWithin("bags", -1, 0, 10))}
+	handOver := r.send(later)
+	r.step(anyDelivery)
+	r.settle()
+	require.Nil(t, r.carried[0].response.GetDelivered().Vote)
+	collection := r.send(earlier)
+	require.EqualValues(t, 1, r.finished(collection).total())
+	require.Equal(t, api.Outcome_APPLIED, handOver.answer().Outcome)
+}
+
+func TestTheAnswerCoversTheTimeOfACommitInAnotherShard(t *testing.T) {
+	r := newPartsRig(t)
+	write := r.finished(r.send(addTo(1, keyA, deadKey)))
+	respond := func(done *api.Delivered) {
+		d := (*r.waiting)[0]
+		*r.waiting = nil
+		if d.Ends {
+			done.Mark = followup.Mark{}.Next(d.Numbers[0], d.Terms[0]).Fill(new(api.DeliveryMark))
+		}
+		r.owner.Delivered(d, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+		r.settle()
+	}
+	respond(&api.Delivered{Time: start, Vote: &api.PartResults{}})
+	respond(&api.Delivered{Time: start + 5000})
+	require.EqualValues(t, 1, write.total())
+	require.EqualValues(t, start+5000, write.response.Now)
+}
+
+func TestARecoveredShardComparesTheSecondLineOnlyInFormat9(t *testing.T) {
+	for format, want := range map[cluster.Format][]bool{cluster.BaseFormat: {false}, cluster.Format9: {false, true}} {
+		r := newPartsRig(t)
+		r.env.Formats.InUse = format
+		r.finished(r.submit(&api.Request{Request: &api.Request_Refused{Refused: &api.RefusedRequest{Reconcile: []uint32{1}}}}))
+		var ends []bool
+		for _, d := range *r.waiting {
+			ends = append(ends, d.Ends)
+		}
+		require.Equal(t, want, ends)
+	}
 }
 
 // prepareOf returns one from the other shard.

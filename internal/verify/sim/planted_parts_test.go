@@ -24,11 +24,6 @@ var plantedPartBugs = []plantedBug{
 		old:  "o.parts.ends.start(found)", new: "",
 	},
 	{
-		name: "answer-lacks-the-time-of-a-commit", breaks: WholeCuts, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/followup_source.go",
-		old:  "o.endedAt = max(o.endedAt, done.GetTime())", new: "",
-	},
-	{
 		name: "vote-without-its-time", breaks: WholeCuts, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_home.go",
 		old:  "o.notBefore = max(o.notBefore, done.Time)", new: "",
@@ -57,11 +52,6 @@ var plantedPartBugs = []plantedBug{
 		name: "read-passes-a-pending-end", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_locks.go",
 		old:  "o.parts.locks.records[key.Hash] != nil ||", new: "o.parts.locks.on(key.Hash) != nil ||",
-	},
-	{
-		name: "no-from-before-an-earlier-write", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/evaluate.go",
-		old:  "o.parts.home.clientRecorded(brief.ClientID)", new: "",
 	},
 	{
 		name: "write-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
@@ -97,10 +87,5 @@ var plantedPartBugs = []plantedBug{
 		name: "lockless-commit-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_vote.go",
 		old:  "return tg.refuseNoted(t, line, encoded, []byte(end.Client), end.Seq, errLockLost)", new: "return true",
-	},
-	{
-		name: "second-line-not-reconciled", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
-		file: "engine/owner/followup_reconcile.go",
-		old:  "s.queue.Reconcile(target | followup.Ends)", new: "",
 	},
 }
