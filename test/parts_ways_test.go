@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -151,4 +152,28 @@ func TestANarrowTokenMustCoverEveryPart(t *testing.T) {
 	lookedUp, err = wide.Outcome(t.Context(), receipt.ID)
 	require.NoError(t, err)
 	require.EqualValues(t, 4000, lookedUp.With[0].Results[0].GetTotal())
+}
+
+func TestTheLargestWriteWithPartsApplies(t *testing.T) {
+	library := start(t, devcluster.Config{Env: draftFormat}).library("hub")
+	state, event := strings.Repeat("s", api.MaxStateSize), strings.Repeat("e", api.MaxWriteSize/api.MaxWith)
+	var with []client.Part
+	for i := range api.MaxWith {
+		key := fmt.Sprintf("%0*d", api.MaxKeySize, i)
+		with = append(with, client.With(key, client.Append("notes", event), client.Set("a", state), client.Move("b", "", state)))
+	}
+	ops := slices.Repeat([]client.Op{client.Add("bags", 1)}, api.MaxOps-3*api.MaxWith)
+	receipt, err := library.WriteWith(t.Context(), "truck", ops, with)
+	require.NoError(t, err)
+	again, err := library.Retry(t.Context(), client.SavedWrite{ID: receipt.ID, Ops: ops, With: with})
+	require.NoError(t, err)
+	for i, part := range with {
+		require.Equal(t, state, receipt.With[i].Results[2].GetState())
+		require.True(t, receipt.With[i].EqualVT(again.With[i]))
+		page, err := library.History(t.Context(), part.Key, "notes", 0, 0)
+		require.NoError(t, err)
+		require.Len(t, page.Events, 1)
+		require.Equal(t, event, page.Events[0].Event)
+		require.Equal(t, receipt.ID.Seq, page.Events[0].Seq)
+	}
 }
