@@ -10,6 +10,6 @@
 
 **Fix.** They are (`shard/inquiry.go`).
 
-**Cost.** A rebooted replica one of whose peers has lost its disk also waits for a dead node that was replaced, until `do-without`. So remove dead nodes in good time.
+**Cost.** A rebooted replica one of whose peers has lost its disk also waits for a dead node that was replaced, until `do-without`, unless [that peer's refill has begun](long-dead-node-stops-a-refill.md). So remove dead nodes in good time.
 
 **Test.** `TestDiskGoesBackAndAFormerMemberIsEmpty` in `internal/verify/sim`.

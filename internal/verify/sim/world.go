@@ -130,6 +130,11 @@ func Run(seed uint64, log io.Writer) Result {
 			w.blankLoneTail()
 			w.settle()
 		}
+		if seed < CrowdedSeeds && seed%2 == 0 {
+			w.awaitSearches()
+			w.outliveADeath()
+			w.settle()
+		}
 	})
 }
 
