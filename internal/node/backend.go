@@ -85,7 +85,7 @@ func (n *Node) Ready() error {
 	switch {
 	case err == errNoCluster:
 		return cmp.Or(n.catalog.Waiting(), err)
-	case err != nil && err != errChecking:
+	case !cluster.ReadinessOf(err).Serves():
 		return err
 	case n.mono()-time.Duration(n.roundMono.Load()) > timeout.Longest:
 		return errStuck
@@ -94,9 +94,9 @@ func (n *Node) Ready() error {
 	case err == nil:
 		return n.catalog.Ready()
 	case n.spared.Load():
-		return errSpared
+		return err
 	}
-	return err
+	return asStandIn(err)
 }
 
 // Halted reports whether the node disputes another's map.

@@ -16,7 +16,7 @@ import (
 
 var (
 	errNoCluster = errors.New("looking for the cluster")
-	errChecking  = cluster.TakesTraffic.Because("checking the store for damage")
+	errChecking  = cluster.Spare.Because("checking the store for damage")
 	errDisplaced = errors.New("the map has a node of this name at another address")
 	errOtherMap  = errors.New("the map does not follow from the one that this node started with")
 	errStopped   = errors.New("the node has stopped")

@@ -18,6 +18,6 @@ func TestNodeThatSearchesIsNeverReady(t *testing.T) {
 	n.clocks.start(rundir.RawClock)
 	n.roundMono.Store(int64(time.Hour))
 	n.status.Store(&status{ready: errChecking})
-	require.Equal(t, errChecking, n.Ready())
+	require.Equal(t, asStandIn(errChecking), n.Ready())
 	require.Equal(t, cluster.TakesTraffic, cluster.ReadinessOf(n.Ready()))
 }

@@ -1,8 +1,8 @@
 package node
 
-// A node that searches its store serves, but is no sound copy yet. Kubernetes has one readiness both for its load balancer and for
-// whoever takes the next pod away. So its pod is ready only as a stand-in, while under half of its group are otherwise.
-// Clients then find nodes after a start of all, and yet all pods are ready only once all stores are checked.
+// A node that searches its store, or that has a stopped shard, serves clients but gives no all-clear. Kubernetes has one
+// readiness both for its load balancer and for whoever takes the next pod away. So such a node's pod is ready only as a
+// stand-in, while under half of its group are otherwise. Clients then find nodes after a start of all, and beside stopped shards.
 
 import (
 	"context"
@@ -17,12 +17,13 @@ import (
 // groupSize bounds the nodes that stand in for each other, and so the reports that each asks for.
 const groupSize = 8
 
-var errSpared = cluster.Spare.Because(errChecking.Error())
+// asStandIn turns the reason of a node that is cluster.Spare into that of a stand-in.
+func asStandIn(why error) error { return cluster.TakesTraffic.Because(why.Error()) }
 
-// standIn keeps spared true to the others' reports, until the store is checked.
+// standIn keeps spared true to the others' reports.
 func (n *Node) standIn(ctx context.Context) {
-	for pause := timeout.Heartbeat; sleep.For(ctx, pause) == nil && !n.store.Checked(); {
-		if why := n.Ready(); why != errChecking && why != errSpared {
+	for pause := timeout.Heartbeat; sleep.For(ctx, pause) == nil; {
+		if cluster.ReadinessOf(n.status.Load().ready) != cluster.Spare || !cluster.ReadinessOf(n.Ready()).Serves() {
 			n.spared.Store(true)
 			continue
 		}
@@ -48,12 +49,12 @@ func matesOf(self cluster.NodeID, nodes []cluster.Node) (mates []cluster.Node) {
 	return mates
 }
 
-// isSpared reports whether half of a group take traffic without this node. Of those that search, the lowest ids go first,
+// isSpared reports whether half of a group take traffic without this node. Of those that could stand in, the lowest ids go first,
 // but none joins a stand-in that has begun: both would then be ready for a moment.
 func isSpared(self cluster.NodeID, wasSpared bool, mates int, reports map[cluster.NodeID]cluster.Report) bool {
 	others := 0
 	for id, r := range reports {
-		goesFirst := id < self && r.Reason == errChecking.Error()
+		goesFirst := id < self && r.Readiness.Serves()
 		if goesFirst || r.Readiness >= cluster.TakesTraffic && (wasSpared || !r.Searching) {
 			others++
 		}

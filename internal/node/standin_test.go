@@ -21,9 +21,9 @@ func TestSearchingNodesTakeTrafficOnlyAsFarAsHalfDo(t *testing.T) {
 				reports[nodes[i].ID] = cluster.Report{Readiness: cluster.Ready}
 				checked++
 			case 1:
-				reports[nodes[i].ID] = searching(errChecking)
+				reports[nodes[i].ID] = searching(asStandIn(errChecking))
 			case 2:
-				reports[nodes[i].ID] = searching(errSpared)
+				reports[nodes[i].ID] = searching(errChecking)
 			}
 		}
 		for range len(nodes) {
@@ -31,9 +31,9 @@ func TestSearchingNodesTakeTrafficOnlyAsFarAsHalfDo(t *testing.T) {
 				if id := nodes[i].ID; reports[id].Searching {
 					was := reports[id].Readiness == cluster.Spare
 					delete(reports, id)
-					why := errChecking
+					why := asStandIn(errChecking)
 					if isSpared(id, was, len(matesOf(id, nodes)), reports) {
-						why = errSpared
+						why = errChecking
 					}
 					reports[id] = searching(why)
 				}

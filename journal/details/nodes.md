@@ -30,6 +30,7 @@ While the catalog works it also waits for its own member's vote, and the node th
 - A node serves as soon as it has started, whatever its store's size. It then searches the store for bad blocks, round from where its last search stopped. `/readyz`, `status` and `settled` wait for one whole round:
   at 256 MiB a second, 7 minutes for 100 GiB, and longer while clients wait for the node. `waybill_store_unchecked_bytes` shows what is left. Later rounds read 8 MiB a second, with a day between them.
   `/readyz?traffic` does not wait. The chart's probe asks `/readyz?pod`, which does, but for enough nodes to keep half of the pods ready. So take a disk away only while all pods are.
+  Both checks treat a node that has a stopped shard in the same way, as long as another of its shards serves.
 - A shard that has lost the disks of a majority never comes back by itself. You must [recover it](../../docs/repair/majority.md), which may lose writes.
 - Under load a write waits for up to two syncs, and a failover for about five. In the simulator the 10 s hold with syncs of 1.2 s on a majority while a node fails, and [are passed with 1.5 s](../bugs/slow-syncs-pass-ten-seconds.md).
   A stalled disk is left after 1 s. That takes up to 4 s if half the node's peers are away, or slow themselves.

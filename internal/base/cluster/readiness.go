@@ -11,7 +11,7 @@ const (
 	Retired
 	// Disputing nodes serve nobody, until an operator has decided about a rival map.
 	Disputing
-	// Spare nodes serve, but their stores are unchecked, and enough others can take the traffic.
+	// Spare nodes serve, but their stores are unchecked or some of their shards are stopped, and enough others can take the traffic.
 	Spare
 	// TakesTraffic is enough for a load balancer, but not for whoever waits to take another node away.
 	TakesTraffic

@@ -91,7 +91,8 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 			Draining: n.Draining, Catalog: state.Seated(n.ID),
 			Replicas: report.Replicas, Shards: needed[n.ID], Owned: len(report.Owned),
 		}
-		if slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return slices.Contains(unheard, w.For) }) && report.Readiness == cluster.NotReady {
+		waiting := report.Readiness == cluster.NotReady || report.Readiness.Serves() && !row.Ready
+		if slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return slices.Contains(unheard, w.For) }) && waiting {
 			row.Reason = waits // The node's own words would offer to do without one that runs.
 		}
 		for _, shard := range report.Owned {

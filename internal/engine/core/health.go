@@ -12,7 +12,7 @@ import (
 type health struct {
 	// Each of these is true of some shard that is placed here or still has a voter here, as of checked.
 	// One that is on its way here does not count, as its voters are elsewhere.
-	ownerless, fenced, behind bool
+	ownerless, fenced, behind, serving bool
 	// leftOver means that a replica is still here whose shard is placed elsewhere.
 	leftOver bool
 	checked  time.Duration
@@ -41,6 +41,7 @@ func (c *Core) checkReplicas() {
 			s.checkBehind(away || ownerless)
 			found.ownerless = found.ownerless || ownerless
 			found.fenced = found.fenced || s.replica.Fenced()
+			found.serving = found.serving || s.hasOwner() && !s.replica.Fenced()
 			found.behind = found.behind || s.behind
 		}
 	}
@@ -63,4 +64,15 @@ func (s *slot) checkBehind(outOfTouch bool) {
 		s.replica.Rejoin()
 	}
 	s.behind = outOfTouch || s.replica.Behind() || s.behind && !s.replica.Ready()
+}
+
+// servesOtherShards reports whether a node that is not ready for that reason should get clients all the same, because some
+// of its shards are stopped and the others serve. A stopped shard is just as stopped at any other node. If it kept clients
+// from each node that has one of its replicas, a few such shards would leave a load balancer with no node at all.
+func (c *Core) servesOtherShards(reason error) bool {
+	s := &c.standing
+	ofShards := slices.Contains([]error{c.doubt.waiting, errInDoubt, errCatchingUp, errOwnerless, errFenced}, reason)
+	// takesPart gives only the first reason, which may hide these.
+	unfit := c.peers.Alone() || c.syncs.stalled || s.stuck.reason != nil || c.layout.Fenced(c.now.Cluster) || c.now.Mono < s.awayUntil
+	return ofShards && !unfit && s.health.serving && (s.health.ownerless || s.health.fenced)
 }
