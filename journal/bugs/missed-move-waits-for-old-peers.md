@@ -26,13 +26,19 @@ We first left out the second test. An owner's lease counts nodes, so it rested o
 
 **Cost.** Most of a copy's members can take over a real replica that has done nothing since the copy, while its peers are down. It loses no entry that it has applied.
 
+**Third fix.** A replica that had been restarted named nobody in `status`, and `do-without` was refused, because it took its wait for the ordinary one for a majority.
+Once a member that it does not know has called, it now names its old peers (`WaitsFor` in `shard/doubt.go`).
+
 **Left.** The old peers are down and not drained, and a new member fails **before** the node returns. The shard then waits, with two of its three members up. These histories are the same to n3 and n4:
 
 1. While n3 is down, the shard moves from n1 and n2 to n4 and n5. Then n1, n2 and n5 go down.
 2. While n3 is down, the cluster is copied. The copy makes that move, and n1 and n2 acknowledge more writes in the original. They go down, and the copy's n4 is started.
 
 To vote for n4 in the second gives reads that lack acknowledged writes. So it waits in both: a fault may cost time, but never an answer.
-Start one of the three, or drain or remove the old peers. If `status` names one, `do-without` ends the wait too.
+No new record would help. The copy in the second history has played the first one, so any bystander or member of the catalog that runs may be the copy's too, and n3 was down throughout both.
+The simulator plays both. With a rule that passes over silent old peers, the first is served, and the second acknowledges a write on top of the copy's history.
 
-**Test.** `drained_peers_test.go` in `internal/verify/sim`, and the planted bug `missed-move-waits-for-a-drained-node`.
+`status` names the old peers. Start one of the three, or drain or remove the old peers, or end the wait with `do-without`.
+
+**Test.** `drained_peers_test.go` and `missed_move_test.go` in `internal/verify/sim`, and the planted bugs `missed-move-waits-for-a-drained-node` and `missed-move-waits-for-no-silent-node`.
 `test/known/missed-move-waits-for-old-peers` shows what is left, and is expected to fail.
