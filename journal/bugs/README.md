@@ -52,6 +52,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
+- [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
@@ -156,6 +157,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
+- [dark-zone-holds-typescript](dark-zone-holds-typescript.md)
 - [dated-append-erases-early](dated-append-erases-early.md)
 - [dated-vote-erases-early](dated-vote-erases-early.md)
 - [day-token-cannot-recover](day-token-cannot-recover.md)
@@ -169,6 +171,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)
 - [dead-shard-slows-sqlite-outbox](dead-shard-slows-sqlite-outbox.md)
 - [dead-shard-starves-resends](dead-shard-starves-resends.md)
+- [dead-shards-empty-the-balancer](dead-shards-empty-the-balancer.md)
 - [dead-shards-stop-go-outbox](dead-shards-stop-go-outbox.md)
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
@@ -245,6 +248,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [future-id-holds-up-its-shard](future-id-holds-up-its-shard.md)
 - [garbled-ends-lose-a-write](garbled-ends-lose-a-write.md)
 - [gateway-expires-queued-write](gateway-expires-queued-write.md)
+- [gateway-hides-a-full-token](gateway-hides-a-full-token.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [gateways-json-ends-a-backup](gateways-json-ends-a-backup.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)

@@ -77,6 +77,7 @@ var namedKinds = []*kind{
 	{"region-blackout", "the same, and it loses power", 50 * second, needsRegions | needsVolume, (*strike).regionBlackout},
 	{"regions-lossy", "with --regions: lose 0.1% of the packets between them for 15 s", 15 * second, needsRegions, (*strike).regionsLossy},
 	{"regions-calm", "with --regions: do no harm for as long", 15 * second, needsRegions, (*strike).regionsCalm},
+	{"fleet", "a node dies for good, and others are killed, paused, emptied and rebooted with no operator", 80 * second, needsReboots, (*strike).fleetFaults},
 	{"replicas", "go to 5 replicas and back, with kills or cuts in the middle", 120 * second, 0, (*strike).changeReplicas},
 }
 
@@ -128,7 +129,7 @@ func (d *drill) chooseFaults() (chosen []*kind, err error) {
 
 // dropImpossible leaves out the faults whose means this machine lacks, and says so.
 func (d *drill) dropImpossible(chosen []*kind) []*kind {
-	for _, tool := range []means{needsFirewall, needsGate, needsVolume} {
+	for _, tool := range []means{needsFirewall, needsGate, needsVolume, needsReboots} {
 		var names []string
 		chosen = slices.DeleteFunc(slices.Clone(chosen), func(k *kind) bool {
 			impossible := k.needs&tool != 0 && d.using&tool == 0

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,7 @@ const (
 	needsGate
 	needsVolume
 	needsRegions
+	needsReboots
 )
 
 type node = devcluster.Node
@@ -51,6 +53,8 @@ type fleet struct {
 	find    func(format string, args ...any)
 	// token is shared by all the drill's clients. It is empty unless the cluster is secure.
 	token string
+	// memory has a run folder for each node, if a fault needs reboots.
+	memory string
 
 	mu       sync.Mutex
 	machines map[string]*machine
@@ -83,6 +87,9 @@ func newFleet(config *Config, kinds []*kind, find func(string, ...any)) *fleet {
 	}
 	if wanted&needsVolume != 0 {
 		f.lacking[needsVolume] = f.tryVolume()
+	}
+	if wanted&needsReboots != 0 {
+		f.memory, f.lacking[needsReboots] = os.MkdirTemp("/dev/shm", "waybill-drill-")
 	}
 	for tool, err := range f.lacking {
 		if err == nil {
@@ -144,6 +151,9 @@ func (f *fleet) equip(index int, spec *devcluster.Spec) {
 	}
 	if region := index % rig.RegionCount; f.regions != nil {
 		spec.MoveTo(f.regions.Enter(region), rig.RegionAddr(region))
+	}
+	if f.using&needsReboots != 0 {
+		spec.Flags = append(spec.Flags, "--run-dir", filepath.Join(f.memory, spec.Name), "--replace-after", replaceAfter.String())
 	}
 	if f.using&needsVolume != 0 && err == nil {
 		m.volume, err = rig.NewVolume(spec.Dir, f.config.DiskSize)
@@ -227,6 +237,9 @@ func (f *fleet) close() (err error) {
 	}
 	if f.regions != nil {
 		f.regions.Close()
+	}
+	if f.memory != "" {
+		err = errors.Join(err, os.RemoveAll(f.memory))
 	}
 	for _, m := range f.machines {
 		if m.gate != nil {
