@@ -121,6 +121,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The real store in the simulator](real-store-in-the-simulator.md) | Replaying a database from a seed |
 | [The auditor](auditor.md) | Judging a run from outside |
 | [Faults in drills](drill-faults.md) | Making them with no hook in the program |
+| [Regaining copies](three-copies.md) | Checking that a cluster mends while a machine stays dead |
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
 | [Light load](light-load.md) | Waiting for company only while processors are short |
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
