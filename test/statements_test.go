@@ -96,14 +96,11 @@ func TestKeepersFollowTheNodesAndTheirDisks(t *testing.T) {
 // No shard loses a disk, but no link could open again.
 func TestRecoveryGivesUpLostKeepers(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Nodes: 7, Shards: 1, Env: draftFormat})
+	c := start(t, devcluster.Config{Nodes: 7, Shards: 1, Env: draftFormat})
 	owner, others := c.roles(parcel)
 	w, original := c.collect(owner, parcel)
 	holders := c.settle(owner, "/v1/route?key="+parcel, nil).Replicas
 	others = slices.DeleteFunc(others, func(n *devcluster.Node) bool { return slices.Contains(holders, n.Name) })
-	for _, node := range others {
-		require.NoError(t, os.RemoveAll(memory(node)))
-	}
 	c.loseDisks(others)
 	require.Eventually(t, func() bool { return c.statusAt(owner).Keepers.Lost }, patience, 100*time.Millisecond)
 

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
@@ -16,19 +15,17 @@ import (
 
 // LostKeepers is zero unless over half of the keepers are not among the disks that the nodes run on.
 type LostKeepers struct {
-	Lost bool
-	// mayRun is set unless half are accounted for, by counting the disks that have been replaced within their machines.
-	mayRun   bool
+	Lost     bool
 	revision uint64
 }
 
-// CheckOldMachines fails if the keepers' old machines may still run.
+// CheckOldMachines fails if the keepers are lost. That a disk once ran on its node's machine does not show where it is now.
 func (l LostKeepers) CheckOldMachines() error {
-	if !l.mayRun {
+	if !l.Lost {
 		return nil
 	}
-	return errors.New("most keepers are on other machines than their lost disks were, or have rebooted. " +
-		"If the old machines still run, they may serve old data. Switch them off, and then give --old-machines-off")
+	return errors.New("if the keepers' lost disks still run on any machines, those may serve old data. " +
+		"Make sure that none does, and then give --old-machines-off")
 }
 
 // FindLostKeepers asks every node. It changes nothing.
@@ -57,10 +54,7 @@ func countKeepers(answers map[cluster.NodeID]*feed.Held) LostKeepers {
 	if keepers.List.Half(runs) {
 		return LostKeepers{}
 	}
-	accountedFor := func(k cluster.Keeper) bool {
-		return runs(k) || answers[k.Node] != nil && slices.Contains(answers[k.Node].MachineDisks, k.Disk)
-	}
-	return LostKeepers{Lost: true, mayRun: !keepers.List.Half(accountedFor), revision: keepers.Revision}
+	return LostKeepers{Lost: true, revision: keepers.Revision}
 }
 
 // Drop gives the keepers up, if they are lost. It first rebuilds the catalog if that is down.
