@@ -25,7 +25,7 @@ The nodes that hold statements are the **keepers**. The map lists them by disk: 
 | A statement is used only if over half of the keepers hold one, not counting the ends. | The two sets overlap, so one holder has a statement from after the link was last open. | `statement/search.go` |
 | The voters that did answer must be a majority with the asker, and in no doubt themselves. No voter may be lost, done without, or back after it was done without. | They must know all that the asker decided with anyone else. | `shard/statement.go` |
 | The keepers change in two edits of the map. In between no statement exists, and a link needs half of both lists. | Old and new keepers need not overlap. | `cluster/keepers.go` |
-| A disk in doubt heeds no replica of a node whose map has later keepers. | Its own map may be from before the upgrade, and it would then listen without withdrawing. | `core/statements.go` |
+| A node that is in doubt, or has started on an old map, heeds no replica of a peer whose map has later keepers. | Its own map may be from before the upgrade, and it would then listen without withdrawing. | `core/statements.go` |
 
 To forget a statement is always safe. It only brings back the wait for the absent voter.
 
@@ -48,7 +48,7 @@ Three things keep their old rules:
 ## What it costs
 
 - **One wait is new.** A link opens only with half of the keepers' own disks. If most keepers lose their disks before the balancer can replace them, a node that restarts can't rejoin. `status` says so, and `shard recover --accept-loss` gives the keepers up.
-- **One way to lose a write is wider.** If a recovery gives up over half of the keepers and their machines keep running, they serve old data even after one of them reboots. So `shard recover` refuses unless those machines are accounted for, or the operator gives `--old-machines-off` (`backup/keepers.go`).
+- **One way to lose a write is wider.** If a recovery gives up over half of the keepers and their machines keep running, they serve old data even after one of them reboots. So `shard recover` refuses unless half of the keepers' own disks answer, or the operator gives `--old-machines-off` (`backup/keepers.go`).
 - `node remove` waits until a running node is no keeper, which takes about a second.
 - A peer that starts or returns is live one round trip later.
 
@@ -71,6 +71,7 @@ The design was chosen with a model of one shard, before any of this code. The mo
 | No statement may be used while a voter has logged a change, as in the model. | That is the state in which a reboot leaves a rebuild, so [those shards](bugs/reboot-during-rebuild-stops-shards.md) would have waited. With one absent voter it is enough that the learners answer too. |
 | A disk that was put back catches up once its doubt ends. | On 36 real nodes the owner's next heartbeat named an entry that the disk had lost. The node set its data aside, and 12 shards were left with one replica. A replica in doubt now forces a new term instead. The simulator had missed it, as its stories put only the owner back. |
 | The keepers need change only while every node answers. | Five nodes, of which one was dead and two were then removed, could open no link. A change now goes ahead beside silent nodes if each shard has at most one of them. |
+| A start that is proven has the last run's map. | A node acts on a map that it has failed to save. In a story it then restarted, knew of no keepers, listened, and later lost a write. |
 | Closing a link stops all of a peer's Raft messages. | A request that [waits for a comparison of terms](../internal/engine/shard/compare.go) is stepped when a word arrives, and words pass a closed link. Code that holds a Raft message back must ask `Listens` again. |
 
 ## What is left

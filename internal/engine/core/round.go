@@ -131,9 +131,9 @@ func (c *Core) takeMap(next *cluster.Map) {
 		}
 	}
 	c.dropHeldAcross(next)
+	c.statements.table.TakeKeepers(next.Keepers, c.mayHaveOldKeepers())
 	c.layout, c.standing.rewatch = next, true
 	c.clock.TakeMap(next)
-	c.statements.table.TakeKeepers(next.Keepers, c.config.Identity.Doubted())
 	c.retireSuperseded()
 }
 

@@ -19,6 +19,8 @@ type statements struct {
 	stateAt, askAt time.Duration
 	// spared are the nodes that some replica has gone on without, by a statement, since the doubt began.
 	spared []cluster.NodeID
+	// greeted is the latest revision of the keepers that a peer had when this run first heard it.
+	greeted uint64
 }
 
 func (c *Core) startStatements() {
@@ -40,10 +42,22 @@ func (c *Core) receiveMail(from cluster.NodeID, h *liveness.Heartbeat, trusted b
 	}
 }
 
-// mayHaveOldKeepers reports whether a disk in doubt must wait for its map before it heeds a peer's replicas. It may
-// have gone back to before the present keepers, or to before there were any, and would not know whom to withdraw from.
-func (c *Core) mayHaveOldKeepers(h *liveness.Heartbeat) bool {
-	return h.Keepers > c.layout.Keepers.Revision && c.config.Identity.Doubted()
+// noteGreeting comes before the node believes a packet. Only a peer's first packets tell of the map that this run began with.
+func (c *Core) noteGreeting(from cluster.NodeID, h *liveness.Heartbeat) {
+	if h.Keepers > c.statements.greeted && c.peers.Agreed(from) == 0 {
+		c.statements.greeted = h.Keepers
+	}
+}
+
+// mayHaveOldKeepers reports whether an earlier run may have had later keepers, so that the node would not know whom to
+// withdraw from. Its disk may have gone back, even to before there were any keepers, or it may have failed to save a map.
+func (c *Core) mayHaveOldKeepers() bool {
+	return c.config.Identity.Doubted() || c.statements.greeted > c.layout.Keepers.Revision
+}
+
+// awaitsKeepers reports whether the node must wait for its map before it heeds a peer's replicas.
+func (c *Core) awaitsKeepers(h *liveness.Heartbeat) bool {
+	return h.Keepers > c.layout.Keepers.Revision && c.mayHaveOldKeepers()
 }
 
 // tendLinks runs when timers are due or some node's standing has changed, and before the lanes.

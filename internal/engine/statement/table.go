@@ -51,12 +51,12 @@ func (t *Table) Reset() {
 }
 
 // TakeKeepers follows the map. All statements are forgotten if the keepers are new. Open links stay so, unless
-// the disk is in doubt: it may have gone back to an old map, and so have withdrawn its statements from the wrong nodes.
-func (t *Table) TakeKeepers(keepers cluster.Keepers, inDoubt bool) {
+// the node may have started on an older map than it once had, and so have withdrawn its statements from the wrong nodes.
+func (t *Table) TakeKeepers(keepers cluster.Keepers, mayBeOld bool) {
 	if digest(keepers) == t.digest {
 		return
 	}
-	if t.useKeepers(keepers); inDoubt || !t.hasKeepers() {
+	if t.useKeepers(keepers); mayBeOld || !t.hasKeepers() {
 		t.Reset()
 	}
 	for _, l := range t.links {

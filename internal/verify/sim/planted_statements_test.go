@@ -71,7 +71,12 @@ var plantedStatementBugs = []plantedBug{
 	{
 		name: "statement-unknown-to-an-old-map", breaks: SameEntries, script: "TestDiskFromBeforeTheUpgradeWaitsForItsMap",
 		file: "engine/core/receive.go",
-		old:  " && !c.mayHaveOldKeepers(&packet.Heartbeat)", new: "",
+		old:  " && !c.awaitsKeepers(&packet.Heartbeat)", new: "",
+	},
+	{
+		name: "statement-unknown-to-an-unsaved-map", breaks: SameEntries, script: "TestProvenStartOnAnOldMapWaitsForTheNewOne",
+		file: "engine/core/statements.go",
+		old:  "c.statements.greeted = h.Keepers", new: "",
 	},
 	{
 		name: "statement-skips-its-voter", breaks: NoPanic, script: "TestDiskIsPutBackBesideADeadMachine",

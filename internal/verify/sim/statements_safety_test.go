@@ -296,16 +296,37 @@ func TestDiskFromBeforeTheUpgradeWaitsForItsMap(t *testing.T) {
 		a.stop(powerCut)
 		s.putBack(a)
 		a.layout, a.astray = before, true
-		a.start()
-		c.start()
-		s.runFor(2 * timeout.Longest)
-		s.sever(b, a, c)
-		s.runFor(time.Second / 10)
-		a.backUp()
-		s.tryWrites(a)
-		a.stop(powerCut)
-		a.layout, a.astray = s.layout(), false
-		s.forget(a, c)
+		s.listenOnAnOldMap(a, b, c)
+	})
+}
+
+// listenOnAnOldMap begins with a and c stopped, and with a statement of a's about c that a's map knows nothing of.
+func (s script) listenOnAnOldMap(a, b, c *machine) {
+	a.start()
+	c.start()
+	s.runFor(2 * timeout.Longest)
+	s.sever(b, a, c)
+	s.runFor(time.Second / 10)
+	a.backUp()
+	s.tryWrites(a)
+	a.stop(powerCut)
+	a.layout, a.astray = s.layout(), false
+	s.forget(a, c)
+}
+
+// A node acts on a map that it has failed to save. So even a start that is proven may know of no keepers.
+func TestProvenStartOnAnOldMapWaitsForTheNewOne(t *testing.T) {
+	shape := calmShape(5)
+	shape.window = 5 * time.Minute
+	tellOn(t, shape, func(s script) {
+		a, b, c := s.cast()
+		before := s.layout()
+		s.upgradeToKeepers()
+		c.stop(killed)
+		s.runFor(toState)
+		a.stop(killed)
+		a.layout, a.astray = before, true
+		s.listenOnAnOldMap(a, b, c)
 	})
 }
 
