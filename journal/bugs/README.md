@@ -9,7 +9,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
-- [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -45,10 +44,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
-- [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
+- [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [init-returns-before-health](init-returns-before-health.md)
@@ -151,6 +150,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-test-counts-on-one-owner](copy-test-counts-on-one-owner.md)
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
+- [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
 - [cut-greeting-ends-kafka-consumer](cut-greeting-ends-kafka-consumer.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
