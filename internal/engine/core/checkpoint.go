@@ -72,7 +72,7 @@ func (c *Core) entriesApplied() (sum uint64) {
 func (c *Core) checkpoint() {
 	jobs := &c.storeJobs
 	jobs.replayFrom, jobs.restatedAt = c.nextReplayFrom(), c.log.End()
-	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom}
+	checkpoint := state.Checkpoint{ReplayFrom: jobs.replayFrom, Formats: c.layout.Formats}
 	c.batch.Note(c.peers.AppendMarks(nil, true))
 	c.noteTime()
 	c.batch.Flush(c.log)

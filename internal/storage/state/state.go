@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -122,6 +123,8 @@ type Checkpoint struct {
 	// ReplayFrom is where in the node's log recovery starts.
 	ReplayFrom uint64
 	Summaries  []Summary
+	// Formats says in which format the checkpoint may be written. The store does not keep it.
+	Formats cluster.Formats
 	// Beside, if set, makes durable whatever must be so before the checkpoint is. It may run on another goroutine.
 	// It calls pause every so often with the share of its work that is done, and so keeps the checkpoint's pace.
 	Beside func(pause func(done float64)) error

@@ -13,6 +13,10 @@ import (
 type batch struct {
 	rows    *rowWriter
 	records *recordWriter
+	// file, if set, takes the events, and rows gets pointers to them.
+	file *runWriter
+	// erases is set once a cut may hide events that were saved before.
+	erases bool
 	// view has all that the batch's slots held before.
 	view  *view
 	hides hiding
@@ -172,24 +176,33 @@ func (b *batch) addRow(h *head, erased bool) {
 			cuts = nil
 		} else {
 			b.hides.add(b.view, h.point, cuts)
+			b.erases = true
 		}
 	} else if entry.IsPrivate(h.key) && b.view.mayHaveBelow(h.point, topLevel, nil) {
 		cuts = overwriting
 	}
 	if len(h.value) > 0 || len(cuts) > 0 {
 		b.rows.addHead(h, cuts)
-		b.addEvents()
+		b.addEvents(h.point)
 	}
 	b.events = b.events[:0]
 }
 
 // addEvents writes the gathered events in order of field and position.
-func (b *batch) addEvents() {
+func (b *batch) addEvents(record point) {
 	if !ascend(b.events) {
 		b.sortEvents()
 	}
+	if b.file != nil && len(b.events) > 0 {
+		b.file.moveTo(record)
+	}
 	for i := range b.events {
-		b.rows.addEvent(&b.events[i])
+		if e := &b.events[i]; b.file == nil {
+			b.rows.events.addEvent(e)
+		} else {
+			b.file.addEvent(e)
+			b.rows.events.addPointer(e.field, e.position, pointer{b.file.highest, 1})
+		}
 	}
 }
 
@@ -226,8 +239,14 @@ func (b *batch) sortEvents() {
 // end returns the batch's segments.
 func (b *batch) end() ([]*segment, error) {
 	rows, err := b.rows.end()
+	if b.file != nil {
+		var file []*segment
+		file, err = b.file.endUnless(err)
+		rows = append(rows, file...)
+	}
 	if err != nil {
 		b.records.abort()
+		b.records.store.abandon(rows)
 		return nil, err
 	}
 	records, err := b.records.end()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -44,6 +45,10 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	plan := s.newSchedule(frozen)
 	awaitBeside := s.startBeside(c, plan)
 	shards, b := frozen.shards(), s.newBatch()
+	if c.Formats.Uses(cluster.Format9) {
+		origin := s.lastNumber.Add(1)
+		b.file = s.newRunWriter(origin, origin, 0)
+	}
 	tenancies := s.tenancies(b.view, shards, summaries)
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(tenancies[a].slot, tenancies[b].slot) })
 	pause := plan.follower()
@@ -55,7 +60,11 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	}
 	maps.DeleteFunc(tenancies, func(shard uint32, t tenancy) bool { return t == b.view.shards[shard] })
 	err = s.exclusively(func() error {
-		return s.confirm(&edit{added: s.asNewest(added), shards: tenancies, replayFrom: &c.ReplayFrom, dropBuffers: func() { s.frozen = newTape() }})
+		e := &edit{added: s.asNewest(added), shards: tenancies, replayFrom: &c.ReplayFrom, dropBuffers: func() { s.frozen = newTape() }}
+		if b.erases {
+			e.marked = s.taintEventFiles()
+		}
+		return s.confirm(e)
 	})
 	if err != nil {
 		return err

@@ -4,7 +4,7 @@ import "slices"
 
 // A chore replaces some segments by new ones that have what is live in them.
 type chore struct {
-	// inputs are neighbours in age, oldest first.
+	// inputs are neighbours in age, oldest first. A marking has none, and a sweep has any event files.
 	inputs []*segment
 	span
 	// level is that of the output. If the inputs are on another, the output is the newest there.
@@ -13,11 +13,23 @@ type chore struct {
 	piece int
 	// purges is set if the chore is done for the sake of an erasure.
 	purges bool
+	// taintedMeanwhile is when events were first erased since the chore began, or 0. Store.writing guards it.
+	taintedMeanwhile uint64
+	// marked is the result of a marking: how many live events each event file has.
+	marked map[*segment]int
 	// survey is that in which the chore was found.
 	*survey
 }
 
-func (c *chore) inPlace() bool { return c.inputs[0].level == c.level }
+// from returns the level of the inputs.
+func (c *chore) from() int {
+	if c.marks() {
+		return c.level
+	}
+	return c.inputs[0].level
+}
+
+func (c *chore) inPlace() bool { return c.from() == c.level }
 
 // A survey is the store as the tidier sees it at one moment, with the chores that are due, most pressing first.
 type survey struct {
@@ -63,6 +75,7 @@ func (v *survey) planMerges() {
 		}
 		if level == topLevel {
 			v.planRecords()
+			v.planEventMerges()
 		}
 	}
 	v.urgency = max(v.urgency, min(len(v.chores)/v.sizes.spread, maxUrgency/2))

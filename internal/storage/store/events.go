@@ -34,7 +34,15 @@ func (p *page) add(event *api.Event) {
 }
 
 // Events implements state.Reader.
-func (s reader) Events(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
+func (s reader) Events(shard uint32, key, field string, first, last uint64) ([]*api.Event, error) {
+	for {
+		if events, err := s.tryEvents(shard, key, field, first, last); !errors.Is(err, errFileGone) {
+			return events, err
+		}
+	}
+}
+
+func (s reader) tryEvents(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
 	r, err := s.readByCursors(shard, forRecord(key))
 	if err != nil {
 		return nil, err
@@ -99,7 +107,11 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) erro
 			return err
 		}
 	}
-	return h.eachStretch(p.fillFromStretch)
+	resolver := &pageResolver{reading: r, packs: packs, page: p, record: record}
+	if err := h.eachStretch(resolver.add); err != nil {
+		return err
+	}
+	return resolver.flush()
 }
 
 func (p *page) fillFromStretch(s *stretch) error {

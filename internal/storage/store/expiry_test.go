@@ -67,6 +67,7 @@ func TestPurgeSparesWhatLives(t *testing.T) {
 func purgeSpares(t *testing.T, w *writer) {
 	t.Parallel()
 	model := state.NewMemory()
+	w.formats = formatsOf(t)
 	s, _ := mustOpen(t, testConfig(newMemDisk()))
 	defer s.Close()
 	for range 2 * fanIn {

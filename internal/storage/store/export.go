@@ -24,7 +24,9 @@ type snapshot struct {
 
 // Export implements state.Store.
 func (s *Store) Export(shard uint32) state.Snapshot {
-	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment { return append(v.ofSlot(slot), v.recordsOf(slot, 0)...) })
+	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment {
+		return slices.Concat(v.ofSlot(slot), v.recordsOf(slot, 0), v.files.within(slotSpan(slot)))
+	})
 	pinned := &snapshot{reading: r, err: err}
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
@@ -34,7 +36,7 @@ func (s *Store) Export(shard uint32) state.Snapshot {
 }
 
 func (s *snapshot) heads() []*segment {
-	return those(s.segments, func(in *segment) bool { return in.level != recordsLevel })
+	return those(s.segments, (*segment).inTree)
 }
 
 func (s *snapshot) records() []*segment {
@@ -78,6 +80,8 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		out.frame = events.appendTo(out.frame, nil)
 		return out.err
 	}
+	events := s.store.newResolver(s.files, slotSpan(s.slot).end)
+	defer events.close()
 	return s.store.eachRow(s.heads(), slotSpan(s.slot), withEvents, func(r *row) error {
 		if len(r.value) == 0 {
 			return nil
@@ -86,7 +90,7 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		if out.frame = r.appendTo(out.frame); out.err != nil {
 			return out.err
 		}
-		return r.eachStretch(writeStretch)
+		return r.eachStretch(func(next *stretch) error { return events.resolve(&r.point, next, writeStretch) })
 	})
 }
 

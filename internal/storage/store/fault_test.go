@@ -24,7 +24,7 @@ import (
 
 // fill writes to every shard of a store and a model, and checkpoints both.
 func (w *writer) fill(s *Store, model *state.Memory, writes int) error {
-	checkpoint := state.Checkpoint{ReplayFrom: w.now}
+	checkpoint := state.Checkpoint{ReplayFrom: w.now, Formats: w.formats}
 	for shard := range uint32(testShards) {
 		w.write(s, model, shard, writes)
 		checkpoint.Summaries = append(checkpoint.Summaries, state.Summary{Shard: shard, Data: fmt.Append(nil, w.now)})
@@ -35,6 +35,7 @@ func (w *writer) fill(s *Store, model *state.Memory, writes int) error {
 // filledDisk returns a closed store of some checkpoints, and its model.
 func filledDisk(t *testing.T, w *writer, checkpoints int) (*memDisk, *state.Memory) {
 	disk, model := newMemDisk(), state.NewMemory()
+	w.formats = formatsOf(t)
 	s, _ := mustOpen(t, testConfig(disk))
 	for range checkpoints {
 		require.NoError(t, w.fill(s, model, 2))
@@ -278,6 +279,7 @@ func runOnFailingDisk(t *testing.T, failAt int64, lasting bool) bool {
 	what := fmt.Sprintf("operation %d, lasting %t", failAt, lasting)
 
 	w, model := newWriter(5), state.NewMemory()
+	w.formats = formatsOf(t)
 	confirmed, _ := model.Crash()
 	s, _, err := Open(config)
 	steps := []func() error{

@@ -16,7 +16,7 @@ func (v *survey) planGarbage(all []*segment) {
 	// Unlike other garbage, that of shards which have left will not grow into more by waiting.
 	var emptiest *segment
 	for _, s := range all {
-		if s.vacated >= enoughVacated && s.old == nil && !s.taken() && (emptiest == nil || s.vacated > emptiest.vacated) {
+		if s.vacated >= enoughVacated && s.old == nil && !s.isEventFile() && !s.taken() && (emptiest == nil || s.vacated > emptiest.vacated) {
 			emptiest = s
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/operation"
 	fields "github.com/parcelwise/waybill/internal/model/record"
@@ -31,7 +32,7 @@ const (
 // tinySizes make a few writes fill several packs, tables and pieces.
 var tinySizes = sizes{
 	pack: 100, widePack: 150, segment: 1 << 10, minSegment: 500, lately: 1 << 10, stagePiece: 2 << 10,
-	frame: 500, glance: 1 << 10, decoded: 3, spread: 3, fanIn: 4,
+	frame: 500, glance: 1 << 10, decoded: 3, spread: 3, fanIn: 4, runFanIn: 4,
 }
 
 // manyEvents fill several tiny packs.
@@ -143,7 +144,11 @@ type writer struct {
 	expiring bool
 	// dropping adds trims and deletions.
 	dropping bool
+	// formats are those of the checkpoints.
+	formats cluster.Formats
 }
+
+var format9 = cluster.Formats{Required: cluster.Format9, InUse: cluster.Format9}
 
 func newWriter(seed uint64) *writer { return &writer{random: rand.New(rand.NewPCG(seed, 0)), now: 100} }
 

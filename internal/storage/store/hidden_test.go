@@ -40,10 +40,10 @@ func TestALongHistoryGivesItsRoomBackSoon(t *testing.T) {
 					rand.Read(text)
 					apply(entry.Write{Key: key, Head: []byte("head"), Events: []entry.Event{{Field: field, Position: position + 1, Text: text}}})
 				}
-				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formatsOf(t)})())
 				for _, w := range c.writes {
 					apply(w)
-					require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+					require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formatsOf(t)})())
 					time.Sleep(2 * surveyPeriod)
 				}
 				require.InDelta(t, c.left*eventSize, fileSize(s.current().all()...), eventSize)
@@ -79,13 +79,13 @@ func TestARestartForgetsNoneOfWhatTrimsHide(t *testing.T) {
 			rand.Read(text)
 			apply(keys[i%2], entry.Event{Field: field, Position: i/2 + 1, Text: text})
 		}
-		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formatsOf(t)})())
 		for _, key := range keys {
 			require.NoError(t, s.Close())
 			s, _ = mustOpen(t, config)
 			synctest.Wait()
 			apply(key, entry.Drop(field, trimmed+1))
-			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+			require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formatsOf(t)})())
 			time.Sleep(2 * surveyPeriod)
 		}
 		require.InDelta(t, 2*(events-trimmed)*eventSize, fileSize(s.current().all()...), eventSize)

@@ -14,12 +14,22 @@ type eventCursor struct {
 	stretch
 	// hidden are the record's cuts in newer segments.
 	hidden cuts
+	// pointers are those that follow the present one in its item.
+	pointers pointerList
 }
 
 func (c *eventCursor) next() {
+	if c.pointers.more() {
+		c.stretch = c.pointers.next()
+		return
+	}
 	if c.more() {
 		c.at = point{c.packSlot, c.pack.Bytes()}
 		if c.read(&c.pack); c.pack.Err() == nil {
+			if c.isPointer() {
+				c.pointers.reset(&c.stretch)
+				c.stretch = c.pointers.next()
+			}
 			return
 		}
 	}

@@ -93,6 +93,12 @@ func eventsKey(buf []byte, p point, field []byte, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendName(eventsPrefix(buf, p), field), position)
 }
 
+// eventsPoint returns the record of a key that eventsKey has made.
+func eventsPoint(key []byte) point {
+	escaped, _, _ := bytes.Cut(key[slotSize:], []byte{0, 0})
+	return point{keySlot(key), bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0})}
+}
+
 // eventsPrefix is what the keys of all of a record's events begin with, and no others.
 func eventsPrefix(buf []byte, p point) []byte {
 	buf = slotKey(buf, p.slot)

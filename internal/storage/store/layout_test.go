@@ -33,7 +33,7 @@ type carrier struct {
 func newCarrier(t *testing.T, shards int, scattered bool) *carrier {
 	config := stepwise(testConfig(vfs.NewMem()))
 	config.sizes = &sizes{pack: 1 << 10, widePack: 2 << 10, segment: 16 << 10, minSegment: 1 << 10, stagePiece: 8 << 10,
-		frame: 4 << 10, glance: 1 << 30, decoded: 100, spread: 4, fanIn: 4}
+		frame: 4 << 10, glance: 1 << 30, decoded: 100, spread: 4, fanIn: 4, runFanIn: 8}
 	config.Simulation.FanIn = 1 << 30 // No purge falls due.
 	s, _ := mustOpen(t, config)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
@@ -116,14 +116,6 @@ func (c *carrier) check() (deepest int) {
 		deepest = max(deepest, len(c.view.within(span{at, at.next()})))
 	}
 	return deepest
-}
-
-// totalSize is before compression, which would flatter the bottom level.
-func totalSize(segments []*segment) (size int) {
-	for _, s := range segments {
-		size += s.size
-	}
-	return size
 }
 
 func eachCarrier(t *testing.T, test func(*testing.T, *carrier)) {

@@ -13,6 +13,8 @@ const (
 	recordsLevel = bottomLevel + 1
 	// oldLevel has the records that are not converted yet.
 	oldLevel = recordsLevel + 1
+	// eventsLevel is the list of event files, which is no part of the tree either.
+	eventsLevel = oldLevel + 1
 )
 
 // A cell is segments of one level that overlap each other, oldest first. Nothing

@@ -28,12 +28,20 @@ func TestAgreesWithMemoryWhileItIsConverted(t *testing.T) {
 	agreeWithMemory(t, true, true, readOldSample(t))
 }
 
+// agreeWithMemory runs in format 8, and again with an upgrade to format 9, at the start or after some checkpoints.
 func agreeWithMemory(t *testing.T, expiring, dropping bool, old oldSample) {
+	t.Parallel()
+	t.Run("format 8", func(t *testing.T) { agreeFrom(t, rapid.Just(-1), expiring, dropping, old) })
+	t.Run("format 9", func(t *testing.T) { agreeFrom(t, rapid.SampledFrom([]int{0, 0, 2, 10}), expiring, dropping, old) })
+}
+
+func agreeFrom(t *testing.T, untilUpgrade *rapid.Generator[int], expiring, dropping bool, old oldSample) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{writer: newWriter(rapid.Uint64().Draw(t, "seed")), model: state.NewMemory()}
 		m.expiring, m.dropping = expiring, dropping
 		m.stepwise = rapid.Bool().Draw(t, "stepwise")
+		m.untilUpgrade = untilUpgrade.Draw(t, "checkpoints before the upgrade")
 		disk := newMemDisk()
 		if old != nil {
 			disk, m.model, m.now = old.disk(t), old.model(t), afterOldSample
@@ -65,10 +73,12 @@ type machine struct {
 	*writer
 	// stepwise keeps the store from tidying unasked, so that calls meet it at every stage of that.
 	stepwise bool
-	disk     *crashingDisk
-	store    *Store
-	model    *state.Memory
-	keptFrom [testShards]uint64
+	// untilUpgrade counts the checkpoints that are still to be written in format 8. It is negative if all are.
+	untilUpgrade int
+	disk         *crashingDisk
+	store        *Store
+	model        *state.Memory
+	keptFrom     [testShards]uint64
 	// durable has the one or two states that a restart from the next crash may find.
 	durable []*state.Memory
 
@@ -166,7 +176,11 @@ func (m *machine) summary(shard uint32) state.Summary {
 func (m *machine) beginCheckpoint(t *rapid.T) {
 	m.endCheckpoint(t)
 	m.now++
-	checkpoint := state.Checkpoint{ReplayFrom: m.now}
+	if m.untilUpgrade == 0 {
+		m.formats = format9
+	}
+	m.untilUpgrade--
+	checkpoint := state.Checkpoint{ReplayFrom: m.now, Formats: m.formats}
 	for shard := range uint32(testShards) {
 		if m.random.IntN(8) == 0 {
 			m.keptFrom[shard] = max(m.keptFrom[shard], m.random.Uint64N(m.now/2))

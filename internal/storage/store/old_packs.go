@@ -86,7 +86,7 @@ func (s *Store) oldEvents(in *segment, wanted span) packs {
 				return err
 			}
 			return r.EachEvent(nil, 0, func(field []byte, position uint64, event []byte) error {
-				pack = (&stretch{field, position, 1, event}).appendTo(pack[:0], r.Key)
+				pack = (&stretch{field, position, 1, event, 0}).appendTo(pack[:0], r.Key)
 				return emit(slot, pack)
 			})
 		})
@@ -101,7 +101,7 @@ func oldHistory(in *segment, record point, field []byte, from uint64) packs {
 			return err
 		}
 		return r.EachEvent(field, from, func(field []byte, position uint64, event []byte) error {
-			return emit(record.slot, (&stretch{field, position, 1, event}).appendTo(nil, r.Key))
+			return emit(record.slot, (&stretch{field, position, 1, event, 0}).appendTo(nil, r.Key))
 		})
 	})
 }
@@ -166,7 +166,7 @@ func (in *intake) endOldParts() error {
 			return err
 		}
 		return r.EachEvent(nil, 0, func(field []byte, position uint64, event []byte) error {
-			items = (&stretch{field, position, 1, event}).appendTo(items, nil)
+			items = (&stretch{field, position, 1, event, 0}).appendTo(items, nil)
 			return flush(in.store.sizes.frame)
 		})
 	})

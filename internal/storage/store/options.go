@@ -23,6 +23,8 @@ type sizes struct {
 	spread int
 	// fanIn is how many segments of completion records are merged at once.
 	fanIn int
+	// runFanIn is how many runs of event files are merged at once.
+	runFanIn int
 }
 
 const spread, fanIn = 12, 16
@@ -39,6 +41,7 @@ var defaultSizes = sizes{
 	decoded:    2 << 10,
 	spread:     spread,
 	fanIn:      fanIn,
+	runFanIn:   64,
 }
 
 // sizesFor makes segments about as heavy as a node's checkpoints. To build one's filter takes up to half of its weight in memory.

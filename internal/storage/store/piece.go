@@ -132,7 +132,7 @@ func (w *rowWriter) addFrame(slot slot, items []byte) {
 		w.addHead(h, nil)
 		return true
 	}, func(s *stretch) bool {
-		w.addStretch(s)
+		w.events.addStretch(s)
 		return true
 	})
 }

@@ -123,7 +123,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	s.purgeLate.Store(late)
 	first := len(v.chores)
 	for _, in := range due {
-		if in.cuts == 0 && in.old == nil {
+		if in.cuts == 0 && in.old == nil && !in.isEventFile() {
 			v.addAlone(in)
 		}
 	}
@@ -138,6 +138,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	for _, c := range v.chores[first:] {
 		c.purges = true
 	}
+	s.planEventGarbage(v, all, rows)
 	// A purge that never pauses must not keep the manifest waiting, nor have it written after each step.
 	m := &s.manifest
 	if rows.overdue(m.taintedAt) && (len(due) == 0 || rows.now-m.writtenAt >= rows.grace/4) {

@@ -27,8 +27,14 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}, keptUpTo: s.applied()}
 	r.freeAtFirst, _ = s.space()
 	switch inputs := those(c.inputs, c.live.anyIn); {
+	case c.marks():
+		return nil, r.mark()
 	case len(inputs) == 0:
 		return nil, nil
+	case c.level == eventsLevel && c.purges:
+		return r.sweep()
+	case c.level == eventsLevel:
+		return r.mergeRuns()
 	case c.level == recordsLevel:
 		return r.mergeRecords(inputs)
 	case inputs[0].level == oldLevel:
@@ -42,7 +48,7 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 
 func (r *rewrite) newRowWriter() *rowWriter {
 	w := r.store.newRowWriter(r.level)
-	if r.piece == 0 {
+	if w.events.files = r.files; r.piece == 0 {
 		return w
 	}
 	w.borders = &borders{weight: r.piece}
@@ -69,7 +75,7 @@ func (w *rowWriter) endUnless(err error) ([]*segment, error) {
 // copyTo returns a visitor that writes what is live of each row.
 func (r *rewrite) copyTo(w *rowWriter) func(*row) error {
 	copyStretch := func(s *stretch) error {
-		w.addStretch(s)
+		w.events.addStretch(s)
 		return r.did(len(s.events))
 	}
 	return func(sum *row) error {
@@ -140,7 +146,7 @@ func (r *rewrite) glance() error {
 
 // haste keeps a merge of checkpoints a little faster than they come. It would otherwise begin too slowly, and end in a rush.
 func (r *rewrite) haste() int {
-	if r.inputs[0].level == topLevel && r.store.applied() > r.keptUpTo {
+	if r.from() == topLevel && r.store.applied() > r.keptUpTo {
 		return maxUrgency
 	}
 	return int(r.store.urgency.Load())

@@ -58,7 +58,7 @@ func (s *staged) fits(size int) bool {
 // checkRoom returns ErrNoRoom if the rewrite must be broken off.
 func (r *rewrite) checkRoom() error {
 	free, reserve := r.store.space()
-	if free <= min(r.freeAtFirst, reserve)/rewriteShare {
+	if !r.marks() && free <= min(r.freeAtFirst, reserve)/rewriteShare {
 		return ErrNoRoom
 	}
 	return nil

@@ -37,6 +37,10 @@ func (s *Store) blame(err error) error {
 		if file, naming = s.fs.Create(s.fs.PathJoin(s.dir, fmt.Sprintf(suspectSlot, damage.Slot)), vfs.WriteCategoryUnspecified); naming == nil {
 			naming = errors.Join(file.Sync(), file.Close())
 		}
+	} else if errors.Is(err, errDangling) {
+		err = damaged("%s: %v", s.dir, errDangling)
+		s.failure.report(err)
+		return err
 	} else {
 		return err
 	}

@@ -25,7 +25,7 @@ const manyShards = 200
 func crowdedDisk(t *testing.T, w *writer) (*memDisk, *state.Memory) {
 	disk, model := newMemDisk(), state.NewMemory()
 	s, _ := mustOpen(t, quietConfig(disk))
-	var checkpoint state.Checkpoint
+	checkpoint := state.Checkpoint{Formats: formatsOf(t)}
 	for shard := range uint32(manyShards) {
 		w.write(s, model, shard, 12)
 		checkpoint.Summaries = append(checkpoint.Summaries, state.Summary{Shard: shard, Data: fmt.Append(nil, shard)})

@@ -12,10 +12,10 @@ import (
 )
 
 // A segment is what a checkpoint or a merge has written of one span: a table of heads with one
-// of their events, or a table of completion records. Its contents never change.
+// of their events, a table of completion records, or an event file. Its contents never change.
 type segment struct {
 	span
-	// main has the heads or the completion records. A segment without events has no table for them.
+	// main has the heads, the completion records, or an event file's events. A segment without events has no table for them.
 	main, events *table.Table
 	// old takes the place of both until the segment is converted.
 	old *oldPart
@@ -39,6 +39,8 @@ type segment struct {
 	hides  hiding
 	// vacated is the share of the segment in slots that have gone.
 	vacated float64
+	// dead is how many of an event file's events the last marking found no pointer to. It is not stored.
+	dead int
 	// busy is set while a chore replaces the segment, and vacatedMeanwhile if a slot in it goes then.
 	busy, vacatedMeanwhile bool
 	// siftedAt is the liveSlots.progress by which a merge has left out completion records.
@@ -80,6 +82,14 @@ func totalWeight(segments []*segment) (weight int) {
 		weight += s.weight()
 	}
 	return weight
+}
+
+// totalSize is before compression.
+func totalSize(segments []*segment) (size int) {
+	for _, s := range segments {
+		size += s.size
+	}
+	return size
 }
 
 func hull(segments []*segment) span {
@@ -134,10 +144,15 @@ func (s *Store) newSegment(level int, c census, main, events *table.Table) *segm
 	if level != recordsLevel && c.slots == 1 {
 		c.samples = slices.Clone(c.samples[:1])
 	}
-	return &segment{span: tableSpan(main), main: main, events: events, id: main.Number, level: level, census: c}
+	return &segment{span: tableSpan(level, main), main: main, events: events, id: main.Number, level: level, census: c}
 }
 
-func tableSpan(t *table.Table) span { return span{keyPoint(t.First), keyPoint(t.Last).next()} }
+func tableSpan(level int, t *table.Table) span {
+	if level == eventsLevel {
+		return span{eventsPoint(t.First), eventsPoint(t.Last).next()}
+	}
+	return span{keyPoint(t.First), keyPoint(t.Last).next()}
+}
 
 func (s *segment) tables() []*table.Table {
 	return slices.DeleteFunc([]*table.Table{s.main, s.events}, func(t *table.Table) bool { return t == nil })
@@ -254,7 +269,7 @@ func (s *Store) readSegment(id uint64, r *codec.Reader) *segment {
 		return read
 	}
 	read.main = s.tables.Open(table.ReadInfo(r))
-	if read.span = tableSpan(read.main); tables > 1 {
+	if read.span = tableSpan(read.level, read.main); tables > 1 {
 		read.events = s.tables.Open(table.ReadInfo(r))
 	}
 	if r.More() {

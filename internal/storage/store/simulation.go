@@ -29,6 +29,7 @@ func (sim *Simulation) sizes() *sizes {
 		decoded:    sim.Pack / 32,
 		spread:     max(sim.FanIn/2, 2),
 		fanIn:      sim.FanIn,
+		runFanIn:   sim.FanIn,
 	}
 }
 

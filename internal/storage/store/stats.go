@@ -22,14 +22,20 @@ type Stats struct {
 type Tidied struct {
 	// Heads and Records count merges within a level, Descents those into a lower one, and Purges any that were for an erasure.
 	Heads, Records, Descents, Purges uint64
+	// Runs counts the merges of event files, and Sweeps the chores that took dead events out of such files.
+	Runs, Sweeps uint64
 }
 
-type tidied struct{ heads, records, descents, purges atomic.Uint64 }
+type tidied struct{ heads, records, descents, purges, runs, sweeps atomic.Uint64 }
 
 func (t *tidied) count(c *chore) {
 	switch {
 	case c.level == recordsLevel:
 		t.records.Add(1)
+	case c.level == eventsLevel && c.purges:
+		t.sweeps.Add(1)
+	case c.level == eventsLevel:
+		t.runs.Add(1)
 	case c.inPlace():
 		t.heads.Add(1)
 	default:
@@ -43,7 +49,7 @@ func (t *tidied) count(c *chore) {
 // Tidied returns the counts so far.
 func (s *Store) Tidied() Tidied {
 	t := &s.tidied
-	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load()}
+	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load(), t.runs.Load(), t.sweeps.Load()}
 }
 
 // Memory tells whether the filters and indexes fit.
@@ -70,6 +76,8 @@ func (s *Store) Stats() Stats {
 		}
 		if counted.level == recordsLevel {
 			stats.RecordBytes += main
+		} else if counted.isEventFile() {
+			stats.EventBytes += main
 		} else {
 			stats.HeadBytes, stats.EventBytes = stats.HeadBytes+main, stats.EventBytes+all-main
 		}

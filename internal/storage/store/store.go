@@ -71,6 +71,7 @@ type Store struct {
 	running  []*chore
 	// hurriedAt is when cuts were last found to hide much. All taints until then are overdue.
 	hurriedAt uint64
+	marking   marking
 	// salvaged are the suspects that Open has dealt with, and that are still on the disk.
 	salvaged []string
 
@@ -209,6 +210,7 @@ func (s *Store) load() error {
 	for _, loaded := range hold(v.all()) {
 		loaded.vacated = live.vacatedShare(loaded)
 	}
+	s.marking.taintedAt = firstTainted(v.files)
 	return s.openOld()
 }
 

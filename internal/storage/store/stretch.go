@@ -30,17 +30,28 @@ type stretch struct {
 	field        []byte
 	first, count uint64
 	events       []byte
+	// origin is 0 unless the stretch has pointers in the place of events (pointer.go).
+	origin uint64
 }
+
+func (s *stretch) isPointer() bool { return s.origin != 0 }
 
 func (s *stretch) last() uint64 { return s.first + s.count - 1 }
 
 func (s *stretch) appendTo(pack, key []byte) []byte {
 	pack = codec.AppendBytes(codec.AppendBytes(pack, key), s.field)
+	if s.isPointer() {
+		pack = codec.AppendUint(append(pack, 0), s.origin) // No history has a position 0.
+	}
 	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(pack, s.first), s.count), s.events)
 }
 
 func (s *stretch) read(r *codec.Reader) {
-	s.field, s.first, s.count, s.events = r.Bytes(), r.Uint(), r.Uint(), r.Bytes()
+	s.field, s.first, s.origin = r.Bytes(), r.Uint(), 0
+	if s.first == 0 && len(s.field) > 0 {
+		s.origin, s.first = r.Uint(), r.Uint()
+	}
+	s.count, s.events = r.Uint(), r.Bytes()
 }
 
 // sizeOf returns the bytes of the first events, or -1 if there are not so many.
@@ -56,14 +67,16 @@ func (s *stretch) sizeOf(count uint64) int {
 }
 
 func (s *stretch) wellFormed() bool {
-	return s.first > 0 && s.first+s.count > s.first && s.sizeOf(s.count) == len(s.events)
+	return !s.isPointer() && s.first > 0 && s.first+s.count > s.first && s.sizeOf(s.count) == len(s.events)
 }
 
 // splitOff takes away the events before a position within s, and returns them.
 func (s *stretch) splitOff(before uint64) stretch {
-	count := before - s.first
-	size := s.sizeOf(count)
-	front := stretch{s.field, s.first, count, s.events[:size]}
+	count, size := before-s.first, len(s.events)
+	if count < s.count && !s.isPointer() {
+		size = s.sizeOf(count)
+	}
+	front := stretch{s.field, s.first, count, s.events[:size], s.origin}
 	s.first, s.count, s.events = before, s.count-count, s.events[size:]
 	return front
 }

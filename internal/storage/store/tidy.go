@@ -68,6 +68,9 @@ func (s *Store) takeChore() (taken *chore, err error) {
 		if at := slices.IndexFunc(v.chores, s.mayStart); at >= 0 {
 			taken, v.chores = v.chores[at], nil
 			s.running = append(s.running, taken)
+			if taken.marks() {
+				s.marking = marking{applied: s.applied()}
+			}
 			for _, in := range hold(taken.inputs) {
 				in.busy, in.vacatedMeanwhile = true, false
 			}
@@ -79,6 +82,11 @@ func (s *Store) takeChore() (taken *chore, err error) {
 
 // mayStart keeps places for the merges of checkpoints, as reads slow down if those pile up.
 func (s *Store) mayStart(c *chore) bool {
+	// Chores on event files can be long, so they have places of their own.
+	ofFiles := len(slices.DeleteFunc(slices.Clone(s.running), func(c *chore) bool { return c.level != eventsLevel }))
+	if c.level == eventsLevel {
+		return ofFiles < 2
+	}
 	places := 2
 	if s.simulation == nil {
 		places = min(max(cores.Count()/2, 1), 4)
@@ -86,19 +94,22 @@ func (s *Store) mayStart(c *chore) bool {
 	if level := c.inputs[0].level; level == topLevel || level == recordsLevel {
 		places++
 	}
-	return len(s.running) < places
+	return len(s.running)-ofFiles < places
 }
 
 // survey is called under s.writing.
 func (s *Store) survey() (*survey, error) {
 	all := s.view.all()
 	vacated, live := s.slots.takeVacated(s.view)
+	if len(vacated) > 0 {
+		s.taintMeanwhile()
+	}
 	if err := s.taint(all, vacated, live); err != nil {
 		return nil, err
 	}
 	v := &survey{view: s.view, sizes: s.sizes, live: live}
 	for _, c := range s.running {
-		if c.inputs[0].level < bottomLevel && c.level == bottomLevel {
+		if c.from() < bottomLevel && c.level == bottomLevel {
 			v.landings = append(v.landings, c.span)
 		}
 	}
@@ -128,6 +139,8 @@ func (s *Store) do(ctx context.Context, c *chore) error {
 			in.busy = false
 		}
 		switch {
+		case err == nil && c.marks():
+			return s.endMarking(c)
 		case err == nil:
 			return s.swap(c, output)
 		case errors.Is(err, ErrNoRoom), errors.Is(err, syscall.ENOSPC):
@@ -149,6 +162,9 @@ func (s *Store) swap(c *chore, output []*segment) error {
 		}
 		if out.cuts > 0 || vacated {
 			out.taintedAt = firstTainted(c.inputs)
+		}
+		if out.isEventFile() {
+			c.handOn(out)
 		}
 		if vacated {
 			out.vacated = s.slots.live(s.view).vacatedShare(out)

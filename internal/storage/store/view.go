@@ -16,6 +16,7 @@ type view struct {
 	old *segment
 	// records has the segments of completion records, oldest first.
 	records           []*segment
+	files             eventFiles
 	epoch, replayFrom uint64
 }
 
@@ -53,6 +54,7 @@ func (v *view) with(e *edit) *view {
 	}
 	next.records = append(without(v.records, e.removed), on(recordsLevel, e.added)...)
 	sortByAge(next.records)
+	next.files = v.files.with(e)
 	if slices.Contains(e.removed, v.old) {
 		next.old = nil
 	}
@@ -86,7 +88,7 @@ func (v *view) recordsOf(slot slot, from uint64) []*segment {
 }
 
 func (v *view) all() []*segment {
-	return append(v.within(span{end: point{slot: noSlot}}), v.records...)
+	return slices.Concat(v.within(span{end: point{slot: noSlot}}), v.records, v.files)
 }
 
 // mayHave returns the segments whose filters admit a record, newest first.
@@ -151,6 +153,8 @@ type reading struct {
 	// backlogs follow on from the segments, and the newest comes first.
 	backlogs []backlog
 	segments []*segment
+	// files are those of the same view. The reading does not hold them.
+	files eventFiles
 	// pinned is set if slots has noted the reading.
 	pinned bool
 }
@@ -182,7 +186,7 @@ func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (r readi
 			r.backlogs = append(r.backlogs, b)
 		}
 	}
-	r.segments = hold(choose(s.view, r.slot))
+	r.segments, r.files = hold(choose(s.view, r.slot)), s.view.files
 	return r, nil
 }
 

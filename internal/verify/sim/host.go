@@ -231,7 +231,7 @@ func (s watchedStore) Lacks(shard uint32, key string) bool {
 }
 
 func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
-	finish := s.Store.BeginCheckpoint(state.Checkpoint{ReplayFrom: c.ReplayFrom, Summaries: c.Summaries})
+	finish := s.Store.BeginCheckpoint(state.Checkpoint{ReplayFrom: c.ReplayFrom, Summaries: c.Summaries, Formats: c.Formats})
 	return func() error {
 		// The power may fail between the two.
 		if err := c.RunBeside(); err != nil {

@@ -22,6 +22,12 @@ type storeShape struct {
 	tidyGap time.Duration
 }
 
+// Only RealStoreSeeds in format 9 reach these marks.
+const (
+	EventFilesMerged Mark = "event files were merged"
+	EventFilesSwept  Mark = "dead events were swept out of event files"
+)
+
 // useRealStore turns a shape into one of RealStoreSeeds.
 func (s *shape) useRealStore(d dice) {
 	s.store = &storeShape{
@@ -111,6 +117,8 @@ func (s *realStore) close() {
 	w.reached[RecordsMerged] += int(tidied.Records)
 	w.reached[CellDescended] += int(tidied.Descents)
 	w.reached[Purged] += int(tidied.Purges)
+	w.reached[EventFilesMerged] += int(tidied.Runs)
+	w.reached[EventFilesSwept] += int(tidied.Sweeps)
 	_ = s.real.Close() // Nobody reads these files again.
 }
 

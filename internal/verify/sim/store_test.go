@@ -15,6 +15,11 @@ func TestRealStoreSeeds(t *testing.T) {
 	checkSeeds(t, RealStoreSeeds, defaultSeeds/5).checkReached(t, seedsToReachAll/5, marks...)
 }
 
+func TestRealStoreSeedsWithEventFiles(t *testing.T) {
+	seeds := defaultSeeds / 5
+	checkSeeds(t, RealStoreSeeds+InNewestFormat+1000, seeds).checkReached(t, seedsToReachAll/5, EventFilesMerged, EventFilesSwept)
+}
+
 func TestRealStoreSeedsReplayExactly(t *testing.T) {
 	runSeeds(RealStoreSeeds, *seedCount/30, func(seed uint64, first Result) bool {
 		second := Run(seed, nil)

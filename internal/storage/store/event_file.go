@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// In format 9 a checkpoint writes its events to an event file, and only pointers to the tree (pointer.go).
+// Events of one age then stay together, and most of them expire together. journal/event-files.md has the design.
+//
+// An event file is a segment on eventsLevel. Its main table has stretches, its items count events, and its lowest
+// and highest are those of the origins that it covers. The files that cover the same origins make a run.
+// The files of a run have disjoint spans, and no two runs have an origin in common.
+
+// eventFiles are in order of origin, and within a run in order of key. They are never changed in place.
+type eventFiles []*segment
+
+func eventFilesAmong(segments []*segment) eventFiles {
+	files := those(segments, (*segment).isEventFile)
+	slices.SortFunc(files, func(a, b *segment) int {
+		if a.highest != b.highest {
+			return cmp.Compare(a.highest, b.highest)
+		}
+		return a.start.compare(b.start)
+	})
+	return files
+}
+
+func (s *segment) isEventFile() bool { return s.level == eventsLevel }
+
+// inTree reports whether the segment has heads.
+func (s *segment) inTree() bool { return s.level != recordsLevel && s.level != eventsLevel }
+
+func (f eventFiles) with(e *edit) eventFiles {
+	added, removed := eventFilesAmong(e.added), eventFilesAmong(e.removed)
+	if len(added)+len(removed) == 0 {
+		return f
+	}
+	return eventFilesAmong(append(without(f, removed), added...))
+}
+
+// from leaves out the runs that end before an origin.
+func (f eventFiles) from(origin uint64) eventFiles {
+	return f[sort.Search(len(f), func(i int) bool { return f[i].highest >= origin }):]
+}
+
+// inOneRun reports whether a run covers two origins. If so one always will, since runs are never split by origin.
+func (f eventFiles) inOneRun(older, newer uint64) bool {
+	f = f.from(newer)
+	return len(f) > 0 && f[0].lowest <= older && older <= newer
+}
+
+// find returns the only file that can have a record's events of some origin, or nil.
+func (f eventFiles) find(origin uint64, record point) *segment {
+	f = f.from(origin)
+	at := sort.Search(len(f), func(i int) bool { return f[i].lowest > origin || record.compare(f[i].end) < 0 })
+	if at == len(f) || f[at].lowest > origin || !f[at].has(record) {
+		return nil
+	}
+	return f[at]
+}
+
+// runs returns the files of each run, oldest first.
+func (f eventFiles) runs() (runs []eventFiles) {
+	for len(f) > 0 {
+		rest := f.from(f[0].highest + 1)
+		runs, f = append(runs, f[:len(f)-len(rest)]), rest
+	}
+	return runs
+}
+
+func (f eventFiles) within(wanted span) []*segment {
+	return those(f, func(file *segment) bool { return file.overlaps(wanted) })
+}
+
+// A runWriter makes the event files of one run. It keeps its first error for end to return.
+type runWriter struct {
+	stretchWriter
+	taken           censusTaker
+	lowest, highest uint64
+	// fileSize, if set, is when one file ends and the next begins. No record is split.
+	fileSize int
+	key      []byte
+	done     []*segment
+	err      error
+}
+
+func (s *Store) newRunWriter(lowest, highest uint64, fileSize int) *runWriter {
+	w := &runWriter{taken: newCensusTaker(), lowest: lowest, highest: highest, fileSize: fileSize}
+	w.store, w.counted = s, &w.taken
+	// Most of a checkpoint's file is rewritten soon, and the others stay.
+	w.options.Compress = fileSize > 0 || s.compressesAll()
+	return w
+}
+
+// moveTo comes before each of a record's events or stretches, or at least before the first.
+func (w *runWriter) moveTo(record point) {
+	if record.compare(w.record) == 0 {
+		return
+	}
+	if w.endStretch(); w.fileSize > 0 && w.taken.size >= w.fileSize {
+		w.endFile()
+	}
+	w.key = append(w.key[:0], record.key...)
+	w.beginRecord(point{record.slot, w.key})
+}
+
+func (w *runWriter) addEvent(e *event) {
+	w.stretchWriter.addEvent(e)
+	w.taken.items++
+}
+
+func (w *runWriter) addStretch(s *stretch) {
+	w.stretchWriter.addStretch(s)
+	w.taken.items += int(s.count)
+}
+
+func (w *runWriter) endFile() {
+	w.endStretch()
+	w.endEventsPack()
+	events, err := w.finish()
+	if w.err = cmp.Or(w.err, err); events != nil {
+		w.taken.lowest, w.taken.highest = w.lowest, w.highest
+		w.done = append(w.done, w.store.newSegment(eventsLevel, w.taken.census, events, nil))
+	}
+	w.taken = newCensusTaker()
+}
+
+// endUnless returns the files, which may be none. After an error, its own or the one given, it deletes them.
+func (w *runWriter) endUnless(err error) ([]*segment, error) {
+	if err == nil {
+		w.endFile()
+	}
+	if err = cmp.Or(err, w.err); err != nil {
+		w.abort()
+		w.store.abandon(w.done)
+		return nil, err
+	}
+	return w.done, nil
+}

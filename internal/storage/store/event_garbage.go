@@ -1,0 +1,244 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+)
+
+// The garbage in event files is collected by mark and sweep. An event is live if the tree has a pointer to it that no
+// cut hides. So there are no counts of references that could go wrong, and no wait for the cuts to reach the bottom.
+//
+//  1. A checkpoint that erases or trims anything taints all event files, as it does not know which have the events.
+//  2. A marking walks the tree, and counts each file's live events. It reads no event file.
+//     A file that has no others is clean again.
+//  3. A sweep copies the live events of files that have dead ones. It waits until a file's taint is overdue,
+//     or the room is worth having. By then most files that have begun to expire have nothing left to copy.
+
+const (
+	// markingRate is how much of the tree's weight may be walked each second, to mark sooner than a purge needs it.
+	markingRate = 4 << 20
+	// mostGarbage is the share of all events that may be dead before files are swept for their room alone.
+	mostGarbage = 1.0 / 8
+)
+
+// marking says when the next marking is due. Store.writing guards it.
+type marking struct {
+	// taintedAt is the first taint that no marking has seen, or 0.
+	taintedAt uint64
+	// applied is what Store.applied was when the last marking began.
+	applied int64
+}
+
+func (c *chore) marks() bool { return len(c.inputs) == 0 }
+
+// taintEventFiles notes that any event file may have just gained dead events. It returns those that a commit must
+// describe again. The caller holds s.writing.
+func (s *Store) taintEventFiles() (changed []*segment) {
+	s.taintMeanwhile()
+	for _, file := range s.view.files {
+		if file.taintedAt == 0 {
+			file.taintedAt, changed = s.now(), append(changed, file)
+		}
+	}
+	return changed
+}
+
+// taintMeanwhile keeps the markings and sweeps that are running from taking their results for clean.
+func (s *Store) taintMeanwhile() {
+	now := s.now()
+	s.marking.taintedAt = earlier(s.marking.taintedAt, now)
+	for _, c := range s.running {
+		c.taintedMeanwhile = earlier(c.taintedMeanwhile, now)
+	}
+}
+
+// planEventGarbage adds a marking and a sweep, if they are due.
+func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
+	if firstTainted(v.files) == 0 {
+		return
+	}
+	enough := v.files.worthSweeping()
+	var due []*segment
+	mustMark := s.markingIsDue(all, purge)
+	for _, file := range v.files {
+		switch overdue := purge.overdue(file.taintedAt); {
+		case file.taken():
+		case file.dead == 0:
+			mustMark = mustMark || overdue
+		case overdue || file.deadShare() >= enough || file.vacated >= enoughVacated:
+			due = append(due, file)
+		}
+	}
+	v.addSweep(due)
+	if mustMark && !slices.ContainsFunc(s.running, (*chore).marks) {
+		v.chores = append(v.chores, &chore{span: hull(v.files), level: eventsLevel, survey: v})
+	}
+}
+
+// worthSweeping returns how much of a file must be dead for its room to be worth a sweep. While there is little
+// garbage, it is cheaper to wait for a file to expire altogether. After that the emptiest files go first.
+func (f eventFiles) worthSweeping() float64 {
+	garbage, emptiest := 0.0, 0.0
+	for _, file := range f {
+		garbage, emptiest = garbage+file.deadShare()*float64(file.size), max(emptiest, file.deadShare())
+	}
+	if garbage < mostGarbage*float64(totalSize(f)) {
+		return 1
+	}
+	return max(mostGarbage, 0.75*emptiest)
+}
+
+func (s *segment) deadShare() float64 { return float64(s.dead) / float64(s.items) }
+
+func (s *Store) markingIsDue(all []*segment, purge deadline) bool {
+	weight := totalWeight(those(all, (*segment).inTree))
+	early := deadline{now: purge.now, grace: purge.grace / 4}
+	if s.simulation == nil {
+		early.grace = min(early.grace, uint64(weight)*1000/markingRate)
+	}
+	// A busy store can afford to read a byte of the tree for each that it has applied, and may gain garbage as fast.
+	busy := s.applied()-s.marking.applied > int64(weight)
+	return s.marking.taintedAt != 0 && (busy || early.overdue(s.marking.taintedAt))
+}
+
+// addSweep takes as many of the files as one chore should. It takes neighbours in key, which share a walk of the tree.
+func (v *survey) addSweep(due []*segment) {
+	slices.SortStableFunc(due, func(a, b *segment) int { return a.start.compare(b.start) })
+	count := 0
+	for live := 0.0; count < min(len(due), v.sizes.runFanIn) && live < float64(v.sizes.fullCell()); count++ {
+		live += (1 - due[count].deadShare()) * float64(due[count].size)
+	}
+	if count > 0 {
+		v.add(eventFilesAmong(due[:count]), eventsLevel, 0)
+		v.chores[len(v.chores)-1].purges = true
+	}
+}
+
+// eachLivePointer visits the pointers into some files that no cut hides, in the order of their records.
+// A walk can be long, so it holds only a part of the tree at a time. That is safe, as a dead event stays dead.
+func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch, *segment) error) error {
+	var record *point
+	take := func(s *stretch) error {
+		if s.isPointer() {
+			if file := files.find(s.origin, *record); file != nil {
+				return visit(record, s, file)
+			}
+		}
+		return r.did(len(s.events))
+	}
+	for rest := r.span; rest.start.compare(rest.end) < 0; {
+		v, step, segments := r.store.holdFirstPart(rest)
+		// Once a shard has left, merges may drop its cuts before the pointers that those hide.
+		keeps := r.store.slots.live(v).keeper()
+		err := r.store.eachRow(segments, step, withEvents, func(sum *row) error {
+			if err := r.did(len(sum.value) + itemWeight); err != nil || !keeps(sum.slot, math.MaxUint64) {
+				return err
+			}
+			record = &sum.point
+			return sum.eachStretch(take)
+		})
+		err = r.store.blame(err)
+		if r.store.release(segments); err != nil {
+			return err
+		}
+		rest.start = step.end
+	}
+	return nil
+}
+
+// holdFirstPart returns the start of a span, up to the end of one bottom cell, and holds the tree's segments for it.
+func (s *Store) holdFirstPart(all span) (_ *view, part span, segments []*segment) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if cells := s.view.levels[bottomLevel].within(all); len(cells) > 1 {
+		all.end = cells[0].end
+	}
+	return s.view, all, hold(those(s.view.within(all), func(in *segment) bool { return in.old == nil }))
+}
+
+// mark counts the live events of the survey's event files.
+func (r *rewrite) mark() error {
+	// Some files may lack events of a lost shard. To count those could hide as many dead events of other shards.
+	sound := r.soundSlots()
+	r.marked = make(map[*segment]int, len(r.files))
+	return r.eachLivePointer(r.files, func(record *point, s *stretch, file *segment) error {
+		if anyBetween(sound, record.slot, record.slot) {
+			r.marked[file] += int(s.count)
+		}
+		return nil
+	})
+}
+
+// endMarking takes a marking's result, for the files that are still there. The caller holds s.writing.
+func (s *Store) endMarking(c *chore) error {
+	var e edit
+	for _, file := range c.files {
+		// Pointers into a file that was merged meanwhile may have been joined to others.
+		if s.view.files.find(file.lowest, file.start) != file {
+			continue
+		}
+		// If there are more pointers than events, a sweep will find out why.
+		file.dead = max(file.items-c.marked[file], c.marked[file]-file.items)
+		if file.dead == 0 && file.taintedAt != c.taintedMeanwhile {
+			file.taintedAt, e.marked = c.taintedMeanwhile, append(e.marked, file)
+		}
+	}
+	if len(e.marked) == 0 {
+		return nil
+	}
+	return s.commit(&e)
+}
+
+// sweep copies the live events of each input to a file of its own, which covers the same origins.
+func (r *rewrite) sweep() (output []*segment, err error) {
+	writers := map[*segment]*runWriter{}
+	for _, file := range r.inputs {
+		writers[file] = r.store.newRunWriter(file.lowest, file.highest, math.MaxInt)
+	}
+	events, sound := r.store.newResolver(r.inputs, r.end), r.soundSlots()
+	defer events.close()
+	err = r.eachLivePointer(r.inputs, func(record *point, to *stretch, file *segment) error {
+		w := writers[file]
+		w.moveTo(*record)
+		err := events.resolve(record, to, func(s *stretch) error {
+			w.addStretch(s)
+			return cmp.Or(w.err, r.did(len(s.events)))
+		})
+		if errors.Is(err, errDangling) && !r.store.isSound(record.slot, sound) {
+			return nil
+		}
+		return err
+	})
+	for _, file := range r.inputs {
+		var copied []*segment
+		copied, err = writers[file].endUnless(err)
+		output = append(output, copied...)
+	}
+	if err != nil {
+		r.store.abandon(output)
+		return nil, err
+	}
+	return output, nil
+}
+
+// isSound reports whether a slot that was among the sound ones still is. Cursors pass over damage to any other.
+func (s *Store) isSound(slot slot, were []slot) bool {
+	return anyBetween(were, slot, slot) && anyBetween(s.current().soundSlots(), slot, slot)
+}
+
+// handOn gives a new event file what is known of its garbage. The caller holds s.writing.
+func (c *chore) handOn(out *segment) {
+	if c.purges {
+		out.taintedAt = c.taintedMeanwhile
+		return
+	}
+	dead, items := 0, 0
+	for _, in := range c.inputs {
+		dead, items = dead+in.dead, items+in.items
+	}
+	// This is an estimate until the next marking. It is 0 only if the inputs had no known garbage.
+	out.dead = min(int(math.Ceil(float64(dead)/float64(items)*float64(out.items))), out.items)
+	out.taintedAt = firstTainted(c.inputs)
+}
