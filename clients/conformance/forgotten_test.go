@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"encoding/json"
 	"os"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 )
 
 // outboxLostClaim opens a file whose claims a recovery may have lost, once a search could find nothing. It may be a backup, and must say so.
+// From format 9 on, the stream table shows that nothing was sent, and so the writes must apply.
 func outboxLostClaim(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)
 	queueOffline(r, settings, 2)
@@ -29,6 +31,13 @@ func outboxLostClaim(t *testing.T, r *rig) {
 	r.start(settings).kill()
 	r.network.setOnline(true)
 	d = r.start(copyOf(t, settings["outbox"].(string)))
+	var status struct{ Format int }
+	require.NoError(t, json.Unmarshal(r.operate(r.cluster.Nodes()[0], "status", "--json"), &status))
+	if status.Format >= 9 {
+		requireApplied(t, d.wait(2), collected(3)...)
+		r.requireStored(parcel, "later", "1", "2")
+		return
+	}
 	require.Equal(t, "EXPIRED", d.wait(1).Outcome)
 	require.Equal(t, "EXPIRED", d.wait(2).Outcome)
 	requireApplied(t, d.wait(d.put(parcel, "new")), collected(2)...)

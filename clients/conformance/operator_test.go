@@ -13,8 +13,8 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
-// operate runs an operator's verb until it succeeds.
-func (r *rig) operate(at *devcluster.Node, verb ...string) {
+// operate runs an operator's verb until it succeeds, and returns what it printed then.
+func (r *rig) operate(at *devcluster.Node, verb ...string) (printed []byte) {
 	admin, err := r.cluster.Token("depot", token.Admin, 100)
 	require.NoError(r.t, err)
 	verb = append(verb, "--addr", at.URL(), "--ca", filepath.Join(r.cluster.KeysDir(), pki.CAFile))
@@ -23,8 +23,10 @@ func (r *rig) operate(at *devcluster.Node, verb ...string) {
 		command.Env = append(os.Environ(), "WAYBILL_TOKEN="+admin)
 		output, err := command.CombinedOutput()
 		r.t.Logf("%s", output)
+		printed = output
 		return err == nil
 	}, 3*patience, time.Second)
+	return printed
 }
 
 func (r *rig) replaceDisks(nodes []*devcluster.Node) {

@@ -329,7 +329,7 @@ class Queue:
                 raise
 
     def _try_change(self, *statements: Statement, **changes: int | str) -> None:
-        head = self._head._replace(change=self._new_change(), **changes)
+        head = self._head._replace(change=self._new_change(), **changes)  # type: ignore[arg-type]  # Each change has its field's type.
         try:
             self._db.execute("BEGIN IMMEDIATE")
             self._check_head()
