@@ -24,6 +24,7 @@ The nodes that hold statements are the **keepers**. The map lists them by disk: 
 | A link opens once half of the keepers, counting its ends, have dropped the statement. | | `statement/link.go` |
 | A statement is used only if over half of the keepers hold one, not counting the ends. | The two sets overlap, so one holder has a statement from after the link was last open. | `statement/search.go` |
 | The voters that did answer must be a majority with the asker, and in no doubt themselves. No voter may be lost, done without, or back after it was done without. | They must know all that the asker decided with anyone else. | `shard/statement.go` |
+| A keeper counts only if it heeds the same runs of the answering voters as the asker does. | The absent voter would also have told of an answering voter that runs on a disk from a copy of the cluster. | `statement/search.go` |
 | The keepers change in two edits of the map. In between no statement exists, and a link needs half of both lists. | Old and new keepers need not overlap. | `cluster/keepers.go` |
 | A node that is in doubt, or has started on an old map, heeds no replica of a peer whose map has later keepers. | Its own map may be from before the upgrade, and it would then listen without withdrawing. | `core/statements.go` |
 
@@ -71,6 +72,7 @@ The design was chosen with a model of one shard, before any of this code. The mo
 | No statement may be used while a voter has logged a change, as in the model. | That is the state in which a reboot leaves a rebuild, so [those shards](bugs/reboot-during-rebuild-stops-shards.md) would have waited. With one absent voter it is enough that the learners answer too. |
 | A disk that was put back catches up once its doubt ends. | On 36 real nodes the owner's next heartbeat named an entry that the disk had lost. The node set its data aside, and 12 shards were left with one replica. A replica in doubt now forces a new term instead. The simulator had missed it, as its stories put only the owner back. |
 | The keepers need change only while every node answers. | Five nodes, of which one was dead and two were then removed, could open no link. A change now goes ahead beside silent nodes if each shard has at most one of them. |
+| The absent voter's word only tells how far it has got. | One of the first 8,000 seeds with forks lost writes. A real replica that had been off since the copy took the copy's disk for sound, and followed it by a statement. The absent voter would have shown the fork. Now the keepers do: half of them ran in the copy, so over half can't heed its disk. |
 | A start that is proven has the last run's map. | A node acts on a map that it has failed to save. In a story it then restarted, knew of no keepers, listened, and later lost a write. |
 | Closing a link stops all of a peer's Raft messages. | A request that [waits for a comparison of terms](../internal/engine/shard/compare.go) is stepped when a word arrives, and words pass a closed link. Code that holds a Raft message back must ask `Listens` again. |
 

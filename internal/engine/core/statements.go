@@ -25,7 +25,7 @@ type statements struct {
 
 func (c *Core) startStatements() {
 	self := cluster.Keeper{Node: c.config.Self, Disk: c.config.Identity.Disk}
-	c.statements.table = *statement.New(self, c.config.Nonce, c.layout.Keepers)
+	c.statements.table = *statement.New(self, c.config.Nonce, c.layout.Keepers, c.peers.Agreed)
 	c.peers.ListenIf(c.statements.table.Listens)
 }
 
@@ -72,9 +72,11 @@ func (c *Core) tendLinks() {
 	c.peers.EachFellow(func(node cluster.NodeID, able bool) { s.table.Tend(node, able, now) })
 	if c.config.Identity.Doubted() && c.hasWaited() && now >= s.askAt {
 		s.askAt = now + timeout.Tick
+		var fellows []cluster.NodeID
+		c.peers.EachFellow(func(node cluster.NodeID, _ bool) { fellows = append(fellows, node) })
 		for _, wait := range c.waits() {
 			if wait.Silent {
-				s.table.Ask(wait.For)
+				s.table.Ask(wait.For, fellows)
 			}
 		}
 	}

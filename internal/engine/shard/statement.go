@@ -59,6 +59,12 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 	if slices.ContainsFunc(slices.Concat(q.group.Members, q.state.Group.Members), readmitted) {
 		return nil
 	}
+	var witnesses []cluster.NodeID
+	for _, m := range q.group.Members {
+		if m.Votes() && q.spoke(m) {
+			witnesses = append(witnesses, m.ID.Node())
+		}
+	}
 	found, changing := map[cluster.NodeID]statement.Position{}, false
 	for _, m := range q.group.Members {
 		node := m.ID.Node()
@@ -73,7 +79,7 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 		case q.forgot(m) || q.estranged(m):
 			return nil // It has lost its disk, or it runs and may have a mark against ours.
 		default:
-			p, stated := q.env.Statements.Find(q.state.Shard, q.state.Replica, m.ID)
+			p, stated := q.env.Statements.Find(q.state.Shard, q.state.Replica, m.ID, witnesses)
 			if !stated || q.groupAt.Before(p.Applied) && p.Members != digestOf(&q.group) {
 				return nil
 			}

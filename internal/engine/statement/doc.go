@@ -15,7 +15,8 @@
 //  4. A link opens once half of the keepers, counting its two ends, have dropped the node's statement about it.
 //  5. A statement may be used if over half of the keepers hold one, not counting the two ends (search.go). That set
 //     overlaps the set of rule 4, so at least one of them has a statement from after the link was last open.
-//     The furthest is used. shard/statement.go has the conditions on the voters that did answer.
+//     The furthest is used. A keeper counts only if it heeds the voters that did answer, and
+//     shard/statement.go has the other conditions on those.
 //  6. Both sides of each exchange must mean the same keepers. Those change in two edits of the map, between which
 //     no statement is made and a link needs half of both lists (cluster.Map.NextKeepers).
 //

@@ -14,7 +14,7 @@ import (
 func FuzzReceive(f *testing.F) {
 	stated := positions{3: {Replica: 1<<16 | 2, Term: 4}}
 	for kind := offer; kind <= tell+1; kind++ {
-		whole := (&message{kind: kind, peer: 3, id: 2, ticket: 1, own: stated, peers: stated}).append(nil)
+		whole := (&message{kind: kind, peer: 3, id: 2, ticket: 1, own: stated, peers: stated, runs: []Run{{2, 5}}}).append(nil)
 		f.Add(whole)
 		f.Add(whole[:len(whole)-1])
 	}
@@ -23,11 +23,11 @@ func FuzzReceive(f *testing.F) {
 		keepers.List = append(keepers.List, cluster.Keeper{Node: id + 1, Disk: cluster.DiskID(id + 1)})
 	}
 	f.Fuzz(func(t *testing.T, mail []byte) {
-		table := New(keepers.List[0], 1, keepers)
+		table := New(keepers.List[0], 1, keepers, func(cluster.NodeID) uint64 { return 0 })
 		table.Tend(3, false, time.Second)
 		_ = table.Receive(keepers.List[1], true, append(codec.AppendFixed(nil, table.digest), mail...)) // It must only not panic.
 		require.False(t, table.Listens(3))
-		_, found := table.Find(3, 1<<16|1, 1<<16|3)
+		_, found := table.Find(3, 1<<16|1, 1<<16|3, nil)
 		require.False(t, found, "one keeper is never enough")
 	})
 }

@@ -2,6 +2,7 @@ package statement
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
@@ -33,7 +34,8 @@ func (t *Table) drop(author cluster.NodeID, m message) {
 func (t *Table) serve(from cluster.NodeID, m message) {
 	switch h := t.held(from, m.peer); {
 	case m.kind == ask:
-		t.send(from, message{kind: tell, peer: m.peer, id: m.id, own: h.positions, peers: t.held(m.peer, from).positions})
+		runs := slices.DeleteFunc(m.runs, func(run Run) bool { return t.heeded(run.Node) != run.Nonce })
+		t.send(from, message{kind: tell, peer: m.peer, id: m.id, own: h.positions, peers: t.held(m.peer, from).positions, runs: runs})
 	case m.kind == offer && h.id != m.id:
 		t.send(from, message{kind: want, peer: m.peer, ticket: t.ticket(from)})
 	case m.kind == deposit && m.ticket == t.ticket(from):

@@ -17,6 +17,7 @@ const (
 	withdraw
 	withdrawn
 	// ask is for the statements that the sender and peer have made about each other. The answer is tell, with the same id.
+	// It also names runs of other nodes, and tell repeats those that the keeper heeds too.
 	ask
 	tell
 )
@@ -28,6 +29,7 @@ type message struct {
 	id, ticket uint64
 	// own is by the node that talks with the keeper, and peers by its peer.
 	own, peers positions
+	runs       []Run
 }
 
 func (m *message) append(buf []byte) []byte {
@@ -37,22 +39,41 @@ func (m *message) append(buf []byte) []byte {
 		return codec.AppendFixed(buf, m.ticket)
 	case deposit:
 		return m.own.append(codec.AppendFixed(buf, m.ticket))
+	case ask:
+		return appendRuns(buf, m.runs)
 	case tell:
-		return m.peers.append(m.own.append(buf))
+		return appendRuns(m.peers.append(m.own.append(buf)), m.runs)
 	}
 	return buf
+}
+
+func appendRuns(buf []byte, runs []Run) []byte {
+	buf = codec.AppendUint(buf, len(runs))
+	for _, run := range runs {
+		buf = codec.AppendFixed(codec.AppendUint(buf, run.Node), run.Nonce)
+	}
+	return buf
+}
+
+func readRuns(r *codec.Reader) (runs []Run) {
+	for range r.Count() {
+		runs = append(runs, Run{Node: cluster.NodeID(r.Uint()), Nonce: r.Fixed()})
+	}
+	return runs
 }
 
 func readMessage(r *codec.Reader) message {
 	m := message{kind: kind(r.Uint()), peer: cluster.NodeID(r.Uint()), id: r.Fixed()}
 	switch m.kind {
-	case offer, withdraw, withdrawn, ask:
+	case offer, withdraw, withdrawn:
+	case ask:
+		m.runs = readRuns(r)
 	case want:
 		m.ticket = r.Fixed()
 	case deposit:
 		m.ticket, m.own = r.Fixed(), readPositions(r)
 	case tell:
-		m.own, m.peers = readPositions(r), readPositions(r)
+		m.own, m.peers, m.runs = readPositions(r), readPositions(r), readRuns(r)
 	default:
 		r.Fail()
 	}

@@ -12,6 +12,14 @@ type search struct {
 	// id tells the answers from any that were given before the doubt began.
 	id    uint64
 	found map[subject]*finding
+	// heeds has the runs that each keeper last said that it heeds.
+	heeds map[cluster.NodeID][]Run
+}
+
+// Run is one life of a node's process.
+type Run struct {
+	Node  cluster.NodeID
+	Nonce uint64
 }
 
 // subject is a replica whose node has closed its link to a peer.
@@ -27,9 +35,16 @@ type finding struct {
 }
 
 // Ask asks the keepers for the statements that this node and a peer have made about each other.
-func (t *Table) Ask(peer cluster.NodeID) {
+// The fellows are the nodes whose words the replicas may have.
+func (t *Table) Ask(peer cluster.NodeID, fellows []cluster.NodeID) {
+	question := message{kind: ask, peer: peer, id: t.search.id}
+	for _, node := range fellows {
+		if nonce := t.heeded(node); nonce != 0 {
+			question.runs = append(question.runs, Run{node, nonce})
+		}
+	}
 	if t.keepers.InForce() {
-		t.tellKeepers(message{kind: ask, peer: peer, id: t.search.id})
+		t.tellKeepers(question)
 	}
 }
 
@@ -37,14 +52,15 @@ func (t *Table) noteFound(from cluster.Keeper, m message) {
 	if m.id != t.search.id || t.isEnd(from, m.peer) || !slices.Contains(t.keepers.List, from) {
 		return
 	}
+	if t.search.found == nil {
+		t.search.found, t.search.heeds = map[subject]*finding{}, map[cluster.NodeID][]Run{}
+	}
+	t.search.heeds[from.Node] = m.runs
 	t.search.add(from.Node, m.own, m.peer)
 	t.search.add(from.Node, m.peers, t.self.Node)
 }
 
 func (s *search) add(keeper cluster.NodeID, statement positions, peer cluster.NodeID) {
-	if s.found == nil {
-		s.found = map[subject]*finding{}
-	}
 	for shard, p := range statement {
 		key := subject{shard, p.Replica, peer}
 		f := s.found[key]
@@ -60,9 +76,21 @@ func (s *search) add(keeper cluster.NodeID, statement positions, peer cluster.No
 
 // Find returns a position beyond which two replicas of a shard have decided nothing together, if the statement of
 // either may be used. It only reads, so many goroutines may call it between changes to the table.
-func (t *Table) Find(shard uint32, own, absent membership.ReplicaID) (Position, bool) {
+//
+// The witnesses are the nodes that have answered for the shard. One of them may run on a disk from a copy of the
+// cluster, which the absent voter could have told. So a keeper counts only if it heeds the same runs of them as we do.
+func (t *Table) Find(shard uint32, own, absent membership.ReplicaID, witnesses []cluster.NodeID) (Position, bool) {
+	disagrees := func(keeper cluster.NodeID) bool {
+		return slices.ContainsFunc(witnesses, func(node cluster.NodeID) bool {
+			return !slices.Contains(t.search.heeds[keeper], Run{node, t.heeded(node)})
+		})
+	}
 	for _, key := range [...]subject{{shard, own, absent.Node()}, {shard, absent, own.Node()}} {
-		if f := t.search.found[key]; f != nil && 2*len(f.holders) > len(t.keepers.List) {
+		f := t.search.found[key]
+		if f == nil {
+			continue
+		}
+		if holders := slices.DeleteFunc(slices.Clone(f.holders), disagrees); 2*len(holders) > len(t.keepers.List) {
 			return f.furthest, true
 		}
 	}

@@ -14,6 +14,8 @@ type Table struct {
 	self cluster.Keeper
 	// nonce is random for each run, and ids count up from it.
 	nonce, lastID uint64
+	// heeded returns the nonce of a node's last run whose marks and ours have agreed, or 0.
+	heeded func(cluster.NodeID) uint64
 
 	keepers cluster.Keepers
 	// digest stands for keepers in all mail.
@@ -30,8 +32,8 @@ type Table struct {
 }
 
 // New returns the table of a node that has just started.
-func New(self cluster.Keeper, nonce uint64, keepers cluster.Keepers) *Table {
-	t := &Table{self: self, nonce: nonce, lastID: nonce, mail: map[cluster.NodeID][]byte{}}
+func New(self cluster.Keeper, nonce uint64, keepers cluster.Keepers, heeded func(cluster.NodeID) uint64) *Table {
+	t := &Table{self: self, nonce: nonce, lastID: nonce, heeded: heeded, mail: map[cluster.NodeID][]byte{}}
 	t.kept.withdrawals = map[cluster.NodeID]uint64{}
 	t.useKeepers(keepers)
 	t.Reset()

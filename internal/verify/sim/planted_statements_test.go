@@ -21,7 +21,7 @@ var plantedStatementBugs = []plantedBug{
 	{
 		name: "statement-needs-one-holder-fewer", breaks: SameEntries, script: "TestWithdrawnStatementIsNeverUsed",
 		file: "engine/statement/search.go",
-		old:  "2*len(f.holders) >", new: "2*len(f.holders)+2 >",
+		old:  "2*len(holders) >", new: "2*len(holders)+2 >",
 	},
 	{
 		name: "statement-needs-one-withdrawal-fewer", breaks: SameEntries, script: "TestWithdrawnStatementIsNeverUsed",
@@ -77,6 +77,11 @@ var plantedStatementBugs = []plantedBug{
 		name: "statement-unknown-to-an-unsaved-map", breaks: SameEntries, script: "TestProvenStartOnAnOldMapWaitsForTheNewOne",
 		file: "engine/core/statements.go",
 		old:  "c.statements.greeted = h.Keepers", new: "",
+	},
+	{
+		name: "statement-vouches-for-a-copy", breaks: SameEntries, script: "TestStatementHelpsNoCopyToAMajority",
+		file: "engine/statement/keeper.go",
+		old:  "t.heeded(run.Node) != run.Nonce", new: "false",
 	},
 	{
 		name: "statement-skips-its-voter", breaks: NoPanic, script: "TestDiskIsPutBackBesideADeadMachine",

@@ -330,6 +330,27 @@ func TestProvenStartOnAnOldMapWaitsForTheNewOne(t *testing.T) {
 	})
 }
 
+// The real n3 has not run since the copy, so it takes the copy of n2 for sound, and itself for behind. Only n1 could tell it better.
+func TestStatementHelpsNoCopyToAMajority(t *testing.T) {
+	all := rehearseOn(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	tellForkOn(t, keepersShape(9), stopN3, all, func(s script, copied *world) {
+		n1, n2, n3 := s.cast()
+		s.runFor(toState)
+		wr := s.serve()
+		s.bringBack(n2, copied, true)
+		n1.stop(powerCut)
+		n2.start()
+		n3.start()
+		s.tryWrites(n3)
+
+		s.giveUp(n2)
+		n1.start()
+		s.awaitThat("the shard serves", func() bool { return !s.doWithout(func(m *machine) bool { return m == n2 }) && s.owner(0) != nil })
+		s.rest()
+		s.replays(n1, wr)
+	})
+}
+
 // This is the first loss of sidelining. The shard goes on without b's disk, which must not vouch for a's afterwards.
 func TestDiskThatWasLeftOutHidesNoWriteFromKeepers(t *testing.T) {
 	for name, emptied := range map[string]bool{"by an operator": false, "for an empty one": true} {
