@@ -25,6 +25,7 @@ import (
 var strangerCases = []testCase{
 	{"stranger-at-a-nodes-address", time.Hour, strangerAtANodesAddress},
 	{"stranger-at-a-gateways-address", time.Hour, strangerAtAGatewaysAddress},
+	{"first-addresses-are-down", time.Hour, firstAddressesAreDown},
 	{"old-machines", time.Hour, oldMachines},
 }
 
@@ -119,6 +120,27 @@ func strangerAtAGatewaysAddress(t *testing.T, r *rig) {
 	require.Eventually(t, func() bool {
 		return d.write(parcel, collect("agreed")...).Outcome == "APPLIED"
 	}, patience, time.Millisecond)
+}
+
+// A new client compares five of its addresses at a time. Here the five that it tries first never answer.
+func firstAddressesAreDown(t *testing.T, r *rig) {
+	const compared = 5
+	var tried atomic.Int64
+	var urls []string
+	for range compared + 1 {
+		isDown := sync.OnceValue(func() bool { return tried.Add(1) <= compared })
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if isDown() {
+				panic(http.ErrAbortHandler)
+			}
+			request = request.WithContext(context.WithValue(request.Context(), beganIn{}, int64(0)))
+			r.network.serve(w, request, r.cluster.Nodes()[0])
+		}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	d := r.start(object{"nodes": urls, "ca": ""})
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
 }
 
 // oldMachines has the rig's nodes play the machines that a recovery gave up. A proxy plays their successors, by adding a recovery to their lineage.

@@ -11,8 +11,8 @@ from typing import Callable, Optional
 from .clock import uptime
 from .monitor import Monitor
 
-# So many addresses are compared at most. The others may answer so many seconds later than the first.
-CANVASSED, _PATIENCE = 5, 1.0
+# So many addresses are compared at a time. The others may answer so many seconds later than the first.
+_CANVASSED, _PATIENCE = 5, 1.0
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,9 @@ class _Round:
 
 class Canvass:
     def __init__(self, count: int, ask: Callable[[int, str], Answer]):
-        self._count, self._ask = count, ask
+        self._total, self._count, self._ask = count, min(count, _CANVASSED), ask
+        # The addresses of the latest round. Each round begins where the last ended, since all of those may be down.
+        self.addresses: list[int] = []
         self.monitor = Monitor()
         self._round: Optional[_Round] = None
         self._disputed = False
@@ -64,7 +66,9 @@ class Canvass:
                     begun.ends = 2 * uptime() - begun.began + _PATIENCE
                 self.monitor.notify_all()
 
-        for address in range(self._count):
+        first = self.addresses[-1] + 1 if self.addresses else 0
+        self.addresses = [(first + i) % self._total for i in range(self._count)]
+        for address in self.addresses:
             try:
                 threading.Thread(target=ask, args=(address,), name="waybill canvass", daemon=True).start()
             except RuntimeError as error:  # Python is ending, or the system has no thread to spare.

@@ -13,7 +13,7 @@ import threading
 from typing import Callable, Iterable, cast
 from urllib.parse import urlsplit
 
-from .canvass import CANVASSED, Answer, Canvass
+from .canvass import Answer, Canvass
 from .channel import Channel
 from .clock import uptime
 from .compass import Compass
@@ -68,8 +68,7 @@ class Link:
         self._outvoted_at: dict[int, int] = {}  # For each address, its first visit at which most had named another.
         # The lineage that the client was last served under. Machines that a recovery gave up refuse a request that names it.
         self._lineage = ""
-        self._canvassed = self._nodes[:CANVASSED]
-        self._canvass = Canvass(len(self._canvassed), self._ask_cluster)
+        self._canvass = Canvass(len(self._nodes), self._ask_cluster)
         self._is_new = not self._tls and len(self._nodes) > 1
 
     def exchange(
@@ -88,7 +87,7 @@ class Link:
                 self._cluster, self._is_new = self._cluster or cluster, False
         names = {"Waybill-Cluster": self._cluster, "Waybill-Lineage": (named := self._lineage)}
         if self._is_new:
-            names["Waybill-Addresses"] = ",".join(_ascii(node.netloc) for node in self._canvassed)
+            names["Waybill-Addresses"] = ",".join(_ascii(self._nodes[i].netloc) for i in self._canvass.addresses)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
         idle = self._take(visit) if own is None else own.pop() if own else None

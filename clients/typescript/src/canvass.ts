@@ -3,8 +3,8 @@
 
 import { until } from "./signals.js";
 
-/** So many addresses are compared at most. */
-export const canvassed = 5;
+/** So many addresses are compared at a time. */
+const canvassed = 5;
 /** The others may answer so many milliseconds later than the first. */
 const patience = 1000;
 
@@ -19,6 +19,9 @@ export interface Answer {
 type Ask = (address: number, token: string, ends: AbortSignal) => Promise<Answer>;
 
 export class Canvass {
+  /** Those of the latest round. Each round begins where the last ended, since all of those may be down. */
+  addresses: number[] = [];
+  readonly #total: number;
   readonly #count: number;
   readonly #ask: Ask;
   #round?: Promise<Answer[]>;
@@ -26,7 +29,7 @@ export class Canvass {
   #disputed = false;
 
   constructor(count: number, ask: Ask) {
-    [this.#count, this.#ask] = [count, ask];
+    [this.#total, this.#count, this.#ask] = [count, Math.min(count, canvassed), ask];
   }
 
   /** Gives "" if a gateway hides the name. A round outlives its caller's signal, and all callers share it. */
@@ -49,7 +52,9 @@ export class Canvass {
   async #begin(token: string): Promise<Answer[]> {
     const [began, ends] = [performance.now(), (this.#ends = new AbortController())];
     let timer: NodeJS.Timeout | undefined;
-    const answers = await Promise.all(Array.from({ length: this.#count }, async (_, address) => {
+    const first = (this.addresses.at(-1) ?? -1) + 1;
+    this.addresses = Array.from({ length: this.#count }, (_, i) => (first + i) % this.#total);
+    const answers = await Promise.all(this.addresses.map(async (address) => {
       const answer = await this.#ask(address, token, ends.signal);
       if (answer.listed) {
         ends.abort();

@@ -6,7 +6,7 @@ import https from "node:https";
 import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
-import { type Answer, Canvass, canvassed } from "./canvass.js";
+import { type Answer, Canvass } from "./canvass.js";
 import { Compass } from "./compass.js";
 import { accepts, findLight, late } from "./dark.js";
 import { newLookup } from "./names.js";
@@ -71,7 +71,7 @@ export class Link {
     this.#agent = this.#newAgent();
     this.#compass = new Compass(nodes.length);
     if (!this.#secure && nodes.length > 1) {
-      this.#canvass = new Canvass(Math.min(nodes.length, canvassed), (...question) => this.#askCluster(...question));
+      this.#canvass = new Canvass(nodes.length, (...question) => this.#askCluster(...question));
     }
   }
 
@@ -90,7 +90,7 @@ export class Link {
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
       ...(named && { "Waybill-Lineage": named }),
-      ...(this.#canvass && { "Waybill-Addresses": this.#nodes.slice(0, canvassed).map((node) => node.host).join() }),
+      ...(this.#canvass && { "Waybill-Addresses": this.#canvass.addresses.map((i) => this.#nodes[i].host).join() }),
     };
     const url = new URL(path, this.#nodes[visit % this.#nodes.length]);
     const request = (this.#secure ? https : http).request(url, { agent, headers, signal, method: data ? "POST" : "GET" });

@@ -13,18 +13,21 @@ import java.util.List;
  * It takes a cluster that lists all the addresses as its nodes', or else one that no other address contradicts.
  */
 final class Canvass {
-    /** So many addresses are compared at most. */
+    /** So many addresses are compared at a time. */
     private static final int CANVASSED = 5;
     /** The first answer may take so many milliseconds, and the others may come so much later. */
     private static final int SILENCE = 10_000, PATIENCE = 1000;
 
-    private final List<URI> nodes;
+    /** Each round asks the first of these and moves them to the end, since all of them may be down. */
+    private final List<URI> waiting;
+    private final int count;
     private final Monitor monitor;
     private Task<List<Reply>> round;
     private boolean disputed;
 
     Canvass(List<URI> nodes, Monitor monitor) {
-        this.nodes = nodes.subList(0, Math.min(nodes.size(), CANVASSED));
+        waiting = new ArrayList<>(nodes);
+        count = Math.min(nodes.size(), CANVASSED);
         this.monitor = monitor;
     }
 
@@ -39,12 +42,14 @@ final class Canvass {
 
     private synchronized Task<List<Reply>> join(String token) {
         if (round == null) {
-            round = new Task<>(monitor, () -> askAll(token));
+            List<URI> nodes = new ArrayList<>(waiting.subList(0, count));
+            Collections.rotate(waiting, -count);
+            round = new Task<>(monitor, () -> askAll(nodes, token));
         }
         return round;
     }
 
-    private List<Reply> askAll(String token) {
+    private List<Reply> askAll(List<URI> nodes, String token) {
         StringBuilder addresses = new StringBuilder();
         for (URI node : nodes) {
             addresses.append(addresses.length() == 0 ? "" : ",").append(node.getRawAuthority());
@@ -119,7 +124,7 @@ final class Canvass {
         boolean opposed = !names.isEmpty() && Collections.frequency(names, names.get(0)) < names.size();
         disputed |= opposed;
         // Once two clusters have answered, the silence of one of them is not enough.
-        if (opposed || disputed && 2 * names.size() <= nodes.size()) {
+        if (opposed || disputed && 2 * names.size() <= count) {
             throw new IOException("the addresses lead to more than one cluster");
         }
         if (names.isEmpty() && !answered) {
