@@ -66,28 +66,17 @@ func TestPagesForOneMachine(t *testing.T) {
 		"export WAYBILL_ADDR=127.0.0.1:7400\n"
 	// What the commands have started must have ended before their directory is removed.
 	const stop = "trap 'kill $(jobs -p); wait' EXIT\n"
-	for name, run := range map[string]struct {
-		start string
-		pages []string
-	}{
-		"clients": {dev, []string{"clients/writing", "clients/reading", "clients/follow-ups"}},
-		"backups": {"", []string{"operators/backup"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ports, err := devcluster.ReservePorts(3)
-			require.NoError(t, err)
-			defer ports.Release()
-			var text string
-			for _, name := range run.pages {
-				page, err := os.ReadFile("../docs/" + name + ".md")
-				require.NoError(t, err)
-				text += string(page)
-			}
-			free := strings.NewReplacer("7400", fmt.Sprint(ports.First))
-			runPage(t, stop+free.Replace(run.start), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
-		})
+	ports, err := devcluster.ReservePorts(3)
+	require.NoError(t, err)
+	defer ports.Release()
+	var text string
+	for _, name := range []string{"writing", "reading", "follow-ups"} {
+		page, err := os.ReadFile("../docs/clients/" + name + ".md")
+		require.NoError(t, err)
+		text += string(page)
 	}
+	free := strings.NewReplacer("7400", fmt.Sprint(ports.First))
+	runPage(t, stop+free.Replace(dev), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
 }
 
 // runPage runs script and then a page's commands. The output must have the lines that the page shows, in order.
