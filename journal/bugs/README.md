@@ -9,6 +9,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
+- [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -373,6 +374,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [named-link-hides-backups](named-link-hides-backups.md)
 - [narrow-token-cannot-follow-to-a-sink](narrow-token-cannot-follow-to-a-sink.md)
 - [narrow-token-hides-a-dead-consumer](narrow-token-hides-a-dead-consumer.md)
+- [new-client-asks-only-five-addresses](new-client-asks-only-five-addresses.md)
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-entry-takes-an-old-age](new-entry-takes-an-old-age.md)
