@@ -44,7 +44,7 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 | A new field of the map, which a node of 1.3.0 would silently drop | Each cluster in `test/` ends by checking its saved maps against the fields of format 8 (`test/format_gate_test.go`). |
 | New bytes in a log or a store | `TestUpgradeDrill` takes every node back to 1.3.0 under load, and audits each answer. |
 | New bytes in a backup | 1.3.0 restores a backup that this program took before finalizing (`test/upgrade_rolling_test.go`). |
-| A library that needs a new node | The conformance suite can run on nodes of 1.3.0: `go test ./clients/conformance -program PATH -old-nodes`. |
+| A library that needs a new node | The stage `old-nodes` of `.ci/run --all` runs the conformance cases on nodes of 1.3.0. |
 | A feature that fails while the nodes disagree about the format | Add `Upgrading` to a seed of any family. The upgrade is then finalized in the middle of the faults, and some nodes hear of it 10 s late. `InNewestFormat` runs the whole seed in format 9. |
 
 Nothing checks a new kind of private record directly. A node of 1.3.0 would carry such a record along without acting on it, so each feature needs a test that it logs nothing in format 8.
