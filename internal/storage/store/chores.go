@@ -13,6 +13,10 @@ type chore struct {
 	piece int
 	// purges is set if the chore is done for the sake of an erasure.
 	purges bool
+	// patches says which of a sweep's inputs are to be patched, if they can be.
+	patches map[*segment]bool
+	// writesBack is set if the chore puts an event file's patch into the file.
+	writesBack bool
 	// taintedMeanwhile is when events were first erased since the chore began, or 0. Store.writing guards it.
 	taintedMeanwhile uint64
 	// marked is the result of a marking: how many live events each event file has.

@@ -12,6 +12,7 @@ import (
 // An event file is a segment on eventsLevel. Its main table has stretches, its items count events, and its lowest
 // and highest are those of the origins that it covers. The files that cover the same origins make a run.
 // The files of a run have disjoint spans, and no two runs have an origin in common.
+// A file's mainSize is its size before any patch.
 
 // eventFiles are in order of origin, and within a run in order of key. They are never changed in place.
 type eventFiles []*segment
@@ -121,7 +122,7 @@ func (w *runWriter) endFile() {
 	w.endEventsPack()
 	events, err := w.finish()
 	if w.err = cmp.Or(w.err, err); events != nil {
-		w.taken.lowest, w.taken.highest = w.lowest, w.highest
+		w.taken.lowest, w.taken.highest, w.taken.mainSize = w.lowest, w.highest, w.taken.size
 		w.done = append(w.done, w.store.newSegment(eventsLevel, w.taken.census, events, nil))
 	}
 	w.taken = newCensusTaker()

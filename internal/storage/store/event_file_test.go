@@ -183,7 +183,7 @@ func TestParcelsThatExpireTogetherAreNeverCopied(t *testing.T) {
 // each of the writes that follow.
 func TestErasedEventsLeaveTheDiskWhereverItCrashes(t *testing.T) {
 	const parcels = 600
-	for name, every := range map[string]int{"few": parcels, "many": 5} {
+	for name, every := range map[string]int{"patched": parcels, "copied": 5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			disk := newMemDisk()
@@ -201,8 +201,8 @@ func TestErasedEventsLeaveTheDiskWhereverItCrashes(t *testing.T) {
 				d.scan(0, parcels)
 				tidyFully(t, d.Store)
 			}
-			secrets := d.erase(0)
-			for parcel := 1; parcel < parcels; parcel += every {
+			var secrets []string
+			for parcel := 0; parcel < parcels; parcel += every {
 				secrets = append(secrets, d.erase(parcel)...)
 			}
 			d.save()
@@ -210,6 +210,7 @@ func TestErasedEventsLeaveTheDiskWhereverItCrashes(t *testing.T) {
 			crashing.Store(true)
 			tidyFully(t, d.Store)
 			crashing.Store(false)
+			require.Equal(t, name == "patched", d.Tidied().Patches > 0)
 			for i := len(images); i >= 0; i -= thinning {
 				image := append(images, disk.CrashClone(vfs.CrashCloneCfg{}))[i]
 				s, _ := mustOpen(t, depotConfig(image))

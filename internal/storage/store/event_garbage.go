@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"errors"
 	"math"
 	"slices"
 )
@@ -13,8 +11,9 @@ import (
 //  1. A checkpoint that erases or trims anything taints all event files, as it does not know which have the events.
 //  2. A marking walks the tree, and counts each file's live events. It reads no event file.
 //     A file that has no others is clean again.
-//  3. A sweep copies the live events of files that have dead ones. It waits until a file's taint is overdue,
-//     or the room is worth having. By then most files that have begun to expire have nothing left to copy.
+//  3. A sweep copies the live events of files that have dead ones, or patches those files (event_patch.go).
+//     It waits until a file's taint is overdue, or the room is worth having.
+//     By then most files that have begun to expire have nothing left to copy.
 
 const (
 	// markingRate is how much of the tree's weight may be walked each second, to mark sooner than a purge needs it.
@@ -56,7 +55,7 @@ func (s *Store) taintMeanwhile() {
 
 // planEventGarbage adds a marking and a sweep, if they are due.
 func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
-	if firstTainted(v.files) == 0 {
+	if v.planWriteBacks(); firstTainted(v.files) == 0 {
 		return
 	}
 	enough := v.files.worthSweeping()
@@ -64,7 +63,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 	mustMark := s.markingIsDue(all, purge)
 	for _, file := range v.files {
 		switch overdue := purge.overdue(file.taintedAt); {
-		case file.taken():
+		case file.taken() || file.patch != nil:
 		case file.dead == 0:
 			mustMark = mustMark || overdue
 		case overdue || file.deadShare() >= enough || file.vacated >= enoughVacated:
@@ -72,7 +71,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 		}
 	}
 	v.addSweep(due)
-	if mustMark && !slices.ContainsFunc(s.running, (*chore).marks) {
+	if mustMark {
 		v.chores = append(v.chores, &chore{span: hull(v.files), level: eventsLevel, survey: v})
 	}
 }
@@ -92,6 +91,8 @@ func (f eventFiles) worthSweeping() float64 {
 
 func (s *segment) deadShare() float64 { return float64(s.dead) / float64(s.items) }
 
+func (s *segment) liveSize() float64 { return (1 - s.deadShare()) * float64(s.size) }
+
 func (s *Store) markingIsDue(all []*segment, purge deadline) bool {
 	weight := totalWeight(those(all, (*segment).inTree))
 	early := deadline{now: purge.now, grace: purge.grace / 4}
@@ -108,17 +109,25 @@ func (v *survey) addSweep(due []*segment) {
 	slices.SortStableFunc(due, func(a, b *segment) int { return a.start.compare(b.start) })
 	count := 0
 	for live := 0.0; count < min(len(due), v.sizes.runFanIn) && live < float64(v.sizes.fullCell()); count++ {
-		live += (1 - due[count].deadShare()) * float64(due[count].size)
+		live += due[count].liveSize()
 	}
-	if count > 0 {
-		v.add(eventFilesAmong(due[:count]), eventsLevel, 0)
-		v.chores[len(v.chores)-1].purges = true
+	if count == 0 {
+		return
+	}
+	v.add(eventFilesAmong(due[:count]), eventsLevel, 0)
+	sweep := v.chores[len(v.chores)-1]
+	sweep.purges, sweep.patches = true, map[*segment]bool{}
+	for _, file := range sweep.inputs {
+		sweep.patches[file] = file.worthPatching()
 	}
 }
 
 // eachLivePointer visits the pointers into some files that no cut hides, in the order of their records.
 // A walk can be long, so it holds only a part of the tree at a time. That is safe, as a dead event stays dead.
 func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch, *segment) error) error {
+	if len(files) == 0 {
+		return nil
+	}
 	var record *point
 	take := func(s *stretch) error {
 		if s.isPointer() {
@@ -128,7 +137,7 @@ func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch,
 		}
 		return r.did(len(s.events))
 	}
-	for rest := r.span; rest.start.compare(rest.end) < 0; {
+	for rest := hull(files); rest.start.compare(rest.end) < 0; {
 		v, step, segments := r.store.holdFirstPart(rest)
 		// Once a shard has left, merges may drop its cuts before the pointers that those hide.
 		keeps := r.store.slots.live(v).keeper()
@@ -189,56 +198,4 @@ func (s *Store) endMarking(c *chore) error {
 		return nil
 	}
 	return s.commit(&e)
-}
-
-// sweep copies the live events of each input to a file of its own, which covers the same origins.
-func (r *rewrite) sweep() (output []*segment, err error) {
-	writers := map[*segment]*runWriter{}
-	for _, file := range r.inputs {
-		writers[file] = r.store.newRunWriter(file.lowest, file.highest, math.MaxInt)
-	}
-	events, sound := r.store.newResolver(r.inputs, r.end), r.soundSlots()
-	defer events.close()
-	err = r.eachLivePointer(r.inputs, func(record *point, to *stretch, file *segment) error {
-		w := writers[file]
-		w.moveTo(*record)
-		err := events.resolve(record, to, func(s *stretch) error {
-			w.addStretch(s)
-			return cmp.Or(w.err, r.did(len(s.events)))
-		})
-		if errors.Is(err, errDangling) && !r.store.isSound(record.slot, sound) {
-			return nil
-		}
-		return err
-	})
-	for _, file := range r.inputs {
-		var copied []*segment
-		copied, err = writers[file].endUnless(err)
-		output = append(output, copied...)
-	}
-	if err != nil {
-		r.store.abandon(output)
-		return nil, err
-	}
-	return output, nil
-}
-
-// isSound reports whether a slot that was among the sound ones still is. Cursors pass over damage to any other.
-func (s *Store) isSound(slot slot, were []slot) bool {
-	return anyBetween(were, slot, slot) && anyBetween(s.current().soundSlots(), slot, slot)
-}
-
-// handOn gives a new event file what is known of its garbage. The caller holds s.writing.
-func (c *chore) handOn(out *segment) {
-	if c.purges {
-		out.taintedAt = c.taintedMeanwhile
-		return
-	}
-	dead, items := 0, 0
-	for _, in := range c.inputs {
-		dead, items = dead+in.dead, items+in.items
-	}
-	// This is an estimate until the next marking. It is 0 only if the inputs had no known garbage.
-	out.dead = min(int(math.Ceil(float64(dead)/float64(items)*float64(out.items))), out.items)
-	out.taintedAt = firstTainted(c.inputs)
 }

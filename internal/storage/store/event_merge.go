@@ -36,6 +36,8 @@ func (v *survey) planEventMerges() {
 	v.urgency = max(v.urgency, min(2*(due-1), maxUrgency))
 }
 
+func (c *chore) mergesRuns() bool { return c.level == eventsLevel && c.piece > 0 }
+
 // mergeRuns makes one run of the chore's inputs. Where two have the same position of a history, the older is dead.
 func (r *rewrite) mergeRuns() ([]*segment, error) {
 	w := r.store.newRunWriter(r.inputs[0].lowest, r.inputs[len(r.inputs)-1].highest, r.piece)

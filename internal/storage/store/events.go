@@ -220,7 +220,7 @@ func fetch(packs table.Reader, probes []*probe) (err error) {
 }
 
 func (p *probe) take(last, pack []byte) {
-	if p.more {
+	if p.more && len(pack) > 0 {
 		p.after = append(append(p.after[:0], last...), 0)
 	}
 	var s stretch

@@ -25,13 +25,16 @@ func (s *Store) packsOf(t *table.Table, start, end []byte) packs {
 }
 
 func (p tablePacks) next() (slot, []byte, error) {
-	for !p.cursor.Next() {
-		if err := p.cursor.Err(); err == nil || !p.store.harmless(err) {
-			return 0, nil, err
+	for {
+		if !p.cursor.Next() {
+			if err := p.cursor.Err(); err == nil || !p.store.harmless(err) {
+				return 0, nil, err
+			}
+			p.cursor.Resume()
+		} else if len(p.cursor.Pack()) > 0 {
+			return keySlot(p.cursor.Last()), p.cursor.Pack(), nil
 		}
-		p.cursor.Resume()
 	}
-	return keySlot(p.cursor.Last()), p.cursor.Pack(), nil
 }
 
 func (p tablePacks) close() { p.cursor.Close() }

@@ -31,10 +31,12 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 		return nil, r.mark()
 	case len(inputs) == 0:
 		return nil, nil
-	case c.level == eventsLevel && c.purges:
-		return r.sweep()
-	case c.level == eventsLevel:
+	case c.writesBack:
+		return r.writeBack(inputs[0])
+	case c.mergesRuns():
 		return r.mergeRuns()
+	case c.level == eventsLevel:
+		return r.sweep()
 	case c.level == recordsLevel:
 		return r.mergeRecords(inputs)
 	case inputs[0].level == oldLevel:

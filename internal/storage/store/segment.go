@@ -17,6 +17,8 @@ type segment struct {
 	span
 	// main has the heads, the completion records, or an event file's events. A segment without events has no table for them.
 	main, events *table.Table
+	// patch is set for an event file whose patch has yet to be written back (event_patch.go).
+	patch *table.Table
 	// old takes the place of both until the segment is converted.
 	old *oldPart
 
@@ -29,6 +31,11 @@ type segment struct {
 	// holders are the view and the readings. The last to let go deletes the files.
 	holders atomic.Int32
 	gaps    gaps
+	// sharesFile is set if the main table's file is another segment's to delete. This one holds its successor, if any.
+	sharesFile bool
+	successor  *segment
+	// followsReaders is set while the segment that this one has succeeded is still held.
+	followsReaders atomic.Bool
 
 	// Store.writing guards the rest.
 
@@ -155,7 +162,7 @@ func tableSpan(level int, t *table.Table) span {
 }
 
 func (s *segment) tables() []*table.Table {
-	return slices.DeleteFunc([]*table.Table{s.main, s.events}, func(t *table.Table) bool { return t == nil })
+	return slices.DeleteFunc([]*table.Table{s.main, s.events, s.patch}, func(t *table.Table) bool { return t == nil })
 }
 
 func fileSize(segments ...*segment) (size uint64) {
@@ -217,8 +224,15 @@ func (s *Store) delete(gone *segment) error {
 	if gone.old != nil {
 		s.leaveOld()
 	}
+	if gone.successor != nil {
+		defer s.leaveFile(gone.successor)
+	}
 	for _, t := range gone.tables() {
-		if err := t.Remove(); err != nil {
+		end := t.Remove
+		if t == gone.main && gone.sharesFile {
+			end = t.Close
+		}
+		if err := end(); err != nil {
 			return err
 		}
 	}
@@ -268,10 +282,14 @@ func (s *Store) readSegment(id uint64, r *codec.Reader) *segment {
 		read.end.slot, read.start = slot(r.Uint()), point{slot(r.Uint()), bytes.Clone(r.Bytes())}
 		return read
 	}
-	read.main = s.tables.Open(table.ReadInfo(r))
-	if read.span = tableSpan(read.level, read.main); tables > 1 {
+	main := table.ReadInfo(r)
+	if tables > 1 && read.isEventFile() {
+		read.patch = s.tables.Open(table.ReadInfo(r))
+	} else if tables > 1 {
 		read.events = s.tables.Open(table.ReadInfo(r))
 	}
+	read.main = s.tables.OpenPatched(main, read.patch)
+	read.span = tableSpan(read.level, read.main)
 	if r.More() {
 		read.hidden = table.Samples(r.Uint())
 	}

@@ -23,15 +23,18 @@ type Tidied struct {
 	// Heads and Records count merges within a level, Descents those into a lower one, and Purges any that were for an erasure.
 	Heads, Records, Descents, Purges uint64
 	// Runs counts the merges of event files, and Sweeps the chores that took dead events out of such files.
-	Runs, Sweeps uint64
+	// Patches counts the files that a sweep has changed in place.
+	Runs, Sweeps, Patches uint64
 }
 
-type tidied struct{ heads, records, descents, purges, runs, sweeps atomic.Uint64 }
+type tidied struct{ heads, records, descents, purges, runs, sweeps, patches atomic.Uint64 }
 
 func (t *tidied) count(c *chore) {
 	switch {
 	case c.level == recordsLevel:
 		t.records.Add(1)
+	case c.writesBack:
+		t.patches.Add(1)
 	case c.level == eventsLevel && c.purges:
 		t.sweeps.Add(1)
 	case c.level == eventsLevel:
@@ -49,7 +52,7 @@ func (t *tidied) count(c *chore) {
 // Tidied returns the counts so far.
 func (s *Store) Tidied() Tidied {
 	t := &s.tidied
-	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load(), t.runs.Load(), t.sweeps.Load()}
+	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load(), t.runs.Load(), t.sweeps.Load(), t.patches.Load()}
 }
 
 // Memory tells whether the filters and indexes fit.

@@ -82,10 +82,8 @@ func (s *Store) takeChore() (taken *chore, err error) {
 
 // mayStart keeps places for the merges of checkpoints, as reads slow down if those pile up.
 func (s *Store) mayStart(c *chore) bool {
-	// Chores on event files can be long, so they have places of their own.
-	ofFiles := len(slices.DeleteFunc(slices.Clone(s.running), func(c *chore) bool { return c.level != eventsLevel }))
 	if c.level == eventsLevel {
-		return ofFiles < 2
+		return s.hasPlaceForEventFiles(c)
 	}
 	places := 2
 	if s.simulation == nil {
@@ -94,7 +92,27 @@ func (s *Store) mayStart(c *chore) bool {
 	if level := c.inputs[0].level; level == topLevel || level == recordsLevel {
 		places++
 	}
-	return len(s.running)-ofFiles < places
+	return s.countRunning(func(c *chore) bool { return c.level != eventsLevel }) < places
+}
+
+// hasPlaceForEventFiles gives each kind of chore on event files its own places, as any of them can take hours.
+func (s *Store) hasPlaceForEventFiles(c *chore) bool {
+	places := 1
+	if c.mergesRuns() {
+		places++
+	}
+	return s.countRunning(func(other *chore) bool {
+		return other.level == eventsLevel && other.marks() == c.marks() && other.mergesRuns() == c.mergesRuns()
+	}) < places
+}
+
+func (s *Store) countRunning(counts func(*chore) bool) (count int) {
+	for _, c := range s.running {
+		if counts(c) {
+			count++
+		}
+	}
+	return count
 }
 
 // survey is called under s.writing.

@@ -24,6 +24,9 @@ func (t *Table) inCache(offset int64, size int) cacheState {
 
 // acquireDirect is acquire for reads past the kernel's cache. It returns nil if there can be none, and no release must then follow.
 func (t *Table) acquireDirect() vfs.File {
+	if t.patch != nil {
+		return nil
+	}
 	if _, err := t.acquire(); err != nil {
 		return nil
 	}

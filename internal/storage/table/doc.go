@@ -1,4 +1,4 @@
-// Package table keeps sorted packs in files that never change.
+// Package table keeps sorted packs in files that never change, except by a patch that takes items out.
 //
 // A pack is a few KiB of items, which only the caller can decode. A table knows each
 // pack's range of keys, and so finds the one pack that can hold a key without the disk.
@@ -8,7 +8,7 @@
 // # The file
 //
 //	file      pack ..., index, filter
-//	pack      its last key, whether it is compressed (S2), its bytes, checksum
+//	pack      its last key, whether it is compressed (S2) or padded, its bytes, checksum
 //	index     for each pack the lowest key that belongs to it, and its size (index.go); checksum
 //	filter    a binary fuse filter of the callers' hashes (filter.go); checksum. It may be absent.
 //
@@ -29,6 +29,11 @@
 // Together runs many as coroutines: once each wants packs, all those go to the disk at once (read.go).
 // On Linux, a pack that the kernel has not cached is read past its cache, which halves the cost.
 // One that is asked for again soon is read through the cache, and so stays there (fetch.go).
+//
+// # Patches
+//
+// A few items can leave a large table at the cost of their packs and the index. The file is then overwritten
+// in place, by way of a redo log (patch.go). A patched table may have empty packs, which its readers must pass over.
 //
 // # Damage
 //

@@ -119,6 +119,13 @@ func (t *Table) withFile(use func(vfs.File) error) error {
 }
 
 func (t *Table) readAt(buf []byte, offset int64) error {
+	if t.patch != nil {
+		return t.readPatched(buf, offset)
+	}
+	return t.readFile(buf, offset)
+}
+
+func (t *Table) readFile(buf []byte, offset int64) error {
 	return t.withFile(func(file vfs.File) error {
 		if n, err := file.ReadAt(buf, offset); n < len(buf) {
 			return cmp.Or(err, io.EOF)

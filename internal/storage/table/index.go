@@ -41,6 +41,9 @@ func commonPrefix(a, b []byte) (n int) {
 	return n
 }
 
+// lowBetween returns the low of a pack that begins with first, and follows one that ends with last.
+func lowBetween(last, first []byte) []byte { return first[:commonPrefix(last, first)+1] }
+
 func (b *indexBuilder) add(low []byte, offset int64, size int) {
 	if b.packs%packsPerMark == 0 {
 		b.marks = codec.AppendFixed(binary.LittleEndian.AppendUint32(b.marks, uint32(len(b.entries))), uint64(offset))

@@ -15,6 +15,9 @@ type Place struct {
 	size   int
 }
 
+// These are the flags of a stored pack. A padded one has the length of its bytes, and zeros behind them.
+const compressedPack, paddedPack = 1, 2
+
 // An opener has room for one pack as it was given.
 type opener struct{ plain []byte }
 
@@ -22,9 +25,11 @@ type opener struct{ plain []byte }
 func (o *opener) open(t *Table, offset int64, stored []byte) (last, pack []byte, _ error) {
 	data, err := t.unseal(stored, offset)
 	r := codec.NewReader(data)
-	last, compressed := r.Bytes(), r.Bool()
-	pack = data[len(data)-r.Len():]
-	if compressed {
+	last, flags := r.Bytes(), r.Uint()
+	if pack = data[len(data)-r.Len():]; flags&paddedPack != 0 {
+		pack = r.Bytes()
+	}
+	if flags&compressedPack != 0 {
 		o.plain, err = s2.Decode(o.plain[:cap(o.plain)], pack)
 		pack = o.plain
 	}

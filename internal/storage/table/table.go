@@ -68,6 +68,11 @@ type Table struct {
 	misses atomic.Uint32
 
 	filterHolding, indexHolding holding
+
+	// patch, if set, has some pages that count in the place of the file's (patch.go). They are loaded into patched.
+	patch        *Table
+	loadingPatch sync.Mutex
+	patched      pages
 }
 
 // Open does not touch the disk.

@@ -86,7 +86,7 @@ func (w *Writer) Add(first, last, pack []byte) {
 	if info.Packs++; info.Packs == 1 {
 		info.First = bytes.Clone(first)
 	} else {
-		low = first[:commonPrefix(info.Last, first)+1]
+		low = lowBetween(info.Last, first)
 	}
 	info.Last = append(info.Last[:0], last...)
 

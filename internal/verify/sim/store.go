@@ -26,6 +26,7 @@ type storeShape struct {
 const (
 	EventFilesMerged Mark = "event files were merged"
 	EventFilesSwept  Mark = "dead events were swept out of event files"
+	EventFilePatched Mark = "an event file was patched in place"
 )
 
 // useRealStore turns a shape into one of RealStoreSeeds.
@@ -119,6 +120,7 @@ func (s *realStore) close() {
 	w.reached[Purged] += int(tidied.Purges)
 	w.reached[EventFilesMerged] += int(tidied.Runs)
 	w.reached[EventFilesSwept] += int(tidied.Sweeps)
+	w.reached[EventFilePatched] += int(tidied.Patches)
 	_ = s.real.Close() // Nobody reads these files again.
 }
 
