@@ -256,8 +256,35 @@ func TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone(t *testing.T) {
 	}
 	sendWithFollowUp("van/~lost")
 
-	source = newStreamsRig(t) // The recovery has lost the write and its claim.
-	sent = source.catchDeliveries(2)
+	search := searchAfterLosingAll(t, target)
+	require.EqualValues(t, start, search("van/~lost", api.MinSeq).Position)
+	require.Zero(t, search("van/~lost", start+1).Position)
+
+	unsent := search("van/~new", api.MinSeq)
+	require.Zero(t, unsent.Position)
+	require.Less(t, unsent.KeptFrom, uint64(api.MinSeq))
+}
+
+func TestASearchFindsALostWritesFollowUpOnceItsRowIsFolded(t *testing.T) {
+	source, target := newStreamsRig(t), newStreamsRig(t)
+	sent := source.catchDeliveries(2)
+	for i := range uint64(1100) {
+		w := source.withFollowUp(addOne(fmt.Sprint("van/~", i), start+i, 0), 1)
+		w.Then[0].Ops = []client.Op{client.Add("cash", 40)}
+		source.settled(source.send(w)).total()
+		deliverAll(sent, source.rig, target.rig)
+	}
+
+	search := searchAfterLosingAll(t, target)
+	require.NotZero(t, search("van/~0", start).Position, "the file is older than a stream that is folded")
+	require.Zero(t, search("van/~new", start+1100).Position)
+}
+
+// searchAfterLosingAll has a recovery lose all of a source's writes and claims, and waits until no outcome is kept.
+// It returns a search in that source.
+func searchAfterLosingAll(t *testing.T, target *streamsRig) func(stream string, from uint64) *api.Answer {
+	source := newStreamsRig(t)
+	sent := source.catchDeliveries(2)
 	source.applied.Times.Fence, source.applied.Times.Lost = start+1, start+1
 	source.owner = owner.New(source.env, 0, source.applied)
 	source.recoverAll(2)
@@ -265,7 +292,7 @@ func TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone(t *testing.T) {
 	target.forget()
 	require.Zero(t, source.applied.Times.Lost)
 
-	search := func(stream string, from uint64) *api.Answer {
+	return func(stream string, from uint64) *api.Answer {
 		for range 5 {
 			source.wait(time.Second)
 			asked := source.ask(stream, from, "")
@@ -276,10 +303,4 @@ func TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone(t *testing.T) {
 		require.FailNow(t, "the search has no answer")
 		return nil
 	}
-	require.EqualValues(t, start, search("van/~lost", api.MinSeq).Position)
-	require.Zero(t, search("van/~lost", start+1).Position)
-
-	unsent := search("van/~new", api.MinSeq)
-	require.Zero(t, unsent.Position)
-	require.Less(t, unsent.KeptFrom, uint64(api.MinSeq))
 }
