@@ -58,6 +58,7 @@ No rule of the outbox has changed. A look-up gets `NEVER_ARRIVED`, and a search 
 The second is needed because of folding. On a full table, a backup that is a week old belongs to a folded stream, and only its floor shows that it is older than the fold.
 The owner then gives a sign, whatever the device's clock says. The price is that a sound file's backlog ends as `EXPIRED`, if its claims' shard is recovered while it is offline
 for longer than outcomes are kept, and other outboxes of the same name push the fold past its floor. So give each device a name of its own.
+If the saved time was fast, the floor is too high, and [a search misses the write](bugs/fast-time-hides-a-sent-write.md).
 
 SQLite's files keep the time in the random word of their head, and Go's in a new field of a record. The libraries of 1.3.0 pass both over, so no file has a new version.
 

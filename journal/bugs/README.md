@@ -9,6 +9,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
+- [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)

@@ -46,3 +46,4 @@ The two histories above hold there unchanged, as the cluster has nothing of the 
 
 **Test.** The case "stream tables need no clock" of `lostclaim_test.go` in `client/outbox`, `TestASearchNeedsNoAgeOnceOutcomesAreGone` in `internal/engine/owner`,
 `TestAFileRemembersTheTime` in `clients/conformance`, and the story `clock-behind-after-a-recovery`. The script that showed the bug with Python's library passed in format 9, and still failed in format 8.
+`test/known/early-clock-expires-young-write` shows the bug in format 8, and stays for as long as that is the default.

@@ -64,3 +64,4 @@ and for a file that had never heard from a node and whose stream has been folded
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
 and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `clock-set-back-after-a-recovery`, `format-5-through-a-recovery`, `offline-for-long` and `queued-after-a-recovery`.
 Format 9 has `TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone`, the third case of `lostclaim_test.go`, and the story `lost-claim-on-a-clock-set-back`.
+`test/known/lost-claim-doubles-a-follow-up` shows the bug in format 8, and stays for as long as that is the default.

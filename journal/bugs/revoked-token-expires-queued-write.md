@@ -57,3 +57,4 @@ The first and the last stay. An id also ends as `EXPIRED` if its shard is recove
 
 **Test.** The `TestAQueuedWriteOutlasts…` in `test`, `TestARevokedNamesLastIDsCanBeSettledForGood` in `internal/engine/owner`, `TestARetiredKeyCutsOffEachOfItsWritersOnce` in `internal/auth/token`, and `TestACutOffEndsNoTokenAndTakesNoNamesPlace` in `internal/control/revocation`.
 Format 9 has `TestAQueuedWriteOutlastsAKeyThatIsRetiredUnderAStoppedNode` in `test`, and `TestAStreamsLastIDsCanBeSettledForGood` in `internal/engine/owner`.
+`test/known/revoked-token-expires-queued-write` shows the bug in format 8, and stays for as long as that is the default.
