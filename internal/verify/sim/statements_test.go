@@ -122,7 +122,8 @@ func TestDiskIsPutBackBesideADeadMachine(t *testing.T) {
 	})
 }
 
-// The owner still counts on what the follower had acknowledged. If that set the follower's data aside, the shard would have one replica left.
+// The owner still counts on what the follower had acknowledged.
+// If that set the follower's data aside, the shard would have one replica left.
 func TestFollowerIsPutBackBesideADeadMachine(t *testing.T) {
 	tellOnEach(t, []int{9}, func(s script) {
 		a, b, c := s.cast()
