@@ -21,12 +21,14 @@
 //	tape      the entries applied since the last checkpoint began, in memory
 //	slot      what keys name in place of a shard; a snapshot gives a shard a new one
 //	pack      4 to 32 KiB of items of one kind and one slot, which are read together
-//	segment   a table of heads with one of their events, or a table of completion records
+//	segment   a table of heads with one of their events, a table of completion records, or an event file
 //	weight    a segment's bytes, and 64 for each item
 //	cell      segments of one level whose keys overlap
 //	row       a record's head with its events
 //	stretch   consecutive events of one history
 //	cut       says that some of a record's events are gone from older segments
+//	pointer   stands in the tree for a stretch that lies in an event file; its origin numbers the checkpoint that saved it
+//	run       the event files that cover one range of origins
 //	view      the segments and slots as one commit left them; an epoch counts the commits
 //	chore     a merge: it replaces some segments by what is live in them
 //
@@ -48,11 +50,15 @@
 // and there is one more level for each twelvefold growth. Only a record is never split, so one with a history
 // of many gigabytes makes merges of that size, each time that it has doubled.
 //
+// In format 9 a checkpoint also writes an event file (event_file.go), and the tree's tables of events get only
+// pointers (pointer.go). Runs of event files are merged with their neighbours in age (event_merge.go). Events that were
+// saved in format 8, or that came in a snapshot, stay in the tree until they are erased.
+//
 // A read takes the tapes and its segments in one step, and goes from new to old (view.go):
 //
 //   - Head looks in the tapes (index.go), then in the segments whose filters admit the key (lookup.go).
 //     It stops at the first whole head. Those before it were patches, which large records log.
-//   - Events reads a pack in each of those segments, all at once (events.go).
+//   - Events reads a pack in each of those segments, all at once (events.go), and then those that its pointers lead to.
 //   - Find looks through the last few entries, then in the tapes' indexes, then in the segments of the
 //     id's own time, and last in all later ones, side by side (find.go).
 //   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
@@ -67,6 +73,7 @@
 //
 //	heads     key, value
 //	events    key, field, first position, count, and for each event client, seq, text
+//	pointers  key, field, 0, first origin, first position, count, and the later origins (pointer.go)
 //	records   step in seq, fingerprint, answer; a step of 0 is followed by client and seq
 //
 // A store or a snapshot of formats 2 to 4 is read through package legacy, and converted (convert.go).
@@ -88,19 +95,22 @@
 //     neither a shard nor a staged snapshot holds is garbage (slots.go).
 //  9. A completion record goes only when a durable summary has given it up.
 //  10. The first error ends the store (failure.go). No write follows a failed one.
+//  11. A pointer that no cut hides finds its events, in the one event file that covers its origin and its record.
+//     An event that has no such pointer never gets one again.
 //
 // The node takes no writes while a checkpoint is far behind, and all replicas do the same work. So a checkpoint
 // reads nothing, and its cost is in line with what it saves, whatever the operations. work_test.go counts.
 //
 // # Tidying
 //
-// After each commit the tidier surveys the segments' censuses, and starts up to five chores side by side (tidy.go).
+// After each commit the tidier surveys the segments' censuses, and starts up to five chores side by side (tidy.go),
+// and up to four more on event files.
 // They rest for three quarters of the time, and less as they fall behind (pacer.go).
 // Checkpoints, and the merges of checkpoints, keep pace with the writes instead (schedule.go). In order of precedence, they are for:
 //
 //   - full cells, and small segments that have piled up (chores.go);
 //   - conversion;
-//   - erased bytes whose time is up (purge.go);
+//   - erased bytes whose time is up (purge.go), and dead events in event files (event_garbage.go);
 //   - room: erased records, expired completion records, and shards that have left (garbage.go);
 //   - neighbouring bottom cells that are small.
 //
@@ -129,6 +139,7 @@
 // # Tests
 //
 // model_test.go runs random calls on the store and on the model, with crashes. fault_test.go fails
-// each write and spoils each file. layout_test.go grows stores of several levels. The simulator runs whole
+// each write and spoils each file. layout_test.go grows stores of several levels.
+// event_file_test.go repeats the fault tests in format 9, and searches the disk for erased text. The simulator runs whole
 // clusters on this store, with packs of a few bytes (simulation.go).
 package store

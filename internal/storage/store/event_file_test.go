@@ -224,13 +224,39 @@ func TestErasedEventsLeaveTheDiskWhereverItCrashes(t *testing.T) {
 	}
 }
 
-// The erasure comes when a marking or a sweep has already passed the parcel.
+// The erasure comes when a marking or a sweep has already passed the parcels.
 func TestAnErasureDuringAChoreIsNotForgotten(t *testing.T) {
 	t.Parallel()
+	inTheMidstOfEachChore(t, func(d *depot) []string {
+		defer d.save()
+		return slices.Concat(d.erase(1), d.erase(20))
+	})
+}
+
+func TestAShardThatLeavesDuringAChoreIsNotForgotten(t *testing.T) {
+	t.Parallel()
+	inTheMidstOfEachChore(t, func(d *depot) (secrets []string) {
+		for parcel := 1; parcel < len(d.keys); parcel += testShards {
+			secrets = append(secrets, d.erase(parcel)...)
+		}
+		require.NoError(t, d.Replace([]state.Replacement{{Summary: state.Summary{Shard: 1}}}))
+		require.NoError(t, d.exclusively(func() error { _, err := d.survey(); return err }))
+		return secrets
+	})
+}
+
+// inTheMidstOfEachChore purges an erased parcel again and again. Each time it calls erase before another commit.
+func inTheMidstOfEachChore(t *testing.T, erase func(*depot) (secrets []string)) {
+	// With two rounds of scans, the event files are merged too.
+	inTheMidstOfEach(t, 1, erase)
+	inTheMidstOfEach(t, 2, erase)
+}
+
+func inTheMidstOfEach(t *testing.T, rounds int, erase func(*depot) (secrets []string)) {
 	for chores := 0; ; chores++ {
 		disk := newMemDisk()
 		d := openDepot(t, disk, 30)
-		for range 2 {
+		for range rounds {
 			d.scan(0, 10)
 			d.scan(10, 30)
 		}
@@ -239,8 +265,7 @@ func TestAnErasureDuringAChoreIsNotForgotten(t *testing.T) {
 		d.sizes.glance = 1 << 30 // Interleave is then called only before each commit.
 		d.simulation.Interleave = func() error {
 			if left--; left == -1 {
-				secrets = slices.Concat(secrets, d.erase(1), d.erase(20))
-				d.save()
+				secrets = append(secrets, erase(d)...)
 			}
 			return nil
 		}

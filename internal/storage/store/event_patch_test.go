@@ -92,6 +92,9 @@ func TestPatchesLeaveNoTraceOfAnyParcel(t *testing.T) {
 			require.Zero(t, foundOf(secrets, searchable(t, disk, d.Store)))
 			d.check(d.Store)
 			require.NoError(t, errors.Join(d.Scrub(), readAll(d.Store)))
+			// An index has keys in parts, which no search would find. So nothing may be left of a longer one.
+			main := d.view.files[0].main
+			require.Empty(t, bytes.Trim(readFile(t, disk, table.Name(main.Number))[main.Size:], "\x00"))
 		}
 		require.Greater(t, d.Tidied().Patches, uint64(20))
 		require.NoError(t, d.Close())

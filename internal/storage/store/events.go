@@ -220,7 +220,7 @@ func fetch(packs table.Reader, probes []*probe) (err error) {
 }
 
 func (p *probe) take(last, pack []byte) {
-	if p.more && len(pack) > 0 {
+	if p.more {
 		p.after = append(append(p.after[:0], last...), 0)
 	}
 	var s stretch
