@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -20,9 +21,10 @@ var busySteps = flag.Int("steps", 150/thinning, "how many steps each shard takes
 
 // busyStore is a store and its model, under no more locks than state.Store asks for.
 type busyStore struct {
-	disk  *memDisk
-	store *Store
-	model *state.Memory
+	disk    *memDisk
+	store   *Store
+	model   *state.Memory
+	formats cluster.Formats
 	// applying keeps writes from the start of a checkpoint, and job lets one checkpoint or Replace run.
 	applying sync.RWMutex
 	job      sync.Mutex
@@ -34,7 +36,7 @@ type busyStore struct {
 func TestEverythingAtOnce(t *testing.T) {
 	t.Parallel()
 	seed := rand.Uint64()
-	b := &busyStore{disk: newMemDisk(), model: state.NewMemory()}
+	b := &busyStore{disk: newMemDisk(), model: state.NewMemory(), formats: formatsOf(t)}
 	config := testConfig(b.disk)
 	config.FilterMemory = 256
 	config.Compress = func() bool { return rand.IntN(2) == 0 }
@@ -138,7 +140,7 @@ func (b *busyStore) checkpoint(n uint64, reader *writer) (image *memDisk, durabl
 	b.job.Lock()
 	defer b.job.Unlock()
 	b.applying.Lock()
-	checkpoint := state.Checkpoint{ReplayFrom: n}
+	checkpoint := state.Checkpoint{ReplayFrom: n, Formats: b.formats}
 	stored, modelled := b.store.BeginCheckpoint(checkpoint), b.model.BeginCheckpoint(checkpoint)
 	for _, w := range b.writers {
 		reader.now = max(reader.now, w.now)

@@ -30,6 +30,7 @@ func formatsOf(t *testing.T) cluster.Formats {
 func TestAgainInFormat9(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
+		"everything at once":  TestEverythingAtOnce,
 		"flipped bit":         TestFlippedBitIsHarmlessOrDamage,
 		"lost or short file":  TestLostOrShortFileIsHarmlessOrDamage,
 		"unreadable file":     TestUnreadableFileIsHarmlessOrDamage,

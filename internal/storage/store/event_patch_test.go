@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/table"
@@ -127,6 +130,41 @@ func TestADamagedPatchCostsTheShardsOfItsFile(t *testing.T) {
 	}
 	tidyFully(t, s)
 	require.Zero(t, foundOf(secrets, searchable(t, disk, s)))
+}
+
+// The store tidies by itself here, while one goroutine reads the histories that stay and another takes snapshots.
+func TestReadersOverlapPatches(t *testing.T) {
+	t.Parallel()
+	const parcels = 900
+	disk := newMemDisk()
+	d := settledDepot(t, disk, parcels)
+	require.NoError(t, d.Close())
+	config := depotConfig(disk)
+	config.Simulation = nil
+	d.Store, _ = mustOpen(t, config)
+	defer d.Close()
+	d.PurgeWithin(0, 0)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var readers errgroup.Group
+	defer func() { stop(); require.NoError(t, readers.Wait()) }()
+	readers.Go(func() (err error) {
+		for n := 0; err == nil && ctx.Err() == nil; n++ {
+			_, err = d.Events(1, d.keys[(3*n+1)%parcels], "history", 1, 4)
+		}
+		return err
+	})
+	readers.Go(func() (err error) {
+		for err == nil && ctx.Err() == nil {
+			_, err = export(d, 1)
+		}
+		return err
+	})
+	for round := range uint64(3) {
+		d.erase(300 * int(round))
+		d.save()
+		require.Eventually(t, func() bool { return d.Tidied().Patches > round }, time.Minute, time.Millisecond)
+	}
 }
 
 // Only a real disk is read past the kernel's cache.
