@@ -146,6 +146,7 @@ right behind the oldest write. The table has three alternating runs, with all no
 - **The simulator.** Add `WithParts` and `InNewestFormat` (or `Upgrading`) to a seed of any family. `sim/check_parts.go` demands that a locked record changes
   only by its commit, that a part's results are those that were voted, that a strong read shows every part whose write was decided before it arrived,
   and that nobody is told `APPLIED` early. `sim/planted_parts_test.go` has 17 mistakes, each of which it caught within 300 seeds.
+  Of 20,000 fresh seeds at `fa26b203`, 2,500 restored a cluster and 4,000 were of the families that force a recovery. One seed failed, by [a bug outside this design](bugs/note-taken-for-a-stream.md).
 - **The owner's own tests** let no time pass. They show that crossing writes end without a timer, which the simulator can't tell.
   They also catch three planted mistakes that 300 seeds missed: a stale "no", an answer without the time of a commit, and a second line that is not reconciled.
 - **The audit** checks each part as a write to its own key, and then that one moment fits all records of a write.

@@ -40,7 +40,7 @@ func (o *Owner) charge(e *batch, size int) {
 
 // add puts w into the open entry, and returns that entry's number.
 func (o *Owner) add(w *entry.Write) uint64 {
-	if api.IsStream(w.Client) && w.Completes() {
+	if api.IsStream(w.Client) && w.Completes() && !w.IsNote() {
 		o.trackStream()
 	}
 	p, open := &o.pending, o.open()
