@@ -6,6 +6,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // A record of the shared log is a list of items, each of one of these kinds.
@@ -18,6 +19,8 @@ const (
 	itemNote
 	// itemCompressed stands for a whole record: see compress.go.
 	itemCompressed
+	// itemCompact stands for a whole record too: see compact.go.
+	itemCompact
 )
 
 // inBatch flags a position as counted from the start of a batch that has no
@@ -29,13 +32,17 @@ const maxHeader = 7 * binary.MaxVarintLen64
 
 // Batch gathers what many replicas write into one record of the shared log.
 type Batch struct {
-	// Compress spends processor time to write less.
+	// Compact stores entries in the compact coding, which needs format 9. Lane must then differ from batch to batch.
+	Compact bool
+	Lane    int
+	// Compress spends processor time to write less. It does nothing if Compact is set.
 	Compress bool
-	// Spared counts the bytes that it has saved. They still take memory until they are applied.
+	// Spared counts the bytes that either has saved. They still take memory until they are applied.
 	Spared uint64
 
 	chunks
 	compressor compressor
+	coder      coder
 	// unplaced has the logs whose newest places are still flagged inBatch.
 	unplaced []*Log
 }
@@ -98,6 +105,7 @@ func (b *Batch) appendEntry(e *Entry) (stored []byte) {
 	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
 	b.buf = append(append(buf, byte(e.Type)), e.Data...)
 	prefetch.After(b.buf, prefetchSize)
+	b.coder.extents = append(b.coder.extents, extent{plain: len(buf) - b.start, size: 1 + len(e.Data)})
 	return slices.Clip(b.buf[len(buf):])
 }
 
@@ -111,11 +119,16 @@ func (b *Batch) Flush(shared Appender) {
 	if len(b.record()) == 0 {
 		return
 	}
-	stored, at := b.record(), blocks(nil)
-	if b.Compress {
+	stored, at := b.record(), locator(blocks(nil))
+	var dictionary *compact.Dictionary
+	if b.Compact && len(b.coder.extents) > 0 {
+		stored = b.coder.code(stored, b.Lane)
+		at, dictionary = &b.coder.extents, b.coder.encoder.Dictionary()
+	} else if b.Compress && !b.Compact {
 		stored, at = b.compressor.compress(stored)
-		b.Spared += uint64(len(b.record()) - len(stored))
 	}
+	// A small record may grow, and the count then goes down.
+	b.Spared += uint64(len(b.record()) - len(stored))
 	position := shared.Append(stored)
 	for _, l := range b.unplaced {
 		// Nothing is applied in the round that logs it, so only the tail can be in the batch.
@@ -124,11 +137,12 @@ func (b *Batch) Flush(shared Appender) {
 			p.position -= inBatch
 			at.locate(p, position)
 		}
+		l.useDictionary(dictionary, position)
 		if l.lastAt&inBatch != 0 {
 			l.lastAt = l.place(l.last.Index).position
 		}
 	}
 	clear(b.unplaced)
-	b.unplaced = b.unplaced[:0]
+	b.unplaced, b.coder.extents = b.unplaced[:0], b.coder.extents[:0]
 	b.closeRecord()
 }

@@ -63,11 +63,11 @@ func TestCompressedEntriesAreReadBackAndRecovered(t *testing.T) {
 
 	for _, l := range []*Log{l, recovered} {
 		for index := uint64(2); index <= l.Last().Index; index++ {
-			stored, err := l.place(index).read(shared)
+			stored, err := l.place(index).read(shared, nil)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(written[index], stored[1:]))
 			// The bit may be one of a neighbour's.
-			if damaged, err := l.place(index).read(flipping{shared, dice.IntN(1 << dice.IntN(16))}); err == nil {
+			if damaged, err := l.place(index).read(flipping{shared, dice.IntN(1 << dice.IntN(16))}, nil); err == nil {
 				require.Equal(t, stored, damaged)
 			} else {
 				require.ErrorIs(t, err, wal.ErrDamaged)

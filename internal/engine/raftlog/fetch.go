@@ -12,9 +12,10 @@ import (
 type Fetch struct {
 	log *Log
 	// before is the entry before the first.
-	before EntryID
-	ids    []EntryID
-	places []place
+	before       EntryID
+	ids          []EntryID
+	places       []place
+	dictionaries dictionaryUses
 	// old is set if the shared log no longer has the entries.
 	old *oldFetch
 	// Size is the number of bytes to read. For the long log it is a guess until they are read.
@@ -60,6 +61,7 @@ func (l *Log) Fetch(from, to uint64, limits *limit.Table) *Fetch {
 	full := func() bool {
 		return limits.Reached(limit.MessageBytes, f.Size) || limits.Reached(limit.FetchEntries, len(f.ids))
 	}
+	f.dictionaries = l.dictionaries.clone()
 	for index := from; index <= to && !full(); index++ {
 		term, _ := l.Term(index)
 		at := *l.place(index)
@@ -98,7 +100,7 @@ type Reader interface {
 // Read waits for the disk, and may run on any goroutine.
 func (f *Fetch) Read(shared Reader) {
 	for i, at := range f.places {
-		stored, err := at.read(shared)
+		stored, err := at.read(shared, f.dictionaries)
 		if err != nil {
 			f.err = fmt.Errorf("read back entry %d: %w", f.ids[i].Index, err)
 			return

@@ -37,6 +37,11 @@ func FuzzRecovery(f *testing.F) {
 	batch.Flush(&record)
 	f.Add([]byte(record), uint64(2), uint64(2))
 	f.Add([]byte(record), uint64(9), uint64(4))
+	record, batch.Compact = nil, true
+	batch.Restate(log)
+	batch.Append(log, []raftlog.Entry{add(4, 3), add(5, 3)})
+	batch.Flush(&record)
+	f.Add([]byte(record), uint64(2), uint64(2))
 
 	f.Fuzz(func(t *testing.T, record []byte, index, term uint64) {
 		applied := raftlog.EntryID{Index: index, Term: term}

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -38,12 +39,16 @@ type Log struct {
 	lastTermFrom uint64
 	// fetch is the one under way, if any.
 	fetch *Fetch
+	// lastDictionary is the last of dictionaries, if any.
+	lastDictionary *compact.Dictionary
 
 	// terms has the first entry of each term. It starts with the base: the
 	// entry before the first that is kept.
 	terms []EntryID
 	// pages has the place of every entry after the base.
 	pages []page
+	// dictionaries has those that the places need, oldest first.
+	dictionaries dictionaryUses
 	// longFrom is an index before which the long log was found to lack an entry.
 	longFrom uint64
 }
@@ -181,6 +186,7 @@ func (l *Log) Trim(position uint64) {
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
 	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
 	l.lastTermFrom = max(l.lastTermFrom, index)
+	l.trimDictionaries()
 }
 
 // Entries returns as many of the entries in [lo, hi) as fit maxSize, and at least

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -15,16 +16,27 @@ type place struct {
 	size     uint32
 	checksum uint32
 	// Unless span is 0, so many bytes of compressed blocks lie at position, and the entry begins after skip of theirs.
+	// See also skipCompact.
 	span, skip uint32
 }
 
+// A locator knows how a record was stored: it is blocks or extents.
+type locator interface {
+	locate(p *place, record uint64)
+}
+
 // read waits for the disk.
-func (p *place) read(shared Reader) ([]byte, error) {
+func (p *place) read(shared Reader, dictionaries dictionaryUses) ([]byte, error) {
 	stored := make([]byte, cmp.Or(p.span, p.size))
 	if err := shared.ReadAt(stored, p.position); err != nil {
 		return nil, err
 	}
-	if p.span != 0 {
+	if p.skip == skipCompact {
+		r := codec.NewReader(stored)
+		if stored = dictionaries.at(p.position).Decode(make([]byte, 0, p.size), &r); r.Err() != nil {
+			return nil, wal.ErrDamaged
+		}
+	} else if p.span != 0 {
 		plain, _, ok := expand(recycle.Get(2 * blockSize)[:0], stored, 0)
 		defer recycle.Put(plain)
 		if !ok || len(plain) < int(p.skip+p.size) {

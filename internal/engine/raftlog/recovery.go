@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
 
@@ -12,18 +13,23 @@ import (
 type Recovery struct {
 	logs map[uint32]*Log
 	note func([]byte) error
+	// dictionaries has each lane's latest.
+	dictionaries map[uint64]*compact.Dictionary
 }
 
 // NewRecovery returns a recovery that passes each note to the given function.
 func NewRecovery(note func([]byte) error) *Recovery {
-	return &Recovery{logs: make(map[uint32]*Log), note: note}
+	return &Recovery{logs: make(map[uint32]*Log), note: note, dictionaries: make(map[uint64]*compact.Dictionary)}
 }
 
 // Replay takes the next record.
 func (rec *Recovery) Replay(position uint64, record []byte) error {
-	at, sound := blocks(nil), true
+	at, sound := locator(blocks(nil)), true
+	var dictionary *compact.Dictionary
 	if len(record) > 0 && record[0] == itemCompressed {
 		record, at, sound = expand(nil, record, 1)
+	} else if len(record) > 0 && record[0] == itemCompact {
+		record, at, dictionary, sound = decode(record, rec.dictionaries)
 	}
 	r := codec.NewReader(record)
 	for r.More() {
@@ -31,7 +37,7 @@ func (rec *Recovery) Replay(position uint64, record []byte) error {
 		case itemStart:
 			rec.start(&r)
 		case itemAppend:
-			rec.append(&r, len(record), at, position)
+			rec.append(&r, len(record), at, dictionary, position)
 		case itemNote:
 			if rec.note(r.Bytes()) != nil {
 				r.Fail()
@@ -56,7 +62,7 @@ func (rec *Recovery) start(r *codec.Reader) {
 	}
 }
 
-func (rec *Recovery) append(r *codec.Reader, recordSize int, at blocks, position uint64) {
+func (rec *Recovery) append(r *codec.Reader, recordSize int, at locator, dictionary *compact.Dictionary, position uint64) {
 	l := rec.logs[uint32(r.Uint())]
 	if l == nil {
 		r.Fail()
@@ -72,6 +78,7 @@ func (rec *Recovery) append(r *codec.Reader, recordSize int, at blocks, position
 		r.Fail()
 		return
 	}
+	l.useDictionary(dictionary, position)
 	for i := range uint64(count) {
 		term, stored := r.Uint(), r.Bytes()
 		if len(stored) == 0 {
