@@ -23,6 +23,7 @@ type Config struct {
 	// Usage, if set, measures the disk.
 	Usage func() (vfs.DiskUsage, error)
 	// Compress, if set, says whether the next volume is worth the processor time for that. It spares the disk two fifths.
+	// Volumes in the compact coding are never compressed.
 	Compress func() bool
 	// OnDamage, if set, is told of each read that fails, on the reader's goroutine.
 	OnDamage func(path string, err error)
@@ -57,6 +58,8 @@ type Log struct {
 	clock, keep, frozenAt, renewed atomic.Int64
 	openedAt, savedAt              time.Duration
 	lastSeries                     atomic.Uint64
+	// compact is set once volumes use the compact coding.
+	compact atomic.Bool
 	// crowdedOut is when the last volume that went for room was made, if any has in this run.
 	crowdedOut atomic.Pointer[time.Duration]
 

@@ -28,6 +28,8 @@ type rig struct {
 	usage    func() (vfs.DiskUsage, error)
 	// fuse counts the changes left before all fail, unless it is negative. Reads counts all else.
 	fuse, reads int
+	// compacts makes the log use the compact coding from its next restart on.
+	compacts bool
 	// fault, if set, may fail any operation.
 	fault func(errorfs.Op) error
 
@@ -75,6 +77,9 @@ func (r *rig) restart(keepUnsynced bool) {
 	r.Log, err = Open(config, len(r.stored), r.stored)
 	r.NoError(err)
 	r.Advance(0, keep)
+	if r.compacts {
+		r.UseCompactCoding()
+	}
 }
 
 func (r *rig) apply(shard uint32, term uint64, size int) {

@@ -13,14 +13,16 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
-// A volume's file has these parts. Each block and page is sealed, and so are the contents.
+// A volume's file has these parts. Each block and page is sealed, and so are the dictionary and the contents.
 //
-//	blocks     each with its header, whether its body is compressed, and that body
+//	blocks     each with its header, how its body is stored (coding.go), and that body
+//	dictionary only if the bodies are in the compact coding
 //	pages      a table with a row for each block, in order of shard and index
 //	zeros      on a real disk, as many as make the file whole blocks of that
-//	contents   the volume's id, start and time, and a row for each page
+//	contents   the volume's id, start and time, a row for each page, and where any dictionary is
 //	4 bytes    the size of the contents
 
 const (
@@ -76,6 +78,11 @@ type volume struct {
 	contents rows
 	// pages has those that were read, by offset.
 	pages map[uint64]rows
+
+	dictionaryAt row
+	// dictionary is nil until it is needed.
+	dictionary    *compact.Dictionary
+	dictionaryErr error
 }
 
 func (l *Log) openVolume(id volumeID) *volume {
@@ -112,6 +119,9 @@ func (v *volume) load() error {
 		return errGarbled
 	}
 	v.start, v.made, v.contents = r.Uint(), time.Duration(r.Uint()), r.Bytes()
+	if r.More() {
+		v.dictionaryAt = row{offset: r.Uint(), size: uint32(r.Uint())}
+	}
 	return r.Err()
 }
 
@@ -182,7 +192,7 @@ func (v *volume) block(at row, generation uint64) (b block, ok bool) {
 		b, err = decodeBlock(data)
 	}
 	if err == nil {
-		b.body, err = expand(b.body)
+		b.body, err = v.expand(b.body)
 	}
 	if err == nil && (b.shard != at.shard || b.generation != generation || b.last() != at.last) {
 		err = errGarbled
@@ -192,12 +202,14 @@ func (v *volume) block(at row, generation uint64) (b block, ok bool) {
 }
 
 // expand takes what follows a block's header in a volume, and returns the block's body.
-func expand(stored []byte) ([]byte, error) {
+func (v *volume) expand(stored []byte) ([]byte, error) {
 	switch {
 	case len(stored) == 0:
 		return nil, errGarbled
-	case stored[0] == 0:
+	case stored[0] == storedPlain:
 		return stored[1:], nil
+	case stored[0] == storedCompact:
+		return v.decodeCompact(stored[1:])
 	}
 	return s2.Decode(nil, stored[1:])
 }

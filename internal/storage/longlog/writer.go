@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // Writes bypass the kernel's cache. Filling that cost a third of the log's processor time, and pushed out what is read more often.
@@ -29,9 +30,11 @@ type writer struct {
 	buf, header []byte
 	compresses  bool
 	compressed  []byte
-	written     uint64
-	rows        []row
-	err         error
+	// encoder is set if the volume is in the compact coding.
+	encoder *compact.Encoder
+	written uint64
+	rows    []row
+	err     error
 }
 
 func (l *Log) newWriter(of series) (*writer, error) {
@@ -40,8 +43,14 @@ func (l *Log) newWriter(of series) (*writer, error) {
 		return nil, err
 	}
 	durable.BypassCache(file)
-	compresses := l.config.Compress != nil && l.config.Compress()
-	return &writer{of: of, file: file, compresses: compresses, buf: *spareBuffers.Get().(*[]byte)}, nil
+	w := &writer{of: of, file: file, buf: *spareBuffers.Get().(*[]byte)}
+	if l.compact.Load() {
+		w.encoder = spareEncoders.Get().(*compact.Encoder)
+		w.encoder.Reset()
+	} else {
+		w.compresses = l.config.Compress != nil && l.config.Compress()
+	}
+	return w, nil
 }
 
 func (w *writer) size() uint64 { return w.written + uint64(len(w.buf)) }
@@ -76,22 +85,34 @@ func (w *writer) flush() {
 }
 
 func (w *writer) add(b *block) {
-	body, compressed := w.compress(b.body)
-	w.header = codec.AppendBool(b.appendHeader(w.header[:0]), compressed)
+	body, how := w.store(b)
+	w.header = append(b.appendHeader(w.header[:0]), how)
 	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, w.header, body))
 }
 
-func (w *writer) compress(body []byte) (_ []byte, compressed bool) {
+// store returns a block's body as the volume is to have it.
+func (w *writer) store(b *block) (_ []byte, how byte) {
+	if w.encoder != nil {
+		w.compressed = appendCompact(w.compressed[:0], b, w.encoder)
+		return w.compressed, storedCompact
+	}
+	body := b.body
 	if w.compresses && len(body) >= minCompressed {
 		if w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], body); len(w.compressed) < len(body)-len(body)/8 {
-			return w.compressed, true
+			return w.compressed, storedCompressed
 		}
 	}
-	return body, false
+	return body, storedPlain
 }
 
 // finish syncs and closes the file, and returns the series with the volume in it. The file's name is not synced.
 func (w *writer) finish(made time.Duration) (series, error) {
+	var dictionaryAt []byte
+	if w.encoder != nil {
+		at := w.put(row{}, w.encoder.AppendNames(nil))
+		dictionaryAt = codec.AppendUints(nil, at.offset, uint64(at.size))
+		spareEncoders.Put(w.encoder)
+	}
 	slices.SortFunc(w.rows, row.compare)
 	var contents rows
 	for page := range slices.Chunk(w.rows, pageRows) {
@@ -101,7 +122,8 @@ func (w *writer) finish(made time.Duration) (series, error) {
 		}
 		contents = contents.append(w.put(page[len(page)-1], encoded))
 	}
-	end := seal(codec.AppendBytes(codec.AppendUints(nil, w.of.id, w.of.next, w.of.end, uint64(made)), contents), 0)
+	end := codec.AppendBytes(codec.AppendUints(nil, w.of.id, w.of.next, w.of.end, uint64(made)), contents)
+	end = seal(append(end, dictionaryAt...), 0)
 	end = order.AppendUint32(end, uint32(len(end)))
 	if w.file.Fd() != vfs.InvalidFd {
 		w.write(make([]byte, -(w.size()+uint64(len(end)))%durable.BlockSize))
