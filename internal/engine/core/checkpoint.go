@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -33,6 +34,9 @@ type storeJobs struct {
 }
 
 func (c *Core) startStoreJob() {
+	if c.layout.Formats.Uses(cluster.Format9) {
+		c.long.UseCompactCoding()
+	}
 	if c.round.beat {
 		c.age()
 	}
@@ -104,6 +108,7 @@ func (c *Core) nextReplayFrom() uint64 {
 func (l *lane) restate() (summaries []state.Summary) {
 	l.shards.Owners.CheckpointBegins()
 	raft := &l.shards.Raft
+	raft.Batch.NewDictionary()
 	summaries = make([]state.Summary, 0, len(l.slots))
 	for slots := range slices.Chunk(l.slots, prefetchBatch) {
 		prefetchRestates(slots)

@@ -112,6 +112,7 @@ func (l *lane) takeConditions() {
 	l.shards.Owners.Closed = c.layout.Restoring() || c.layout.Retired
 	l.shards.Owners.Legacy = c.legacy()
 	l.shards.Raft.Batch.Compress = c.round.diskShort
+	l.shards.Raft.Batch.Compact = c.layout.Formats.Uses(cluster.Format9)
 	l.shards.Caution = c.standing.caution
 	l.shards.ProofTime, l.shards.Demand = c.proofClock.Now, c.demand
 	l.shards.Owners.Congested, l.shards.Leaving = c.standing.congested, c.standing.leaving
