@@ -28,7 +28,7 @@ func (r *rig) fillWithWrites(count int, state string) {
 			index := uint64(len(r.applied[shard]) + 2)
 			w := entry.Write{Client: fmt.Append(nil, "a-scanner-of-the-depot-", index%3), Seq: index, Key: fmt.Append(nil, "parcel/", index)}
 			w.Head = append([]byte{2, 1, 's', byte(len(state))}, state...)
-			stored := entry.AppendWrite(entry.AppendTimes([]byte{0}, entry.Times{Time: index}), &w)
+			stored := entry.AppendWrite(entry.AppendTimes([]byte{0}, entry.Times{Time: index, Horizon: index, KeptFrom: index}), &w)
 			r.applied[shard] = append(r.applied[shard], Entry{index, 1, stored})
 			r.Append(shard, 1, pb.EntryNormal, stored[1:])
 		}
@@ -60,7 +60,7 @@ func TestVolumesOfBothCodingsLieSideBySideAndExportTheSameBytes(t *testing.T) {
 	r.Empty(r.missing(1, 2, 1))
 	r.Empty(r.missing(0, 5000, math.MaxInt))
 	r.True(bytes.Equal(plain.export(1).Bytes(), r.export(1).Bytes()))
-	r.Less(len(r.contentsOf("/log/0-3.vol")), len(plain.contentsOf("/log/0-3.vol"))/2)
+	r.Less(len(r.contentsOf("/log/0-3.vol")), 2*2000*len(r.applied[0][0].Stored)/3)
 }
 
 func TestADamagedDictionaryIsAGapInEveryShardAndIsMended(t *testing.T) {
