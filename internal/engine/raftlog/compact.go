@@ -87,14 +87,34 @@ func (c *coder) code(record []byte, lane int) []byte {
 	return stored
 }
 
-// decode undoes code. It takes each lane's dictionary, and returns the one that the record uses.
-func decode(stored []byte, byLane map[uint64]*compact.Dictionary) (plain []byte, at extents, _ *compact.Dictionary, ok bool) {
+// Dictionaries has the latest of each lane, for a reader that is given all records in their order. The zero value is ready.
+type Dictionaries struct {
+	byLane map[uint64]*compact.Dictionary
+}
+
+func isCompact(record []byte) bool { return len(record) > 0 && record[0] == itemCompact }
+
+// Decode returns the plain form of a compact record, or nil if the record is of another kind or makes no sense.
+func (d *Dictionaries) Decode(record []byte) []byte {
+	if isCompact(record) {
+		if plain, _, _, ok := d.decode(record); ok {
+			return plain
+		}
+	}
+	return nil
+}
+
+// decode undoes code, and also returns the dictionary that the record uses.
+func (d *Dictionaries) decode(stored []byte) (plain []byte, at extents, _ *compact.Dictionary, ok bool) {
 	r := codec.NewReader(stored[1:])
 	lane := r.Uint()
-	if r.Bool() {
-		byLane[lane] = new(compact.Dictionary)
+	if d.byLane == nil {
+		d.byLane = make(map[uint64]*compact.Dictionary)
 	}
-	dictionary := byLane[lane]
+	if r.Bool() {
+		d.byLane[lane] = new(compact.Dictionary)
+	}
+	dictionary := d.byLane[lane]
 	if dictionary == nil || dictionary.Extend(r.Bytes()) != nil {
 		return nil, nil, nil, false
 	}

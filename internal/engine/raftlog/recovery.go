@@ -11,15 +11,14 @@ import (
 
 // Recovery rebuilds the replicas' logs from the records of the shared log.
 type Recovery struct {
-	logs map[uint32]*Log
-	note func([]byte) error
-	// dictionaries has each lane's latest.
-	dictionaries map[uint64]*compact.Dictionary
+	logs         map[uint32]*Log
+	note         func([]byte) error
+	dictionaries Dictionaries
 }
 
 // NewRecovery returns a recovery that passes each note to the given function.
 func NewRecovery(note func([]byte) error) *Recovery {
-	return &Recovery{logs: make(map[uint32]*Log), note: note, dictionaries: make(map[uint64]*compact.Dictionary)}
+	return &Recovery{logs: make(map[uint32]*Log), note: note}
 }
 
 // Replay takes the next record.
@@ -28,8 +27,8 @@ func (rec *Recovery) Replay(position uint64, record []byte) error {
 	var dictionary *compact.Dictionary
 	if len(record) > 0 && record[0] == itemCompressed {
 		record, at, sound = expand(nil, record, 1)
-	} else if len(record) > 0 && record[0] == itemCompact {
-		record, at, dictionary, sound = decode(record, rec.dictionaries)
+	} else if isCompact(record) {
+		record, at, dictionary, sound = rec.dictionaries.decode(record)
 	}
 	r := codec.NewReader(record)
 	for r.More() {

@@ -60,10 +60,11 @@ type disk struct {
 	fuse      int
 	storeFuse storeFuse
 
-	// synced has all bytes that the log ever synced, and installed the latest
+	// synced has all bytes that the log ever synced, also decoded, and installed the latest
 	// entry of each shard that came in a snapshot. They are for the checkers.
 	synced, unsynced []byte
 	index            blockIndex
+	decoder          logDecoder
 	installed        map[uint32]uint64
 }
 
@@ -90,9 +91,11 @@ func (d *disk) crash(keepUnsynced bool) {
 }
 
 func (d *disk) noteWritten(sectors []byte) {
+	from := len(d.unsynced)
 	for sector := range slices.Chunk(sectors, wal.SectorSize) {
 		d.unsynced = append(d.unsynced, sector[:min(len(sector), wal.SectorContent)]...)
 	}
+	d.unsynced = append(d.unsynced, d.decoder.decode(d.unsynced[from:])...)
 }
 
 func (d *disk) noteSync() {
