@@ -78,4 +78,4 @@ To wait for every former voter would be small, but a sound replica that has miss
 **Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
 For the ids, `past_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-of-new-disks-*` and `fork-leaves-a-false-goal`.
 For the comparison, `compare_test.go` in the simulator, and the planted bugs `fork-of-a-common-member-unseen` and `fork-vouched-for-by-a-skipped-voter`.
-`test/known/copy-meets-only-new-disks` plays the first row of what is left, and is expected to fail.
+`test/known/copy-meets-only-new-disks` plays the first and the last row of what is left, and is expected to fail.
