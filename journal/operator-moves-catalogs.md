@@ -21,6 +21,7 @@ A node that was away stays where it is, and `status` names it. The same command 
 |---|---|
 | The command counts only while it runs, and for 15 s after a rebuild. | A returning node could follow any working catalog that descends from its own. But a copy's does too, if no edit was made since the copy. |
 | `--accept-loss` is an edit of the catalog that is kept. It lists the other catalog among its ancestors, and leaps over its numbers. | The nodes could be told to ignore the loss. That is a new message, and their revisions would go back. As an edit it needs no new format, and nodes keep one rule. |
+| `--accept-loss` is refused while a node runs that only the other map has. | At first it was not, and [the shards on such nodes were cut off](bugs/accepted-loss-cuts-off-nodes.md). |
 | New addresses in a node's flags count as the operator's word. | To need a command as well would break the documented move of a whole cluster. |
 | A retirement is still taken without a command. | Old machines that missed it would serve beside the restored cluster. This is the one case left in which a node drops its own catalog's edits unasked within a lineage. |
 | An edit is not confirmed if its node has meanwhile moved to a catalog without it. | Both catalogs may work while the command runs. |

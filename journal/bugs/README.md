@@ -42,6 +42,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed in part
 
+- [accepted-loss-cuts-off-nodes](accepted-loss-cuts-off-nodes.md)
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)

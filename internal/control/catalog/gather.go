@@ -80,9 +80,13 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 		return true
 	})
 	slices.Sort(ahead)
-	switch {
+	switch cutOff := c.OnOtherCatalogs(ctx, ours.missingNodes(rivals)); {
 	case len(strays) == 0:
 		return errors.New("the catalog works, and needs no rebuilding")
+	case len(cutOff) > 0:
+		return fmt.Errorf("the catalog works, but its map lacks %s, and the shards there would be cut off. "+
+			"Run this command on the other catalog. If those nodes hold no shard, or are copies, you may stop them instead",
+			namesOf(cutOff))
 	case len(rivals) > 0 && !acceptLoss:
 		return fmt.Errorf("the catalog works, but lacks edits that another catalog gave to %s. To keep that catalog, run this command there. "+
 			"To keep this one and lose those edits, give --accept-loss", strings.Join(ahead, ","))
@@ -95,6 +99,19 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 		return fmt.Errorf("the catalog works, but %s did not move to it: the log there says why", namesOf(left))
 	}
 	return nil
+}
+
+// missingNodes returns the nodes of other maps that s does not have under the same number and name.
+func (s *State) missingNodes(others []*State) (missing []cluster.Node) {
+	for _, other := range others {
+		for _, n := range other.Nodes {
+			isListed := func(m cluster.Node) bool { return m.ID == n.ID && m.Name == n.Name }
+			if !slices.ContainsFunc(s.Nodes, isListed) && !slices.ContainsFunc(missing, isListed) {
+				missing = append(missing, n)
+			}
+		}
+	}
+	return missing
 }
 
 // supersede makes a draft count as later than the maps of other catalogs, whose edits are lost.

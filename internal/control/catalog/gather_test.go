@@ -54,3 +54,44 @@ func TestEditIsNotConfirmedOnceItsCatalogWasLeft(t *testing.T) {
 	require.NoError(t, c.confirm(kept))
 	require.ErrorIs(t, c.confirm(lost), ErrDown)
 }
+
+// n3 may hold the only replicas of some shards, and the nodes that follow n2 would no longer talk to it.
+func TestNoAcceptedLossCutsOffARunningNode(t *testing.T) {
+	t.Parallel()
+	n1 := found(t, 1)[0]
+	n2 := join(n1, "n2")
+	awaitRevision(n2.touch(), n1)
+	n2.stop()
+	n3 := join(n1, "n3")
+	awaitRevision(n3.touch(), n1)
+	stop(n1, n3)
+	start(n2)
+	require.NoError(t, n2.Rebuild(t.Context()))
+	start(n1, n3)
+	n2.touch()
+
+	for _, acceptLoss := range []bool{false, true} {
+		eventually(t, func(c *assert.CollectT) {
+			require.ErrorContains(c, n2.gather(t.Context(), acceptLoss), "its map lacks n3")
+		})
+	}
+	requireListed(n1, n3)
+	n3.stop()
+	n2.gatherWithLoss(n1)
+}
+
+// The node moves while the catalog that it has left makes the edit.
+func TestEditFailsIfItsNodeHasMovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	n, c := found(t, 1)[0], recoveredAlone(t)
+	n.touch()
+	known := n.State()
+	moved := known.draft()
+	moved.Revision += revisionLeap
+	moved.Charter = Charter{ID: "rebuilt", Revision: moved.Revision, Earlier: map[string]uint64{known.Charter.ID: known.Revision}}
+	c.state.Store(moved.seal())
+	eventually(t, func(collect *assert.CollectT) {
+		_, err := c.edit(t.Context(), known, nil, func(*State) error { return nil })
+		require.ErrorContains(collect, err, "has moved to another one")
+	})
+}

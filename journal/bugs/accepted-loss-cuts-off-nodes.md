@@ -1,0 +1,19 @@
+# accepted-loss-cuts-off-nodes
+
+**State.** Fixed in part: the command refuses only for nodes that run. No release had it.
+
+**Found by** [an independent test](../runs/copies-and-catalogs.md) of [the command that moves nodes between catalogs](../operator-moves-catalogs.md).
+
+**How it showed.** While n3 was stopped, n4 and n5 joined and took over shards. The catalog was then rebuilt on n3 alone. When the others were back, the operator kept n3's catalog with `catalog rebuild --accept-loss`, for which the manual promised that no records are lost.
+n1 and n2 moved to a map without n4 and n5, and stopped talking to them. In two runs, two and three of eight shards had no owner 40 s later, and n3's `status` did not say why. The manual's way to bring such a node back sets its data aside.
+
+**Cause.** The command treated a node's joining like any other edit that an operator may give up. But the shards' members are not in the map, and they did not go back with it. The rules of 1.3.0 had counted the nodes on each side, which usually kept the map with the new nodes.
+
+**Fix.** The command refuses, with or without `--accept-loss`, while a node that only the other map has still runs on another catalog. It names those nodes.
+
+**Left.** A node that is stopped does not hold the command up, because it may be a copy's, or one that the kept catalog removed long ago. `catalog decide rehearsal` on a closed catalog has no such check either, which we did not play. The manual warns of both.
+If both catalogs have gained nodes, the new nodes of one must be emptied first. A drain did not finish in our one try, in which the only node that could take the shards followed the other catalog.
+
+**Not built.** The kept map could take over the nodes that it lacks, which would close all these cases. But both catalogs may have given out the same number, and a copy's nodes must not enter the real map.
+
+**Test.** `TestNoAcceptedLossCutsOffARunningNode` in `internal/control/catalog`. `test/known/accepted-loss-cuts-off-nodes` plays the stopped nodes, and is expected to fail.
