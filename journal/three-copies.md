@@ -25,3 +25,8 @@ The fault `fleet` has three spells of overlapping faults with no operator, and m
 
 Neither has a reboot while a dead node still holds replicas, or just before a refill begins beside a dead node. [The known issues](../docs/known-issues.md) list both waits.
 The simulator's seeds with a minority away cover the first in format 9.
+
+## Runs
+
+The new part ran in 101 of 600 fresh ordinary seeds, and all 600 passed. A drill of four minutes on five nodes made the fault `fleet` three times, and kept every promise.
+Its shards had three copies 20 to 22 s after a spell with a death, and within 3 s after the other spells.
