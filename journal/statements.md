@@ -76,8 +76,29 @@ The design was chosen with a model of one shard, before any of this code. The mo
 | A start that is proven has the last run's map. | A node acts on a map that it has failed to save. In a story it then restarted, knew of no keepers, listened, and later lost a write. |
 | Closing a link stops all of a peer's Raft messages. | A request that [waits for a comparison of terms](../internal/engine/shard/compare.go) is stepped when a word arrives, and words pass a closed link. Code that holds a Raft message back must ask `Listens` again. |
 
+## What we measured
+
+| Family of fresh seeds, from 4,000,000 past its first | Seeds | A statement was used in | Failed |
+|---|--:|--:|--:|
+| `MinorityAway` | 10,400 | 2,103 | 6 |
+| `ForkSeeds + MinorityAway` | 5,000 | 1,515 | 0 |
+| `MinorityAwayInUpgrade` | 1,600 | 62 | 0 |
+
+They ran on the commit "statement: a keeper counts only if it heeds the voters that answered". None gave a wrong answer. In all six failures a disk that was put back was taken for a fork, which the first item below explains.
+Each planted bug in `planted_statements_test.go` is caught by a story. Two bugs of the model are not among them, as the code has no place for either: `do-without` never reaches the keepers, and keepers write nothing.
+
+On 36 real nodes with 576 shards, sharing four cores, we switched a zone off and rebooted the other 24 nodes in turn. One of them was put back. Of 50,297 writes none was answered wrongly, and the longest wait was 5.5 s, which includes 2 s of being off. No operator acted.
+On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in a profile. We made no alternating runs.
+
+    go test ./internal/verify/sim -run 'TestSeeds$' -v -first 15000000004000000 -seeds 2600
+    go test ./internal/verify/sim -run 'PlantedBugs/^statement-' -planted -v -timeout 0
+
 ## What is left
 
+- **A disk that is put back can pass for a fork,** if only one node remembers a run that it has lost. The two nodes then ignore each other until an operator chooses, and nothing is lost.
+  [That was known](bugs/old-disk-forks-from-a-fellow.md) for a node that shares no shard with the disk. Statements widen it to the absent voter, which used to show its mark before the disk went on.
+  In seed 15000000004005607, n1 ran for 5 s with only n4 in reach, was put back, and went on without n4 by a statement. Of the other five, two used no statement, two name a node outside shard 0, and one was not read.
+  The disk could count as behind if the accuser is one that it has spared, but that needs an argument about copies first. It has no story yet.
 - **The catalog stops** if one of its three seats is dead and another reboots, and so does the rebuild. Five seats would outlast that. Statements must not be used for the member without a model of the catalog.
 - **A disk that is put back to before it was given a replica** is still set aside as a whole. Beside a dead machine, that costs their shared shards the majority.
 - **No setting lets three nodes trust their disks.**
