@@ -749,6 +749,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [verify-condemns-a-sound-backup](verify-condemns-a-sound-backup.md)
 - [verify-hides-a-hole](verify-hides-a-hole.md)
 - [verify-races-pruning](verify-races-pruning.md)
+- [volume-aged-by-a-pause](volume-aged-by-a-pause.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-read-outlasts-its-token](waiting-read-outlasts-its-token.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)

@@ -60,6 +60,7 @@ func (c *Core) age() {
 	passed := time.Duration(c.now.Stopwatch-c.aging.stopwatch) * time.Microsecond
 	c.aging.stopwatch = c.now.Stopwatch
 	now, period := c.long.Advance(passed, c.layout.KeepLog), max(c.layout.KeepLog/2, shortestRenewal)
+	c.long.SetLag(time.Duration(max(int64(c.now.Moment)-int64(c.now.Stopwatch), 0)) * time.Microsecond)
 	forRoom := c.standing.room.wantsRenewal(c.log.End()-c.aging.renewedEnd) && !c.log.Renewing()
 	if last := max(c.aging.renewedAt, c.long.Renewed()); now/period > last/period || forRoom {
 		c.aging.renewedAt, c.aging.renewedEnd = now, c.log.End()

@@ -115,7 +115,7 @@ func (s *Staged) receive(from io.Reader, of Stretch) error {
 			return errGarbled
 		}
 		s.skipTo(of, b.before.Index)
-		b.made, s.last, buf = s.log.now()-time.Duration(order.Uint64(frame)), b.markOf(b.last()), frame
+		b.made, s.last, buf = s.log.present()-time.Duration(order.Uint64(frame)), b.markOf(b.last()), frame
 		if err := s.add(&b); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func (l *Log) BeginCheckpoint() (finish func(pause func(done float64)) error) {
 	for i := range l.tracks {
 		l.tracks[i].freeze()
 	}
-	made := l.now()
+	made := l.present()
 	l.frozenAt.Store(int64(made))
 	return func(pause func(float64)) error { return l.flush(made, pause) }
 }

@@ -57,6 +57,7 @@ type Log struct {
 	// These are durations. The clock showed openedAt at first and frozenAt at the last checkpoint, and the manifest has savedAt.
 	clock, keep, frozenAt, renewed atomic.Int64
 	openedAt, savedAt              time.Duration
+	lag                            atomic.Int64 // See SetLag.
 	lastSeries                     atomic.Uint64
 	// compact is set once volumes use the compact coding.
 	compact atomic.Bool
@@ -156,6 +157,12 @@ func (l *Log) Advance(passed, keep time.Duration) time.Duration {
 	l.keep.Store(int64(keep))
 	return time.Duration(l.clock.Add(int64(passed)))
 }
+
+// SetLag says how much time may have passed that Advance has yet to count, as after a pause of the node.
+func (l *Log) SetLag(lag time.Duration) { l.lag.Store(int64(lag)) }
+
+// present is the reading with which new volumes are stamped. They would otherwise age by the lag when the clock catches up.
+func (l *Log) present() time.Duration { return l.now() + time.Duration(l.lag.Load()) }
 
 // NoteRenewed records that the shared log has no file left from before a reading of the clock. It is saved with the clock.
 func (l *Log) NoteRenewed(at time.Duration) { l.renewed.Store(int64(at)) }
