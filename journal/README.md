@@ -126,6 +126,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Light load](light-load.md) | Waiting for company only while processors are short |
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
 | [A store that has grown old](old-store.md) | Merges of bounded size, deadlines without a list, erasure, and conversion |
+| [Event files](event-files.md) | Keeping events by age outside the merge tree, and erasing one parcel by the pack |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [The manual](manual.md) | Fewer facts in more words, and repairs that a test follows |
 | [CI](ci.md) | Stages side by side, and what it used to hide |

@@ -34,7 +34,7 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 | The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
 | The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |
 | The stream table's private records, a fingerprint in the note of a stream's follow-up, and `after` in a delivery that seeks one | `engine/once/streams.go` | [stream-table](stream-table.md) |
-| Event files in a store, and pointers to them in its segments | `storage/store/event_file.go`, `pointer.go` | [event-files](event-files.md) |
+| Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
 
 ## What guards the gate
 
