@@ -37,6 +37,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
 | [The disk is the wall](disk-bytes.md) | A write's bytes made long runs worse than in 1.1.0, and what compression wins back |
+| [A compact coding for both logs](compact-coding.md) | Half the bytes of an entry, with a small dictionary, and what that costs the processors |
 | [Merging less on a very busy node](wide-merges.md) | Where those bytes go, and what wider merges save |
 | [The long run's tail](long-run.md) | Mostly the disk: the long log's bursts, the deleting of merged tables, and what is left |
 | [Idle cores on an old store](idle-cores.md) | Goroutines that wait for the disk hold Go's processors, and what else limits the aged load |
