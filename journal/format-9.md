@@ -22,7 +22,14 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | A build tag | Rejected. Tests would compile the program twice, and the released program would not be the one that was tested. |
 | **The node's environment** | Chosen. A node without the switch reports that it reads only format 8, so neither `init` nor `finalize` needed a change. It also refuses a draft's directory, and changes nothing there. |
 
-To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it to `test/testdata`, and make it the format of the simulator's plain seeds.
+## To freeze the format
+
+1. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
+2. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
+3. Remove the expected failures that show only in format 8: `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
+4. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
+5. Write the manual for each addition below. Most of their pages have a section with the text. The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
+6. Rewrite `docs/operators/upgrade.md`, and take the note about the draft out of the changelog.
 
 ## What format 9 adds
 
@@ -48,3 +55,15 @@ To freeze the format, set `FrozenFormat` to `NewestFormat`, add a sample of it t
 | A feature that fails while the nodes disagree about the format | Add `Upgrading` to a seed of any family. The upgrade is then finalized in the middle of the faults, and some nodes hear of it 10 s late. `InNewestFormat` runs the whole seed in format 9. |
 
 Nothing checks a new kind of private record directly. A node of 1.3.0 would carry such a record along without acting on it, so each feature needs a test that it logs nothing in format 8.
+
+## What the gated code costs in format 8
+
+Commit ead07981 has the hooks of writes with parts, statements, the stream table and event files, and the comparison of terms. It ran in turn with aca921a3 on a quiet machine of 32 cores, both in format 8,
+with `bench/trial 250000 40s` and a release build. No run had a wrong answer, and the difference is within the noise.
+
+| | CPU a write, µs | p99, ms |
+|---|---|---|
+| aca921a3 | 36.9, 35.5, 35.8 | 53, 32, 32 |
+| ead07981 | 36.1, 35.7, 35.7 | 35, 30, 33 |
+
+The host withheld processors during the warm-up runs, whose p99 were 57 and 48 ms, and during the first run of aca921a3.

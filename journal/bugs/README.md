@@ -386,6 +386,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ninth-part-cannot-start](ninth-part-cannot-start.md)
 - [no-ballast-without-fallocate](no-ballast-without-fallocate.md)
 - [nodes-collapse-in-handshakes](nodes-collapse-in-handshakes.md)
+- [note-taken-for-a-stream](note-taken-for-a-stream.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
 - [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
