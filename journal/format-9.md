@@ -42,6 +42,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |
 | The stream table's private records, a fingerprint in the note of a stream's follow-up, and `after` in a delivery that seeks one | `engine/once/streams.go` | [stream-table](stream-table.md) |
 | Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
+| Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
 
 ## What guards the gate
 
