@@ -32,6 +32,32 @@ func TestRecoveryOnOtherMachinesNeedsTheOperatorsWord(t *testing.T) {
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 }
 
+// The disk of n2 moves from machine A to machine B. After the disaster an empty n2 starts on A, which has not rebooted,
+// and an empty n3 on a new machine. Both old machines may still run, although A remembers the lost disk.
+func TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	c.collect(n1, parcel)
+	machineA := memory(n2) + "-A"
+	n2.Kill()
+	require.NoError(t, os.Rename(memory(n2), machineA))
+	require.NoError(t, n2.Restart())
+	require.NoError(t, n2.WaitReady(t.Context()))
+
+	c.loseDisks([]*devcluster.Node{n2, n3})
+	require.NotContains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), "--old-machines-off", "n2 is on B")
+
+	c.destroy()
+	require.NoError(t, os.RemoveAll(memory(n2)))
+	require.NoError(t, os.Rename(machineA, memory(n2)))
+	require.NoError(t, os.RemoveAll(memory(n3)))
+	c.loseDisks([]*devcluster.Node{n2, n3})
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
+	require.Zero(t, c.whereabouts().Shards[0].Generation)
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
+}
+
 func TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
 	node := c.Node("n1")

@@ -10,7 +10,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
-- [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -53,6 +52,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
+- [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)

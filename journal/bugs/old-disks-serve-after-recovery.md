@@ -25,7 +25,7 @@ If half of the nodes are replaced, `shard recover --accept-loss` fails until it 
 
 - The address is no evidence, because a new machine often gets the old one's name. A machine that has rebooted looks like another one, so it needs the flag too.
 - A node that is in no lost shard may have been refilled already, so it also goes by the disk that it founded the cluster with. A node that joined later, is in no lost shard and has been refilled is not noticed.
-- Nor is a node that is started on a machine where its disk ran earlier, but not last: see [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md).
+- A machine where the disk ran earlier, but not last, counts as another one if a survivor has met the later start: see [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md).
 - The check is in the verb, so the program of 1.3.0 does not make it.
 
 **Fourth fix: requests name their lineage.** Each library remembers the lineage that it was last served under, and sends it in the header `Waybill-Lineage`. A node that lacks that recovery answers `NOT_SERVING` (`server/meant.go`).

@@ -5,7 +5,7 @@ The tester wrote none of the code. All runs used real programs on one machine, i
 ## What it found
 
 - [new-client-asks-only-five-addresses](../bugs/new-client-asks-only-five-addresses.md), which is fixed.
-- [guard-forgets-a-moved-disk](../bugs/guard-forgets-a-moved-disk.md), which is open. It was shown in format 8.
+- [guard-forgets-a-moved-disk](../bugs/guard-forgets-a-moved-disk.md), which has since been fixed in part. It was shown in format 8.
 - What is left of [stranger-refuses-for-good](../bugs/stranger-refuses-for-good.md) shows after two restores in format 8, and not in format 9.
 
 ## What held

@@ -25,7 +25,7 @@ func CheckOldMachines(losses []Loss) error {
 
 // A machineCount says which nodes may also be running somewhere else.
 type machineCount struct {
-	// replaced names the nodes that had a disk which their present machines have not seen since they were booted.
+	// replaced names the nodes that had a disk which is not known to have run last on their present machines.
 	replaced []string
 	// nodes counts those that are known to have had a disk. A joiner that never held a replica is not one of them.
 	nodes int
@@ -73,7 +73,7 @@ func countMachines(names map[cluster.NodeID]string, held map[cluster.NodeID]*fee
 		switch h := held[node]; {
 		case h == nil:
 			count.replaced = append(count.replaced, fmt.Sprint("the removed node ", node))
-		case slices.ContainsFunc(former[node], func(disk cluster.DiskID) bool { return !hasSeen(h, disk) }):
+		case slices.ContainsFunc(former[node], func(disk cluster.DiskID) bool { return !ranLast(h, disk, held) }):
 			count.replaced = append(count.replaced, names[node])
 		}
 	}
@@ -88,9 +88,14 @@ func addVoters(disks map[cluster.NodeID][]cluster.DiskID, replica shard.Remains)
 	}
 }
 
-// hasSeen reports whether a node runs on a disk, or on the machine on which that disk ran.
-func hasSeen(h *feed.Held, disk cluster.DiskID) bool {
-	return slices.Contains(h.MachineDisks, disk) || slices.ContainsFunc(h.Replicas, func(r shard.Remains) bool {
+// ranLast reports whether a node runs on a disk, or on the machine on which that disk ran last. If any node has met a
+// later start of the disk than the machine has, the disk has moved on. See journal/bugs/guard-forgets-a-moved-disk.md.
+func ranLast(h *feed.Held, disk cluster.DiskID, all map[cluster.NodeID]*feed.Held) bool {
+	start, last := h.MachineStarts[disk]
+	for _, witness := range all {
+		last = last && witness.PeerStarts[disk] <= start
+	}
+	return last || slices.ContainsFunc(h.Replicas, func(r shard.Remains) bool {
 		self, _ := r.Group.Member(r.Replica)
 		return self.Disk == disk
 	})

@@ -15,10 +15,15 @@ import (
 func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
 	// There is a letter for each node: it has (k)ept its disk, has a new disk on the (s)ame machine, is on an(o)ther
 	// machine, was (r)emoved, or has just (j)oined. The only shard was on the first three nodes.
+	// The first node has met the second start of each old disk. A new disk may also be on a machine that has seen only
+	// an (e)arlier start of the old one, or a (l)ater start.
+	type starts = map[cluster.DiskID]uint64
 	for nodes, want := range map[string]string{
 		"kss":    "",
 		"kso":    "",
 		"koo":    "n2, n3 are on other machines",
+		"keo":    "n2, n3 are on other machines",
+		"kll":    "",
 		"kook":   "n2, n3 are on other machines",
 		"kookk":  "",
 		"kookko": "n2, n3, n6 are on other machines",
@@ -33,13 +38,16 @@ func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
 			layout.Nodes = append(layout.Nodes, cluster.Node{ID: node, FoundingDisk: old})
 			if state != 'r' {
 				names[node], held[node] = fmt.Sprint("n", node), map[rune]*feed.Held{
-					'k': {FoundingDisk: old, MachineDisks: []cluster.DiskID{old}},
-					's': {FoundingDisk: old, MachineDisks: []cluster.DiskID{old, fresh}},
-					'o': {FoundingDisk: old, MachineDisks: []cluster.DiskID{fresh}},
-					'j': {MachineDisks: []cluster.DiskID{fresh}},
+					'k': {FoundingDisk: old, MachineStarts: starts{old: 2}},
+					's': {FoundingDisk: old, MachineStarts: starts{old: 2, fresh: 1}},
+					'o': {FoundingDisk: old, MachineStarts: starts{fresh: 1}},
+					'e': {FoundingDisk: old, MachineStarts: starts{old: 1, fresh: 1}},
+					'l': {FoundingDisk: old, MachineStarts: starts{old: 3, fresh: 1}},
+					'j': {MachineStarts: starts{fresh: 1}},
 				}[state]
 			}
 		}
+		held[1].PeerStarts = starts{11: 2, 12: 2}
 		group := membership.Found(layout, 0)
 		remains := [][]shard.Remains{{{Replica: group.Members[0].ID, Group: group}}}
 

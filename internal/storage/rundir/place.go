@@ -2,11 +2,13 @@ package rundir
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
@@ -43,18 +45,24 @@ func (m *Mark) RunAs(clusterID, node string) error {
 	return os.Symlink(filepath.Base(m.path), place)
 }
 
-// Disks returns the disks that are known to have run on this machine since it was booted.
-func (m *Mark) Disks() []cluster.DiskID {
-	disks := []cluster.DiskID{m.Kept().Mark.Disk}
+// Starts returns the disks that are known to have run on this machine since it was booted. For each it gives the number
+// of the disk's last start here. A disk counts its starts on all machines together.
+func (m *Mark) Starts() map[cluster.DiskID]uint64 {
+	own := m.Kept().Mark
+	starts := map[cluster.DiskID]uint64{own.Disk: own.Boot.Count}
 	if m.path == "" {
-		return disks
+		return starts
 	}
-	entries, _ := os.ReadDir(filepath.Dir(m.path)) // A disk too few only makes a recovery ask the operator.
+	folder := filepath.Dir(m.path)
+	entries, _ := os.ReadDir(folder) // A disk too few only makes a recovery ask the operator.
 	for _, e := range entries {
 		var disk cluster.DiskID
-		if _, err := fmt.Sscanf(e.Name(), markPrefix+"%x-", &disk); err == nil {
-			disks = append(disks, disk)
+		if _, err := fmt.Sscanf(e.Name(), markPrefix+"%x-", &disk); err != nil {
+			continue
+		}
+		if content, _ := os.ReadFile(filepath.Join(folder, e.Name())); len(content) >= markSize {
+			starts[disk] = max(starts[disk], binary.NativeEndian.Uint64(content[unsafe.Offsetof(m.words.count):]))
 		}
 	}
-	return disks
+	return starts
 }

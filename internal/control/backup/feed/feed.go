@@ -52,9 +52,12 @@ type Held struct {
 	Replicas []shard.Remains `json:"replicas"`
 	// Terms are those that the node has witnessed, by shard. There are none before format 9.
 	Terms map[uint32]shard.TermStarts `json:"terms,omitempty"`
-	// MachineDisks have run on the node's machine since it was booted. FoundingDisk is as in the map.
-	MachineDisks []cluster.DiskID `json:"machine_disks,omitempty"`
-	FoundingDisk cluster.DiskID   `json:"founding_disk,omitempty"`
+	// MachineStarts has the disks that have run on the node's machine since it was booted, each with the number of its
+	// last start there. PeerStarts has the latest start that the node has met of each disk of its peers.
+	MachineStarts map[cluster.DiskID]uint64 `json:"machine_starts,omitempty"`
+	PeerStarts    map[cluster.DiskID]uint64 `json:"peer_starts,omitempty"`
+	// FoundingDisk is as in the map.
+	FoundingDisk cluster.DiskID `json:"founding_disk,omitempty"`
 	// Disk is the one that the node runs on, and Keepers are as in the map.
 	Disk    cluster.DiskID  `json:"disk,omitempty"`
 	Keepers cluster.Keepers `json:"keepers,omitzero"`
