@@ -50,15 +50,15 @@ A shard that has only plain clients logs its coverage once, and is never swept.
 
 ## What the libraries do
 
-No rule of the outbox has changed. A look-up gets `NEVER_ARRIVED`, and a search gets a `position` or a low `keptFrom`, which all four libraries knew how to read. They have two small additions:
+The outbox's rules have hardly changed. A look-up gets `NEVER_ARRIVED`, and a search gets a `position` or a low `keptFrom`, which all four libraries knew how to read. They have two small additions:
 
 1. The tilde.
-2. The file keeps the latest cluster time that it has heard. A write that a later opening queues offline has that time for its floor. This helps with old nodes too.
+2. The file keeps the latest cluster time that it has heard. A write that a later opening queues offline has no floor, and keeps that time for a second search.
 
-The second is needed because of folding. On a full table, a backup that is a week old belongs to a folded stream, and only its floor shows that it is older than the fold.
+The second is needed because of folding. On a full table, a backup that is a week old belongs to a folded stream, and only a search from that time shows that it is older than the fold.
 The owner then gives a sign, whatever the device's clock says. The price is that a sound file's backlog ends as `EXPIRED`, if its claims' shard is recovered while it is offline
 for longer than outcomes are kept, and other outboxes of the same name push the fold past its floor. So give each device a name of its own.
-If the saved time was fast, the floor is too high, and [a search misses the write](bugs/fast-time-hides-a-sent-write.md).
+The saved time was at first the write's floor. If it was fast, [a search missed the write](bugs/fast-time-hides-a-sent-write.md).
 
 SQLite's files keep the time in the random word of their head, and Go's in a new field of a record. The libraries of 1.3.0 pass both over, so no file has a new version.
 
@@ -67,7 +67,7 @@ SQLite's files keep the time in the random word of their head, and Go's in a new
 For a marked stream in format 9, neither a roll nor the wall clock decides anything that the table covers. We could delete neither of them yet:
 
 - **Rolls** are still made and read, because the streams of 1.3.0 and earlier are not marked, and a file may hold such a stream for years. They can go, with the cut-offs and `token/writers.go`, once those libraries are no longer supported.
-- **The wall clock** still decides where the table can't: with nodes of format 8, for a floor from before the coverage, and for a file that has never heard from a node while its name has folded streams.
+- **The wall clock** still decides where the table can't: with nodes of format 8, for a floor from before the coverage, and for a write without a floor while its name has folded streams.
   The pages of the two bugs have the pairs of histories that nobody can tell apart there.
 
 ## What it costs

@@ -66,6 +66,7 @@ type state struct {
 	Floor   int64  `json:"floor,omitempty"`
 	Former  int64  `json:"former,omitempty"`
 	Since   int64  `json:"since,omitempty"`
+	Heard   int64  `json:"heard,omitempty"`
 	Release string `json:"release,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
@@ -88,7 +89,10 @@ func (e entry) release() string {
 }
 
 func stepOf(save machine.Save) step {
-	s := state{Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor, Former: save.Former, Since: save.Since, Release: save.Release}
+	s := state{
+		Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor,
+		Former: save.Former, Since: save.Since, Heard: save.Heard, Release: save.Release,
+	}
 	if save.Result != nil {
 		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
 	}
@@ -112,7 +116,8 @@ func (s step) unsettled() (machine.Write, error) {
 	size, _ := e.write().check()
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
-		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor, Former: st.Former, Since: st.Since, Release: st.Release,
+		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor,
+		Former: st.Former, Since: st.Since, Heard: st.Heard, Release: st.Release,
 	}, err
 }
 

@@ -44,8 +44,9 @@ func outboxLostClaim(t *testing.T, r *rig) {
 	r.requireStored(parcel, "later", "new")
 }
 
-// TestAFileRemembersTheTime queues a write in an opening that hears from no node. The search for that write must
-// start above what an earlier opening has heard, as the write's age would otherwise rest on the device's clock.
+// TestAFileRemembersTheTime queues a write in an opening that hears from no node. The search for that write must not
+// trust what an earlier opening has heard, which may have been fast. But if the answer leaves room for a folded stream,
+// a second search must start above that time, or only the device's clock would show that the write is old.
 func TestAFileRemembersTheTime(t *testing.T) {
 	for language := range strings.SplitSeq(*languages, ",") {
 		t.Run(language, func(t *testing.T) {
@@ -53,21 +54,31 @@ func TestAFileRemembersTheTime(t *testing.T) {
 			_, driver := install(t, language)
 			r := newRig(t, driver, time.Hour, 1)
 			settings, _ := withOutbox(t)
+			// The first opening is told times of ten minutes ago.
+			ago := uint64((10 * time.Minute).Microseconds())
+			r.network.ahead.Store(-ago)
 			d := r.start(settings)
 			heard, err := strconv.ParseUint(d.wait(d.put(parcel, "0")).ID.Seq, 10, 64)
 			require.NoError(t, err)
 			d.kill()
+			r.network.ahead.Store(0)
+			between := heard + ago/2
 			queueOffline(r, settings, 1)
 
-			var search atomic.Pointer[api.WriteRequest]
+			var first, search atomic.Pointer[api.WriteRequest]
 			r.network.decideFates(func(i item) fate {
-				if i.kind == "look" {
-					search.CompareAndSwap(nil, i.CloneVT())
+				if i.kind != "look" {
+					return fate{}
 				}
+				if first.CompareAndSwap(nil, i.CloneVT()) || i.Seq == first.Load().Seq {
+					return fate{refusal: &api.Answer{Outcome: api.Outcome_EXPIRED, KeptFrom: between, ClaimsLost: between}}
+				}
+				search.CompareAndSwap(nil, i.CloneVT())
 				return fate{}
 			})
 			r.network.setOnline(true)
 			requireApplied(t, r.start(settings).wait(2), collected(2)...)
+			require.EqualValues(t, api.MinSeq, first.Load().GetSeq())
 			require.Greater(t, search.Load().GetSeq(), heard)
 			require.True(t, api.IsStream([]byte(search.Load().Client)), search.Load().Client)
 		})

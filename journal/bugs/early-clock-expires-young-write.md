@@ -38,12 +38,12 @@ So any rule that sends the first doubles the second. That goes for reading the w
 | an outcome that is gone by the time of the recovery | Each shard could then make a [roll](revoked-token-expires-queued-write.md) of all streams. That would show for good which had sent anything, and no age would be needed. | A new kind of record, with an entry for each stream in each shard, and a new answer to a search. |
 
 **Fix.** The second of those was built, as [the stream table](../stream-table.md). A shard now knows for good whether a stream has sent anything, so the two histories differ: in the second, the table has the original's write.
-And the file keeps the latest cluster time that it has heard. A write is never taken to be older than that, also with nodes of format 8.
+For a while, a write was also never taken to be older than the latest cluster time that its file had heard. [That doubled writes](fast-time-hides-a-sent-write.md) if the time had been fast, and was undone.
 
-**What is left.** The wall clock still decides if the file has not heard from a node since the recovery, and the table can't speak either.
-That is so in format 8, for a stream of 1.3.0, and if the write's floor is from before the upgrade. A file that has never heard from a node has no floor, and for it a folded stream of the same name is enough.
+**What is left.** The wall clock still decides if the opening that queued the write had not heard from a node since the recovery, and the table can't speak either.
+That is so in format 8, for a stream of 1.3.0, and if the write's floor is from before the upgrade. A write whose opening had not heard from a node has no floor, and for it a folded stream of the same name, or a table that began with an upgrade, is enough.
 The two histories above hold there unchanged, as the cluster has nothing of the original's write that it could tell from another's.
 
 **Test.** The case "stream tables need no clock" of `lostclaim_test.go` in `client/outbox`, `TestASearchNeedsNoAgeOnceOutcomesAreGone` in `internal/engine/owner`,
-`TestAFileRemembersTheTime` in `clients/conformance`, and the story `clock-behind-after-a-recovery`. The script that showed the bug with Python's library passed in format 9, and still failed in format 8.
+and the story `clock-behind-after-a-recovery`. The script that showed the bug with Python's library passed in format 9, and still failed in format 8.
 `test/known/early-clock-expires-young-write` shows the bug in format 8, and stays for as long as that is the default.

@@ -56,7 +56,7 @@ A clock goes back far more often than an old backup meets a lost claim, so all f
 **A second look,** by reasoning alone, found that no rule of the outbox can tell those twins apart. But the cluster could, if it kept each stream's highest noted id from a recovery's lost span for good.
 
 **Fix in format 9.** [The stream table](../stream-table.md) keeps that id for all streams, for their writes and for their follow-ups, whenever the recovery comes. A search finds the sign by any clock, and a sound backlog is sent however old it is.
-If the stream's row has been folded, a file whose floor is below the fold counts as found.
+If the stream's row has been folded, a write counts as found if its floor, or else the last time that its file had heard, is below the fold.
 
 **What is left.** A backup whose write looks young by a wrong clock is still sent again if the table can't speak: for a stream of 1.3.0, for a write that was sent before the upgrade,
 and for a file that had never heard from a node and whose stream has been folded. The twins above hold there unchanged.

@@ -83,7 +83,7 @@ class Keeper(Dispatcher[FilePut]):
                 self._machine = None
                 return self._fail(error)
             out = machine.step(self._now)
-            self._queue.heard = machine.high
+            self._queue.heard = machine.last_heard()
             try:
                 kept = self._commit(out, puts)
             except Exception as error:

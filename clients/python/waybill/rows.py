@@ -28,6 +28,8 @@ def text_of(write: Content, note: str, save: Save) -> str:
         rest |= {"id": vars(fields.pop("id")), "outcome": fields}
     else:
         rest["state"] = {name: value for name in _STATE if (value := getattr(save, name))}
+        if save.heard:  # It is outside the state, where 1.3.0 passes it over.
+            rest["heard"] = save.heard
     return f'{{"content":{write.json},{json.dumps(rest)[1:]}'
 
 
@@ -43,7 +45,7 @@ def outcome_in(row: Entry) -> Outcome:
 
 def state_in(number: int, row: Entry) -> Write:
     write = content_in(row)
-    state = Write(number, write.key, write.size, **row.get("state", {}))
+    state = Write(number, write.key, write.size, heard=row.get("heard", 0), **row.get("state", {}))
     if "state" in row:
         return state
     # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.

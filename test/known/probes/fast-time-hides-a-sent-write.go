@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestABackupWhoseClaimIsLostAfterItsFileHeardAFastTime(t *testing.T) {
+func TestABackupWhoseClaimIsLostAfterItsOpeningHeardAFastTime(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	d := w.newDevice(file{}).open()
 	if os.Getenv("CONTROL") == "" {
@@ -24,7 +24,8 @@ func TestABackupWhoseClaimIsLostAfterItsFileHeardAFastTime(t *testing.T) {
 	w.drain(5 * second)
 	w.intercept = nil
 
-	key, claims := d.open().keyApartFromClaims()
+	w.sleep(minute)
+	key, claims := d.keyApartFromClaims()
 	d.scanOffline(key)
 	backup := d.copy()
 	w.drain(5 * second)

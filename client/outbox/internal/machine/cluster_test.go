@@ -59,6 +59,8 @@ type cluster struct {
 	lostClaims              bool
 	// tables is set if the shards have stream tables, as from format 9 on.
 	tables bool
+	// folded is the seq up to which the tables have folded all streams.
+	folded int64
 	// missed has each stream, with a shard's number, in which a search has found no sign.
 	missed map[Item]bool
 }
@@ -286,7 +288,11 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			}
 			keptFrom := c.now - c.keep
 			if c.tables && api.IsStream([]byte(id.Client)) {
-				keptFrom = 1
+				keptFrom = c.folded + 1
+				hidden := id.Seq > api.MinSeq && id.Seq <= c.folded && id.Seq < c.shardOf(api.ClaimKey(id.Client)).recoveredAt
+				if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && hidden {
+					a.Position = c.folded
+				}
 			}
 			if a == (Answer{Outcome: "EXPIRED"}) && id.Lineage == "" && s.latest[id.Client] >= max(keptFrom, id.Seq) {
 				a.Position = s.latest[id.Client]

@@ -1,5 +1,7 @@
 package machine
 
+import "cmp"
+
 const (
 	// firstPatience is for how long an answer shows that the cluster is in reach, counted from its request:
 	// the device may have slept while the answer lay in a socket. It doubles on a link that is too slow for that.
@@ -22,7 +24,7 @@ type contact struct {
 	// A node read clusterTime between askedAt and heardAt.
 	clusterTime, askedAt, heardAt int64
 	patience                      int64
-	// high is the highest seq that the file has given or taken, or time that it was told.
+	// high is the highest seq that this opening has given or taken, or time that it was told.
 	high int64
 
 	// The token's last moments are from one cluster time to the other. Calls up to tokenCall had an earlier token.
@@ -48,9 +50,8 @@ func (m *Machine) Token(issued, expires int64) {
 	}
 }
 
-// Heard returns the latest cluster time that the file knows of. The driver saves it with each commit. A write that a
-// later opening queues offline is then known to be younger than that, whatever the device's clock says.
-func (m *Machine) Heard() int64 { return m.high }
+// Heard returns the latest cluster time that the file knows of. The driver saves it with each commit.
+func (m *Machine) Heard() int64 { return cmp.Or(m.high, m.config.Heard) }
 
 func (m *Machine) inTouch() bool { return m.greeted && m.now-m.askedAt <= m.patience }
 

@@ -11,6 +11,9 @@ type search struct {
 	done, found bool
 	// These are from an answer that showed no sign.
 	keptFrom, claimsLost int64
+	// again, unless it is 0, is the time above which a second look-up is made. A stream table that has folded the
+	// stream gives a sign only to a look-up from a time, and a write without a floor has none in its first.
+	again int64
 }
 
 // outOfSight reports whether e may have been sent with no claim to show for it, and too long ago for the search to find.
@@ -48,6 +51,9 @@ func (m *Machine) searchItem(l *lane) Item {
 		l.search = search{lineage: m.lineage}
 		return Item{Number: first.Number, Client: first.Stream, Seq: first.Former}
 	}
+	if s := l.search; s.again != 0 && !s.done && s.stream == first.stream && s.lineage == m.lineage {
+		return Item{Number: first.Number, Client: first.Stream, Seq: s.again + 1}
+	}
 	l.search = search{stream: first.stream, floor: first.Floor, lineage: m.lineage}
 	return Item{Number: first.Number, Client: first.Stream, Seq: max(first.Floor+1, api.MinSeq)}
 }
@@ -72,7 +78,12 @@ func searchAnswered(l *lane, a *Answer) bool {
 		return formerAnswered(l, a)
 	case a.Outcome == "EXPIRED":
 		// An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-		s.done, s.found, s.keptFrom, s.claimsLost = true, a.Position != 0, a.KeptFrom, a.ClaimsLost
+		s.found, s.keptFrom, s.claimsLost = a.Position != 0, max(s.keptFrom, a.KeptFrom), max(s.claimsLost, a.ClaimsLost)
+		heard := l.writes[0].Heard
+		s.done = s.found || s.again != 0 || s.floor != 0 || heard == 0 || heard >= min(s.keptFrom, s.claimsLost)
+		if !s.done {
+			s.again = heard
+		}
 	case a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "INVALID":
 		s.done = true
 	case a.Outcome == "APPLIED" || a.Outcome == "NOT_APPLIED":

@@ -43,6 +43,9 @@ type Write struct {
 	Former int64 `json:"former,omitempty"`
 	// Since is for a write that was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
 	Since int64 `json:"since,omitempty"`
+	// Heard is for a write whose opening had heard from no node: the latest cluster time that the file knew of.
+	// That time may have been fast, so it is no floor, and says nothing of the write's age.
+	Heard int64 `json:"heard,omitempty"`
 	// Release is that of an older library which queued it, and may have sent it since.
 	Release string `json:"release,omitempty"`
 }

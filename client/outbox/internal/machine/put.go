@@ -32,6 +32,9 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 		m.own = m.newStream()
 	}
 	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}
+	if m.high == 0 {
+		e.Heard = m.config.Heard
+	}
 	if shard := m.shardOf(key); m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
 		l := m.lanes[shard]
 		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {

@@ -57,6 +57,29 @@ func withIDs(d *device, keys ...string) {
 	d.close()
 }
 
+// loseAClaimAfterHearing has d hear a time that is fast by so much, and queue a write offline in its next opening.
+// It returns a backup from then. The write is sent, and a recovery loses its claim.
+func loseAClaimAfterHearing(w *world, d *device, fast int64) (backup file) {
+	w.intercept = func(call Call) (*Reply, bool) {
+		if call.Kind != Send {
+			return nil, false
+		}
+		r := w.serve(call, []*scan{d.rows[call.Items[0].Number].scan})
+		r.Now += fast
+		return r, true
+	}
+	d.scan(here)
+	w.drain(5 * second)
+	w.intercept = nil
+
+	key, claims := d.open().keyApartFromClaims()
+	d.scanOffline(key)
+	backup = d.copy()
+	w.drain(5 * second)
+	w.recover(claims, 0)
+	return backup
+}
+
 var stories = []story{
 	{"online", "Puts wait for a greeting, are saved with their ids, and go in one batch.", func(w *world, d *device) {
 		d.scan(here, there, here)
@@ -346,7 +369,27 @@ var stories = []story{
 		w.sleep(w.keep + hour)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED"},
-	{"clock-behind-after-a-recovery", "A write is queued offline by a clock that is a month behind. Its file has heard from a node since the recovery, so the write is sent.", func(w *world, d *device) {
+	{"fast-time-in-the-file", "A file last heard a fast time. Its next opening is backed up and sends a write, whose claim is lost. The backup finds the write.", func(w *world, d *device) {
+		backup := loseAClaimAfterHearing(w, d, hour)
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"fast-time-in-an-old-file", "The same backup is opened once the outcome is gone. The fast time does not make its write look young.", func(w *world, d *device) {
+		backup := loseAClaimAfterHearing(w, d, hour)
+		w.sleep(w.keep + 2*hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"folded-stream-on-a-clock-set-back", "A backup's claim is lost, its stream is folded, and its clock makes its write look young. A second search has a sign.", func(w *world, d *device) {
+		backup := loseAClaimAfterHearing(w, d, 0)
+		queued := backup.rows[2]
+		queued.Since += 2 * w.keep
+		backup.rows[2] = queued
+		w.tables, w.folded = true, w.now
+		w.sleep(w.keep + hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"clock-behind-after-a-recovery", "A write is queued offline by a clock that is a month behind. The stream table has no sign of it, so the write is sent.", func(w *world, d *device) {
+		w.tables = true
 		for _, s := range w.shards {
 			w.recover(s, 0)
 		}

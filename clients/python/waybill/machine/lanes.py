@@ -40,7 +40,10 @@ class Entry(Save):
     )
 
     def __init__(self, w: Write, record: Record) -> None:
-        super().__init__(w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former, w.since, w.release)
+        super().__init__(
+            w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former,
+            w.since, w.release, w.heard,
+        )
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
@@ -79,7 +82,7 @@ class Entry(Save):
     def save(self) -> Save:
         return Save(
             self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
-            self.since, self.release, self.result,
+            self.since, self.release, self.heard, self.result,
         )
 
 
@@ -100,6 +103,8 @@ class Search:
     # These are from an answer that showed no sign.
     kept_from: int = 0
     claims_lost: int = 0
+    # The time above which a second look-up is made, or 0. Only such a look-up finds a sign of a folded stream.
+    again: int = 0
 
 
 @dataclass(slots=True, eq=False)

@@ -42,6 +42,9 @@ def search_item(m: State, lane: Lane) -> Item:
     if first.former and first.absent_under != m.lineage:
         lane.search = Search(lineage=m.lineage)
         return Item(first.number, first.stream, first.former)
+    s = lane.search
+    if s.again and not s.done and s.record is first.record and s.lineage == m.lineage:
+        return Item(first.number, first.stream, s.again + 1)
     lane.search = Search(first.record, first.floor, m.lineage)
     return Item(first.number, first.stream, max(first.floor + 1, _MIN_SEQ))
 
@@ -63,7 +66,11 @@ def search_answered(lane: Lane, answer: Answer) -> bool:
     if not s.record:
         return _former_answered(lane, answer)
     if answer.outcome == "EXPIRED":  # An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-        s.done, s.found, s.kept_from, s.claims_lost = True, answer.position != 0, answer.kept_from, answer.claims_lost
+        s.found, heard = answer.position != 0, lane.writes[0].heard
+        s.kept_from, s.claims_lost = max(s.kept_from, answer.kept_from), max(s.claims_lost, answer.claims_lost)
+        s.done = s.found or s.again != 0 or s.floor != 0 or not 0 < heard < min(s.kept_from, s.claims_lost)
+        if not s.done:
+            s.again = heard
     elif answer.cause in ("NEVER_ARRIVED", "STILL_OPEN") or answer.outcome == "INVALID":
         s.done = True
     elif answer.outcome in ("APPLIED", "NOT_APPLIED"):

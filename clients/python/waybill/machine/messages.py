@@ -51,6 +51,8 @@ class Write:
     since: int = 0
     # That of an older library which queued it, and may have sent it since.
     release: str = ""
+    # If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast.
+    heard: int = 0
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

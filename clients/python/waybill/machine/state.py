@@ -40,7 +40,7 @@ class State:
         # A node read cluster_time between asked_at and heard_at.
         self.cluster_time = self.asked_at = self.heard_at = 0
         self.patience = FIRST_PATIENCE
-        # The highest seq that the file has given or taken, or time that it was told. The driver saves it with each commit.
+        # The highest seq that this opening has given or taken, or time that it was told.
         self.high = 0
         # The token's last moments are from one cluster time to the other. Calls up to token_call had an earlier token.
         self.token_fades = self.token_ends = self.token_call = 0

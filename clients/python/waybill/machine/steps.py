@@ -30,10 +30,10 @@ class Machine(State):
     ) -> None:
         """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text.
 
-        epoch is what the device's wall clock read when `now` was 0, and heard what `high` was at the file's last commit.
+        epoch is what the device's wall clock read when `now` was 0, and heard what `last_heard` returned at the file's last commit.
         """
         super().__init__(name, max_in_flight, jitter, tag, epoch)
-        self.high = heard
+        self._heard = heard
         # The writes of the last step.
         self._saving: list[Entry] = []
         records: dict[str, Record] = {}
@@ -43,6 +43,10 @@ class Machine(State):
             self.enqueue(e := Entry(write, records[write.stream]))
             if not write.stream:
                 self.changed[e.number] = e
+
+    def last_heard(self) -> int:
+        """The latest cluster time that the file knows of. The driver saves it with each commit."""
+        return self.high or self._heard
 
     def token(self, issued: int, expires: int) -> None:
         """Calls now carry another token, with these times, or with 0 for none."""
@@ -71,7 +75,7 @@ class Machine(State):
         if self.own.claims >= _MAX_CLAIMS or self.own.trouble and self.own.trouble.stuck:
             self.own = self.new_stream()
         e = Entry(Write(number, key, size, lineage=self.lineage, floor=self.high), self.own)
-        e.is_new = True
+        e.is_new, e.heard = True, 0 if self.high else self._heard
         has_room = self.used - self._late_weight() < self.limit
         if has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(self.shard_of(key)):
             self.high = e.seq = self.next_seq()

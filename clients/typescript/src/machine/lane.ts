@@ -89,6 +89,8 @@ export interface Search {
   // These are from an answer that showed no sign.
   keptFrom?: number;
   claimsLost?: number;
+  /** The time above which a second look-up is made. Only such a look-up finds a sign of a folded stream. */
+  again?: number;
 }
 
 /** One shard's unsettled writes, in order. It has at most one call under way, and only its first stream's writes get ids. */

@@ -39,6 +39,10 @@ export function searchItem(m: Machine, l: Lane): Item {
     l.search = { lineage: m.lineage };
     return { number, client: stream.name, seq: former };
   }
+  const s = l.search;
+  if (s.again && !s.done && s.stream === stream && s.lineage === m.lineage) {
+    return { number, client: stream.name, seq: s.again + 1 };
+  }
   l.search = { stream, floor, lineage: m.lineage };
   return { number, client: stream.name, seq: Math.max(floor + 1, minSeq) };
 }
@@ -62,7 +66,14 @@ export function searchAnswered(l: Lane, a: Answer): boolean {
     return formerAnswered(l, a);
   }
   if (a.outcome === "EXPIRED") { // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-    [s.done, s.found, s.keptFrom, s.claimsLost] = [true, Boolean(a.position), a.keptFrom, a.claimsLost];
+    s.found = Boolean(a.position);
+    s.keptFrom = Math.max(s.keptFrom ?? 0, a.keptFrom ?? 0);
+    s.claimsLost = Math.max(s.claimsLost ?? 0, a.claimsLost ?? 0);
+    const { heard } = l.writes[0].state;
+    s.done = s.found || Boolean(s.again || s.floor) || !heard || heard >= Math.min(s.keptFrom, s.claimsLost);
+    if (!s.done) {
+      s.again = heard;
+    }
   } else if (a.cause === "NEVER_ARRIVED" || a.cause === "STILL_OPEN" || a.outcome === "INVALID") {
     s.done = true;
   } else if (a.outcome === "APPLIED" || a.outcome === "NOT_APPLIED") {

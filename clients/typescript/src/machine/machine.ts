@@ -49,7 +49,6 @@ export class Machine extends Contact {
   /** It starts from the file's unsettled writes, in the order of their numbers. */
   constructor(readonly config: Config, writes: readonly Write[]) {
     super();
-    this.high = config.heard ?? 0;
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.#own = this.#newStream();
     const streams = new Map<string, Stream>();
@@ -89,7 +88,7 @@ export class Machine extends Contact {
 
   /** The latest cluster time that the file knows of. The driver saves it with each commit. */
   get lastHeard(): number {
-    return this.high;
+    return this.high || (this.config.heard ?? 0);
   }
 
   /** Queues a write. The next step saves it. */
@@ -102,6 +101,9 @@ export class Machine extends Contact {
     const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor: this.high } }, this.#own);
     const shard = this.#shardOf(key);
     e.isNew = true;
+    if (!this.high && this.config.heard) {
+      e.state.heard = this.config.heard;
+    }
     if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
       const l = this.lanes.get(shard);
       if (!l || (l.writes[0].stream === this.#own && l.ids().length === l.writes.length && takesIDs(this, l))) {

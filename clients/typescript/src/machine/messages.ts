@@ -36,6 +36,8 @@ export interface State {
   former?: number;
   /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
   since?: number;
+  /** If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast. */
+  heard?: number;
   /** That of an older library which queued it, and may have sent it since. */
   release?: string;
 }

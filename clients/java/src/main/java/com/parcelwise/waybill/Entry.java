@@ -50,6 +50,7 @@ final class Entry {
             json.putOpt("client", state.client.isEmpty() ? null : state.client).putOpt("void", state.isVoid ? true : null);
             json.putOpt("former", state.former == 0 ? null : Long.toString(state.former));
             json.putOpt("since", state.since == 0 ? null : Long.toString(state.since)).putOpt("release", state.release.isEmpty() ? null : state.release);
+            json.putOpt("heard", state.heard == 0 ? null : Long.toString(state.heard));
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
@@ -92,6 +93,7 @@ final class Entry {
         state.floor = Json.number(json, "floor");
         state.former = Json.number(json, "former");
         state.since = Json.number(json, "since");
+        state.heard = Json.number(json, "heard");
         state.release = json.optString("release");
         return state;
     }

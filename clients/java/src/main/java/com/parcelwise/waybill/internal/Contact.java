@@ -28,7 +28,7 @@ final class Contact {
     boolean writable;
     /** The shards that the greeting called stuck, until they answer. A recovery would end their writes' ids as LOST, so those get none. */
     Set<Long> dead = new HashSet<>();
-    /** The highest seq that the file has given or taken, or time that it was told. */
+    /** The highest seq that this opening has given or taken, or time that it was told. */
     long high;
     /** The one under way. */
     Flight greeting;

@@ -14,6 +14,8 @@ final class Lookback {
         boolean done, found;
         /** These are from an answer that showed no sign. */
         long keptFrom, claimsLost;
+        /** The time above which a second look-up is made, or 0. Only such a look-up finds a sign of a folded stream. */
+        long again;
     }
 
     private final Machine machine;
@@ -61,6 +63,10 @@ final class Lookback {
             lane.search = search;
             return new Call.Item(first.number, first.stream, first.former, "", 0);
         }
+        Search last = lane.search;
+        if (last.again != 0 && !last.done && last.stream == first.record && last.lineage.equals(contact.lineage)) {
+            return new Call.Item(first.number, first.stream, last.again + 1, "", 0);
+        }
         search.stream = first.record;
         search.floor = first.floor;
         lane.search = search;
@@ -91,8 +97,14 @@ final class Lookback {
         }
         if (answer.is("EXPIRED")) {
             search.found = answer.position != 0; // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
-            search.keptFrom = answer.keptFrom;
-            search.claimsLost = answer.claimsLost;
+            search.keptFrom = Math.max(search.keptFrom, answer.keptFrom);
+            search.claimsLost = Math.max(search.claimsLost, answer.claimsLost);
+            long heard = lane.first().heard;
+            boolean mayBeFolded = heard != 0 && heard < Math.min(search.keptFrom, search.claimsLost);
+            if (!search.found && search.again == 0 && search.floor == 0 && mayBeFolded) {
+                search.again = heard;
+                return true;
+            }
         } else if (!answer.because("NEVER_ARRIVED") && !answer.because("STILL_OPEN") && !answer.is("INVALID")) {
             if (!answer.is("APPLIED") && !answer.is("NOT_APPLIED")) {
                 return false;

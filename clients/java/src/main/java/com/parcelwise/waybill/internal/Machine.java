@@ -38,7 +38,7 @@ public final class Machine {
     final Tags tags;
     final long maxInFlight, firstLimit, epoch;
     private final String name;
-    private final long jitter;
+    private final long jitter, heard;
 
     long now;
     /** The unsettled writes by number, and the same by shard. No lane is empty after a step. */
@@ -61,7 +61,7 @@ public final class Machine {
      * the device's wall clock read when "now" was 0, and heard is what heard() returned at the file's last commit.
      */
     public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long heard) {
-        contact.high = heard;
+        this.heard = heard;
         this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
@@ -84,7 +84,7 @@ public final class Machine {
 
     /** The latest cluster time that the file knows of. The driver saves it with each commit. */
     public long heard() {
-        return contact.high;
+        return contact.high != 0 ? contact.high : heard;
     }
 
     /** Says that calls now carry another token, with these times, or with 0 for none. */
@@ -119,6 +119,7 @@ public final class Machine {
         write.size = size;
         write.lineage = contact.lineage;
         write.floor = contact.high;
+        write.heard = contact.high == 0 ? heard : 0;
         write.isNew = true;
         long shard = shardOf(key);
         if (contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)) {

@@ -22,6 +22,8 @@ public class Queued {
     public long former;
     /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
     public long since;
+    /** If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast. */
+    public long heard;
     /** That of an older library which queued it, and may have sent it since. */
     public String release = "";
     /** If set, it settles the write, and the machine has forgotten it. */
@@ -41,6 +43,7 @@ public class Queued {
         floor = other.floor;
         former = other.former;
         since = other.since;
+        heard = other.heard;
         release = other.release;
         result = other.result;
     }
