@@ -16,7 +16,8 @@ That included [nodes that are listed as gone](time-out-excuses-the-holder.md), s
 2. Any later change therefore needed the third voter, which has answered.
 3. A new voter gets writes of its own only after two changes. An append carries the commit index, and a replica logs both together, so the third voter would have applied the first change, and its answer would show it.
 
-The same count serves five replicas, where one lost voter and the rebooted one are no majority in the first place.
+A lost voter whose refill has not begun still means the old wait. The first form of the fix merely counted such a voter, and an independent review showed that it lost a write on five replicas:
+two disks went back to before a move, and the former member was empty. `TestTwoOfFiveGoBackAndAFormerMemberIsEmpty` has that history.
 
 | Option | Result |
 |---|---|
@@ -26,6 +27,8 @@ The same count serves five replicas, where one lost voter and the rebooted one a
 
 **Cost.** The wait had also, by luck, covered some histories in which all three of a shard's disks were harmed: two put back, and the third lost.
 [Two disks that are put back](two-bad-disks-lose-a-write.md) lose writes with or without it.
+Step 1 also assumes that the replaced disk never runs again. The same review showed a loss in the simulator that 1.3.0 does not have: a node runs on its old disk once more during a move, and then on the new disk again,
+while a second disk and the catalog are put back to before the move and the shard's new node is down. Two of the three disks are harmed there, which the guarantees exclude, and only the old wait would cover it.
 
 **Left.** If the machine reboots before the refill has begun, as when one loss of power destroys a disk, the replica still waits for the dead node.
 All that runs is then the same as in the history of [time-out-excuses-the-holder](time-out-excuses-the-holder.md), where that node holds the only copy of a write.

@@ -161,6 +161,8 @@ func (q inquiry) mayHaveMovedUnseen() bool {
 		case !m.Votes() || m.Role == membership.Outgoing:
 		case q.spoke(m) && !w.Cut && !w.Lost, q.isRefilled(m):
 			lead--
+		case q.forgot(m):
+			return true // It may have made the move with two disks that have both gone back.
 		default:
 			lead++
 		}
