@@ -61,7 +61,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-excuses-nobody", breaks: Liveness, script: "TestAllRebootAndOneDiskIsEmpty",
 		file: "engine/shard/inquiry.go",
-		old:  "case q.forgot(m):", new: "case false:",
+		old:  "case q.forgot(m):\n\t\t\tgone = ", new: "case false:\n\t\t\tgone = ",
 	},
 	{
 		name: "reboot-of-a-learner-waits-for-all", breaks: Liveness, script: "TestRebootedLearnerReplacesADeadVoter",
