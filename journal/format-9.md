@@ -68,3 +68,16 @@ with `bench/trial 250000 40s` and a release build. No run had a wrong answer, an
 | ead07981 | 36.1, 35.7, 35.7 | 35, 30, 33 |
 
 The host withheld processors during the warm-up runs, whose p99 were 57 and 48 ms, and during the first run of aca921a3.
+
+## A first run in format 9
+
+Commit b328761e has event files and the compact coding of both logs, and none of the other steps of the storage's redesign. It ran in format 9, in turn with aca921a3, with `WAYBILL_DRAFT_FORMAT=9 bench/trial 270000 60s` and a release build.
+The bytes are those that the machine's disk counted, for all three nodes. No run had a wrong answer.
+
+| | Written, GiB | CPU a write, µs | p99, ms |
+|---|---|---|---|
+| aca921a3 | 30.1, 30.7, 31.0 | 36.2, 36.1, 36.0 | 358, 342, 169 |
+| b328761e | 21.6, 21.9, 21.8 | 36.8, 36.7, 37.0 | 555, 212, 237 |
+
+Format 9 wrote 29% fewer bytes for 2% more CPU, though aca921a3 compresses its logs at this rate. A run this short also counts the shared log's zeroing of new files, and makes few merges.
+The waits say nothing about either build: the host withheld between 66 and 189 seconds of processor time in each run, where a quiet run loses 2 to 6.
