@@ -20,6 +20,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
+- [replaced-disk-runs-again](replaced-disk-runs-again.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)

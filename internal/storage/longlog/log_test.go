@@ -19,11 +19,11 @@ import (
 
 // Entries that are applied again after a crash differ from the lost ones, so nothing stale may be left.
 func TestNoEntryIsLostOrStaleThroughCrashesCopiesAndNewGenerations(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		shards := []int{1, 3, 40, 400}[seed%4]
 		nodes := [2]*rig{newRig(t, shards), newRig(t, shards)}
-		nodes[0].compacts = seed >= 4 // Its volumes are then of both codings.
+		nodes[0].compacts = seed >= 12 // Its volumes are then of both codings.
 		for step := range uint64(200) {
 			i := dice.IntN(2)
 			r, shard := nodes[i], uint32(dice.IntN(min(shards, 20)))
