@@ -18,8 +18,8 @@ func TestRemovedNameJoinsAnewThoughItFirstTookItsOldNumber(t *testing.T) {
 	c.awaitStatus("up on n1,n2,n3")
 	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", c.addr()).succeeds()
 	n4.Kill()
+	n5.Kill() // A running node would stop by itself when it hears of its removal, which the cluster takes for a crash.
 	begin(t, nil, "node", "remove", "n5", c.addr()).succeeds()
-	n5.Kill()
 	require.NoError(t, n5.Wipe())
 	for _, n := range knowing {
 		n.Kill()

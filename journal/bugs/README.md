@@ -548,6 +548,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
 - [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
+- [removed-node-outruns-its-test](removed-node-outruns-its-test.md)
 - [renamed-admin-outbox-asks-dead-shards-again](renamed-admin-outbox-asks-dead-shards-again.md)
 - [renamed-outbox-loses-revoked-write](renamed-outbox-loses-revoked-write.md)
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
