@@ -106,3 +106,9 @@ On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in 
 - **A machine whose memory is restored,** as from a snapshot of a running virtual machine, can bring back a withdrawn statement. It defeats the machine's mark in the same way.
 - **Nothing was run on more than 36 nodes,** so the limit of 127 keepers has only a unit test.
 - The manual describes format 8. When format 9 is frozen, these need the new rule: "Restart or reboot a node" in `docs/operators/nodes.md`, "Shards wait for an absent node" in `docs/repair/node.md`, the lost keepers in `docs/repair/majority.md`, `docs/guarantees.md` and `docs/known-issues.md`.
+
+## A wait for a late map
+
+A rebooted node heeds no peer that has later keepers than its own map, so a late map delays it. In the simulator a map can be 10 s late.
+`TestDiskThatWasLeftOutHidesNoWriteFromKeepers` met that wait in one of its 24 timings: the owner had its lease back, but the only other voter had yet to hear of a change of keepers, and a write that was sent once got `UNKNOWN`.
+The story now demands an outcome within the usual limit before it goes on. Its checks of safety are unchanged.

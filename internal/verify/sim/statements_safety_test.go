@@ -371,6 +371,7 @@ func TestDiskThatWasLeftOutHidesNoWriteFromKeepers(t *testing.T) {
 					s.giveUp(b)
 				}
 				serveWithoutB()
+				s.insist(s.keys[0]) // An owner may have its lease back while c still waits for a late map with the new keepers.
 				wr := s.serve()
 				for _, m := range []*machine{a, b, c} {
 					m.stop(powerCut) // The keepers run on.
