@@ -298,6 +298,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [job-resumes-on-a-damaged-image](job-resumes-on-a-damaged-image.md)
+- [jump-between-owners-expires-a-young-id](jump-between-owners-expires-a-young-id.md)
 - [kafka-segment-below-a-hosted-minimum](kafka-segment-below-a-hosted-minimum.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)

@@ -35,6 +35,16 @@ func (o *Owner) times() *entry.Times {
 	return next
 }
 
+// unloggedJump returns a jump of the time that this node saw after the shard's last entry, and that the entry's time lacks.
+// No owner has logged such a jump, so a new one must, or the horizon would take it for an outage.
+func unloggedJump(now *clock.Now, applied *Applied) uint64 {
+	expected := applied.Times.Time + now.Since(applied.Got)
+	if now.JumpedAt < applied.Got || now.Cluster < expected+now.LastJump/2 {
+		return 0
+	}
+	return now.LastJump
+}
+
 // Counted returns the moment of the last entry.
 func (o *Owner) Counted() clock.Moment { return o.counted }
 
