@@ -16,7 +16,7 @@ basic conformance cases run twice. `.ci/run --all` keeps the lanes described abo
 The stage `slow` reads the log of `readme`, and runs the thorough form of exactly the tests that were skipped there. So it needs no list of tests.
 
 These figures are from five crowded cores of a busy machine, with four to seven tests at once. Crowding inflates the CPU times too.
-The last two columns are estimates from those figures. Replace them with the table that a whole run prints.
+The last two columns are estimates from those figures, and the first whole runs follow the table.
 
 | Stage | CPU, s | Sum of its tests' times, s | Its longest test, s | Estimate for 32 cores, s | For 2 cores, min |
 |---|--:|--:|--:|--:|--:|
@@ -27,7 +27,12 @@ The last two columns are estimates from those figures. Replace them with the tab
 | `simulator` | 2,010 | | 272 | 400 | 17, so it is left out |
 | `lint` | about 400 | | | 250 | 5 |
 
-That comes to about 10 minutes on 32 cores, and 70 on two. If a new test makes the run too long, look first for a test of real nodes
+| Whole run, on 32 cores | Took, s | Verdict |
+|---|--:|---|
+| `--all` at b328761e | 1,855 | Three tests failed: [a test that raced with its node](bugs/removed-node-outruns-its-test.md), [a real bug](bugs/jump-between-owners-expires-a-young-id.md), and [a story that did not wait for a late map](statements.md#a-wait-for-a-late-map). The raced simulator was the last stage to end, after 1,544 s. |
+| Default at 9786f559 | 688 | One case failed in three languages, by [a real bug](bugs/many-records-fill-their-own-link.md) that only the wider lane shows. The stages took 20 s to build, 199 for `readme`, 355 for `slow`, 518 for `conformance`, 348 for `lint` and 668 for `simulator`. |
+
+So the default run is just under its 12 minutes, and the simulator is the first thing to shorten: it runs at idle priority, and its long tests run one after another. Nobody has timed the run on two cores. If a new test makes the run too long, look first for a test of real nodes
 that takes minutes or lacks `t.Parallel`, since no number of cores shortens those.
 
 | Option | Why not |

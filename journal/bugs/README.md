@@ -356,6 +356,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
+- [many-records-fill-their-own-link](many-records-fill-their-own-link.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [mended-clock-refuses-all-tokens](mended-clock-refuses-all-tokens.md)

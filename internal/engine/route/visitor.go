@@ -85,9 +85,10 @@ func (v *visitor) canGoWithout(response *api.Response) bool {
 	return (cause == api.Cause_OVERLOADED || cause == api.Cause_TIMED_OUT) && !v.router.fitsHalfSection(v.from, response.SizeVT())
 }
 
-func linkFull() *api.Response {
-	return api.Refusal(api.Cause_OVERLOADED, "the owner's link to this node is full").Response()
-}
+// LinkFull is the reason of the refusal that takes the place of a large answer, if that does not fit its link just now.
+const LinkFull = "the owner's link to this node is full"
+
+func linkFull() *api.Response { return api.Refusal(api.Cause_OVERLOADED, LinkFull).Response() }
 
 func (v *visitor) send(response []byte) {
 	v.router.sendBody(v.from, wire.Message{Kind: wire.Reply, ID: v.id, Body: response})

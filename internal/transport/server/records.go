@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -29,6 +30,9 @@ type gathering struct {
 	left int
 	// refusal is the whole request's.
 	refusal *api.Answer
+	// linkFull is set if a record's answer has not fitted its link, and leftBefore is what left was when the reads last began.
+	linkFull   *api.Answer
+	leftBefore int
 }
 
 type gathered struct {
@@ -72,6 +76,7 @@ func (v *visit) readEach(request *api.RecordsRequest, records []*api.KeyedRecord
 		g.records = append(g.records, gathered{KeyedRecord: r})
 	}
 	g.refuseForbidden()
+	g.leftBefore = g.left
 	g.run()
 	return g.refusal
 }
@@ -126,6 +131,7 @@ func (g *gathering) read(key string) *api.Request {
 
 // submit makes the reads that there is room for. The rest wait for an open one to end, if there is any.
 func (g *gathering) submit() {
+	g.beginAgain()
 	var calls []*call.Call
 	for ; g.next < len(g.records) && (g.request.Last == 0 || g.open < maxOpenPages) && g.refusal == nil; g.next++ {
 		r := g.records[g.next]
@@ -153,12 +159,27 @@ func (g *gathering) submit() {
 	}
 }
 
+// beginAgain goes back to the records whose answers did not fit their links, as long as each pass reads some.
+// The request's own answers may have filled the links, so a client that sent it again would only meet the same refusal.
+func (g *gathering) beginAgain() {
+	switch {
+	case g.linkFull == nil || g.open > 0 || g.refusal != nil:
+	case g.left == g.leftBefore:
+		g.refusal = g.linkFull
+	default:
+		g.next, g.leftBefore, g.linkFull = 0, g.left, nil
+	}
+}
+
 func (g *gathering) takeReply(c *httpCall) {
 	r := &g.records[c.index]
 	if g.open--; r.done {
 		return
 	}
-	if answer := c.response.GetAnswer(); answer != nil {
+	if answer := c.response.GetAnswer(); answer.GetReason() == route.LinkFull && !g.request.Partial {
+		g.linkFull = answer
+		return
+	} else if answer != nil {
 		g.refuseOne(c.index, answer)
 		return
 	}
