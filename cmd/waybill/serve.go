@@ -86,6 +86,9 @@ func newServeCommand() *cobra.Command {
 	flags.StringSliceVar(&s.hostNames, "host-names", nil, "without TLS, other DNS `names` than --advertise under which HTTP/JSON is served")
 	// It is empty by default because only an operator knows that a silent node is not merely late: journal/upgrades.md.
 	flags.StringSliceVar(&who.UpgradeWithout, "upgrade-without", nil, "the `names` of dead nodes that an upgrade from an earlier version should not wait for")
+	// A node spends each saving of CPU on shorter waits, which hides the saving. A fixed delay shows it. It is off because
+	// a light load would wait for nothing. Turn it on only to compare what two builds cost: journal/switches.md.
+	flags.DurationVar(&s.node.FixedDelay, "fixed-delay", 0, "for benchmarks: always let writes wait this long for others, up to 100ms (default: as the load needs)")
 	s.log.register(cmd)
 	return cmd
 }
@@ -111,6 +114,9 @@ func (s *serveCommand) parse() (err error) {
 	}
 	if s.node.Balancer.ReplaceAfter <= 0 || s.node.Balancer.MovesPerNode <= 0 {
 		return errors.New("--replace-after and --moves-per-node must be more than 0")
+	}
+	if s.node.FixedDelay < 0 || s.node.FixedDelay > 100*time.Millisecond {
+		return errors.New("--fixed-delay must be from 0 to 100ms")
 	}
 	memory, err := humanize.ParseBytes(s.memory)
 	if err != nil || memory < node.MinMemory {

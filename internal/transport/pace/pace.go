@@ -40,6 +40,9 @@ type Pacing struct {
 
 // Pacer follows the use of the processors. The zero Pacer does not wait until Run says so.
 type Pacer struct {
+	// Fixed, if above 0, is the delay whatever the load. It must be set before Run.
+	Fixed time.Duration
+
 	pacing atomic.Pointer[Pacing]
 	// pressure goes from 0 to 1.
 	pressure float64
@@ -70,6 +73,10 @@ func (p *Pacer) Run(ctx context.Context) {
 }
 
 func (p *Pacer) observe(use use) {
+	if p.Fixed > 0 {
+		p.pacing.Store(&Pacing{Delay: p.Fixed, Round: pacingFor(cores.Count(), min(float64(p.Fixed)/float64(maxDelay), 1)).Round})
+		return
+	}
 	target := min(max((use.share-easy)/(tight-easy), 0), 1)
 	if p.thrift.trying() {
 		target = 0 // Any shortage may be the try's own doing, and ends it.

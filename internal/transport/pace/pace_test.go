@@ -33,6 +33,16 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	require.Zero(t, settle(use{cores: 0.05, share: 1}))
 }
 
+func TestAFixedDelayIgnoresTheLoad(t *testing.T) {
+	p := Pacer{Fixed: 9 * time.Millisecond}
+	p.observe(use{})
+	idle := p.Pacing()
+	require.Equal(t, p.Fixed, idle.Delay)
+	require.Positive(t, idle.Round)
+	p.observe(use{cores: 4, share: 1})
+	require.Equal(t, idle, p.Pacing())
+}
+
 func TestOneCoreWaitsForRoundsRatherThanForClients(t *testing.T) {
 	require.Equal(t, pacingFor(2, 0), pacingFor(1, 0))
 	one, two := pacingFor(1, 1), pacingFor(2, 1)
