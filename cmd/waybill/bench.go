@@ -99,7 +99,7 @@ func newBenchCommand() *cobra.Command {
 // run may return a result beside an error, if a node of its own cluster died.
 func (b *bench) run(ctx context.Context, config load.Config) (result *load.Result, err error) {
 	defer tune.Heap((config.Rate*(1+config.Reads)+config.Hot.Rate)/float64(config.Parts), config.Warmup+config.Duration)()
-	if len(config.Addrs) > 0 {
+	if config.CountWritten = true; len(config.Addrs) > 0 {
 		return load.Run(ctx, config)
 	}
 	own := b.cluster

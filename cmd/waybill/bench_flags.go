@@ -16,7 +16,7 @@ import (
 // ownClusterFlags describe the cluster that bench starts when it has no --addr.
 var ownClusterFlags = []string{
 	"nodes", "shards", "replicas", "window", "keep-outcomes", "memory", "dir", "port", "server-cpus", "secure", "regions",
-	"machine-memory", "node-dirs", "then", "small-disk",
+	"machine-memory", "node-dirs", "then", "small-disk", "program",
 }
 
 // With --small-disk, the window and a parcel's journey are those of a run of 60 s.
@@ -72,6 +72,7 @@ func (b *bench) addClusterFlags(flags *pflag.FlagSet) func() error {
 	// This measures a cluster as it should be deployed, at about 9% more CPU. It is off so that figures compare
 	// with those of other stores, which run without TLS. Use it for sizing: journal/switches.md.
 	flags.BoolVar(&own.Secure, "secure", false, "own cluster: use TLS on every connection, and tokens")
+	flags.StringVar(&own.Binary, "program", "", "own cluster: run the nodes with the waybill at this `path`, to measure another version alike")
 	flags.IntVar(&own.Nodes, "nodes", 3, "own cluster: number of nodes")
 	flags.IntVar(&own.Shards, "shards", 2000, "own cluster: number of shards")
 	flags.IntVar(&own.Replicas, "replicas", 0, "own cluster: replicas of each shard (default 3)")

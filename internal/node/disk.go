@@ -19,11 +19,12 @@ type disk struct {
 	vfs.FS
 	reads   *reads
 	sectors *sectors
+	written *written
 }
 
 // newDisk is for the node's directory at root.
 func newDisk(files vfs.FS, root string) disk {
-	return disk{files, &reads{}, &sectors{diskAnswers: func() bool { return directory.DiskAnswers(files, root) }}}
+	return disk{files, &reads{}, &sectors{diskAnswers: func() bool { return directory.DiskAnswers(files, root) }}, &written{}}
 }
 
 // Open implements vfs.FS. It may have to read the folder, and the file's inode.
@@ -35,13 +36,13 @@ func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 // OpenReadWrite implements vfs.FS.
 func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := lookUp(d, name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
-	return d.watch(name, file, err)
+	return d.watch(name, countedFile{file, d.written.counter(name, category)}, err)
 }
 
 // Create implements vfs.FS.
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
-	return d.watch(name, file, err)
+	return d.watch(name, countedFile{file, d.written.counter(name, category)}, err)
 }
 
 // Unwrap implements vfs.FS.

@@ -53,6 +53,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	collectLoad(m, &stats)
 	n.collectCluster(m)
 	n.collectStore(m)
+	n.collectWritten(m)
 	n.collectLongLog(m, &stats)
 	n.collectFilters(m)
 	n.collectLinks(m)

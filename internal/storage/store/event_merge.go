@@ -41,6 +41,7 @@ func (c *chore) mergesRuns() bool { return c.level == eventsLevel && c.piece > 0
 // mergeRuns makes one run of the chore's inputs. Where two have the same position of a history, the older is dead.
 func (r *rewrite) mergeRuns() ([]*segment, error) {
 	w := r.store.newRunWriter(r.inputs[0].lowest, r.inputs[len(r.inputs)-1].highest, r.piece)
+	w.options.Category = r.category()
 	copyStretch := func(s *stretch) error {
 		if r.keeps(w.record.slot, math.MaxUint64) {
 			w.addStretch(s)

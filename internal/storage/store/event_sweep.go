@@ -54,6 +54,7 @@ func (r *rewrite) copyFiles(files eventFiles) (output []*segment, err error) {
 	writers := map[*segment]*runWriter{}
 	for _, file := range files {
 		writers[file] = r.store.newRunWriter(file.lowest, file.highest, math.MaxInt)
+		writers[file].options.Category = Sweeps
 	}
 	events, sound := r.store.newResolver(files, r.end), r.soundSlots()
 	defer events.close()

@@ -50,6 +50,7 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 
 func (r *rewrite) newRowWriter() *rowWriter {
 	w := r.store.newRowWriter(r.level)
+	w.heads.options.Category, w.events.options.Category = r.category(), r.category()
 	if w.events.files = r.files; r.piece == 0 {
 		return w
 	}
@@ -103,6 +104,7 @@ func (r *rewrite) mayHaveOlder(record point) bool {
 
 func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {
 	w := r.store.newRecordWriter()
+	w.options.Category = r.category()
 	// A smaller one will soon be merged again.
 	w.options.Compress = w.options.Compress || totalWeight(inputs) >= r.sizes.fullCell()
 	err := r.store.eachRecord(inputs, r.start.slot, r.end.slot, func(record *record) error {

@@ -3,8 +3,30 @@ package store
 import (
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
+
+// These are the categories in which chores write. Checkpoints, snapshots and the manifest name none.
+const (
+	TreeMerges       vfs.DiskWriteCategory = "tree-merges"
+	CompletionMerges vfs.DiskWriteCategory = "completion-merges"
+	EventMerges      vfs.DiskWriteCategory = "event-merges"
+	Sweeps                                 = table.Sweeps
+)
+
+func (c *chore) category() vfs.DiskWriteCategory {
+	switch {
+	case c.level == recordsLevel:
+		return CompletionMerges
+	case c.purges:
+		return Sweeps
+	case c.level == eventsLevel:
+		return EventMerges
+	}
+	return TreeMerges
+}
 
 // Stats are a store's sizes, in bytes.
 type Stats struct {

@@ -147,7 +147,7 @@ func (p *Patcher) Finish(number uint64) (patched, patch *Table, _ error) {
 	if p.overwrite(append(index, make([]byte, max(old.Size-info.Size, 0))...), info.indexAt); p.err != nil {
 		return nil, nil, p.err
 	}
-	w := old.set.Create(number, Options{})
+	w := old.set.Create(number, Options{Category: Sweeps})
 	for _, offset := range slices.Sorted(maps.Keys(p.changed)) {
 		key := binary.BigEndian.AppendUint64(nil, uint64(offset))
 		w.Add(key, key, p.changed[offset])
@@ -205,6 +205,9 @@ func (t *Table) readPatched(buf []byte, offset int64) error {
 	return err
 }
 
+// Sweeps is the category of what is written to take items off the disk. All patches are.
+const Sweeps vfs.DiskWriteCategory = "sweeps"
+
 // WriteBack puts the patch's pages into the file, and syncs it. The old table must no longer be read. This one may be,
 // and afterwards Open can take the place of OpenPatched. After a crash it is simply called again.
 func (t *Table) WriteBack() error {
@@ -212,7 +215,7 @@ func (t *Table) WriteBack() error {
 	if err != nil {
 		return t.blameAll("the patch", err)
 	}
-	file, err := t.set.fs.OpenReadWrite(t.set.Path(t.Number), vfs.WriteCategoryUnspecified)
+	file, err := t.set.fs.OpenReadWrite(t.set.Path(t.Number), Sweeps)
 	if err != nil {
 		return err
 	}

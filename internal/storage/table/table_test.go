@@ -128,7 +128,7 @@ func TestAgreesWithASortedList(t *testing.T) {
 		slices.SortFunc(keys, bytes.Compare)
 		keys = slices.CompactFunc(keys, bytes.Equal)
 		s, _ := newSet(1 + random.Int64N(4000))
-		table := writeAndReopen(t, s, seed, Options{seed%2 == 0, seed%3 == 0}, keys, 1+random.IntN(5))
+		table := writeAndReopen(t, s, seed, Options{Compress: seed%2 == 0, Coarse: seed%3 == 0}, keys, 1+random.IntN(5))
 		seeker := table.Cursor(nil, nil)
 		for range 100 {
 			start, end := randomKey(), randomKey()

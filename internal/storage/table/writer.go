@@ -30,6 +30,8 @@ type Options struct {
 	Compress bool
 	// Coarse halves the filter, which then admits one in 256 other keys, not one in 65,536.
 	Coarse bool
+	// Category tells the file system what the table is written for.
+	Category vfs.DiskWriteCategory
 }
 
 // A Writer makes one table. It keeps its first error for Finish to return.
@@ -120,7 +122,7 @@ func (w *Writer) compress(pack []byte) (_ []byte, compressed bool) {
 func (w *Writer) write(size int) {
 	if w.file == nil && w.err == nil {
 		var file vfs.File
-		if file, w.err = w.set.fs.Create(w.set.Path(w.info.Number), vfs.WriteCategoryUnspecified); w.err == nil {
+		if file, w.err = w.set.fs.Create(w.set.Path(w.info.Number), cmp.Or(w.options.Category, vfs.WriteCategoryUnspecified)); w.err == nil {
 			w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 		}
 	}

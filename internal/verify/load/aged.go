@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/verify/load/ledger"
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
 	"github.com/parcelwise/waybill/internal/verify/load/usage"
@@ -22,6 +23,8 @@ const (
 	callsPerFiller = 1024
 	// fillPatience bounds the fill's wait for its next answer.
 	fillPatience = 2 * time.Minute
+	// The fill's merges are over once no node has had any due at quietPolls polls in a row.
+	debtPoll, quietPolls = 250 * time.Millisecond, 3
 	// maxStock leaves room for arrivals in the ledger's 32-bit numbers.
 	maxStock = 2_000_000_000
 	// maxAgedEvent lets the longest history fit in one page.
@@ -40,6 +43,8 @@ type Aged struct {
 // Aging is what only an aged run reports.
 type Aging struct {
 	FillSeconds float64 `json:"fill_s"`
+	// SettleSeconds is how long the run then waited for the nodes to catch up and to merge.
+	SettleSeconds float64 `json:"settle_s"`
 	// These count parcels during the warm-up and the measured seconds.
 	Arrived int `json:"arrived"`
 	Expired int `json:"expired"`
@@ -99,9 +104,38 @@ func (r *run) fill(ctx context.Context) error {
 	}
 	r.filledIn = time.Since(began)
 	if r.AfterFill != nil {
-		return r.AfterFill(ctx)
+		if err := r.AfterFill(ctx); err != nil {
+			return err
+		}
 	}
-	return nil
+	if r.Aged.Parcels > 0 {
+		r.awaitMerges(ctx)
+		r.settledIn = time.Since(began) - r.filledIn
+	}
+	return ctx.Err()
+}
+
+// awaitMerges waits until no node has merges due. A fill writes faster than any real load, and leaves many.
+func (r *run) awaitMerges(ctx context.Context) {
+	patience := time.Now().Add(fillPatience + 5*r.filledIn)
+	for poll, quiet := 1, 0; quiet < quietPolls && sleep.For(ctx, debtPoll) == nil; poll++ {
+		metrics, err := r.sumOfMetrics(ctx)
+		debt := metrics["store_compaction_debt_bytes"]
+		switch {
+		case err != nil:
+			r.say("the run may begin among the fill's merges, since those can't be seen: %v", err)
+			return
+		case time.Now().After(patience):
+			r.say("the run begins although the nodes still have %.0f MiB to merge", debt/(1<<20))
+			return
+		case debt == 0:
+			quiet++
+		default:
+			if quiet = 0; poll%20 == 0 {
+				r.say("waiting for the fill's merges: %.0f MiB are due", debt/(1<<20))
+			}
+		}
+	}
 }
 
 // startExpiry spreads the deadlines of the oldest parcels over the run. The fill can't, as it doesn't know when it will end.
@@ -257,7 +291,7 @@ func (r *run) sampleDisk(measuring context.Context) {
 
 func (r *run) aging(result *Result) *Aging {
 	a := &Aging{
-		FillSeconds: r.filledIn.Seconds(), Arrived: r.ledger.Arrived(),
+		FillSeconds: r.filledIn.Seconds(), SettleSeconds: r.settledIn.Seconds(), Arrived: r.ledger.Arrived(),
 		Expired: r.ledger.Expiring(r.zero.Add(-r.Warmup), r.zero.Add(time.Duration(result.Seconds)*time.Second)),
 	}
 	if writes := float64(result.Figures.Applied); r.disk != nil && writes > 0 {
@@ -277,8 +311,8 @@ func (r *Result) writeAging(out io.Writer) {
 	if a == nil {
 		return
 	}
-	fmt.Fprintf(out, "Aged      %d parcels, filled in %.0f s; %d arrived and %d expired (with the warm-up)\n",
-		r.Shape.Aged.Parcels, a.FillSeconds, a.Arrived, a.Expired)
+	fmt.Fprintf(out, "Aged      %d parcels, filled in %.0f s and merged in %.0f s more; %d arrived and %d expired (with the warm-up)\n",
+		r.Shape.Aged.Parcels, a.FillSeconds, a.SettleSeconds, a.Arrived, a.Expired)
 	if d := a.Disk; d != nil {
 		fmt.Fprintf(out, "Disk      %.2f reads, %.0f bytes read and %.0f bytes written for each write, on all nodes together\n",
 			d.Reads, d.BytesRead, d.BytesWritten)

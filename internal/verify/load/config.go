@@ -61,6 +61,8 @@ type Config struct {
 	Nodes []usage.Source
 	// Disk, if set, samples the nodes' use of their disk, for an aged run.
 	Disk func() (usage.DiskSample, error)
+	// CountWritten has the run read from the nodes' metrics how many bytes they write.
+	CountWritten bool
 	// Sequels are timed after the final check of an aged run.
 	Sequels []Sequel
 	// AfterFill, if set, waits for any node that the fill has left behind.

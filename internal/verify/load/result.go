@@ -36,6 +36,7 @@ type Result struct {
 	Counts  Counts        `json:"counts"`
 	Retried Retried       `json:"retried"`
 	Final   Final         `json:"final_check"`
+	Written *Written      `json:"written_per_write,omitempty"`
 	Aging   *Aging        `json:"aging,omitempty"`
 	Routes  []Route       `json:"routes,omitempty"`
 

@@ -40,9 +40,10 @@ type run struct {
 	turns    turns
 	noted    notedReads
 	routes   routes
+	written  []writtenSample
 	// These belong to an aged run. disk has the first and the last sample, or none.
-	filledIn time.Duration
-	disk     []usage.DiskSample
+	filledIn, settledIn time.Duration
+	disk                []usage.DiskSample
 
 	// zero is the end of the warm-up. Other times are offsets from it.
 	zero time.Time
@@ -83,7 +84,9 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	sequels, failed := r.timeSequels(ctx)
 	r.ledger.CheckPutOffs()
 	result.Wrong = r.findings.Wrong()
-	if err = result.finish(); err == nil && r.Aged.Parcels > 0 {
+	written := result.writtenBetween(r.written)
+	err = result.finish()
+	if result.Written = written; err == nil && r.Aged.Parcels > 0 {
 		result.Aging = r.aging(result)
 		result.Aging.Sequels = sequels
 	}
@@ -139,6 +142,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	sides.Go(func() { r.churn(measuring) })
 	sides.Go(func() { r.reconnect(measuring) })
 	sides.Go(func() { result.Generators, result.Nodes = r.sampleUsage(ctx, measuring) })
+	sides.Go(func() { r.written = r.sampleWritten(measuring) })
 	sides.Go(func() { r.sampleDisk(measuring) })
 	retries.Go(func() { r.retries.run(running, measuring) })
 

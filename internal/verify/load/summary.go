@@ -23,6 +23,7 @@ func (r *Result) WriteSummary(out io.Writer) {
 	r.writeRoutes(out)
 	r.writeWaits(out)
 	r.writeAging(out)
+	r.writeWritten(out)
 	r.writeUsage(out)
 	r.writeChecks(out)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/verify/load/meter"
 	"github.com/parcelwise/waybill/internal/verify/load/usage"
 )
@@ -110,12 +111,15 @@ func (r *run) sampleUsage(ctx, measuring context.Context) (generator, nodes []us
 }
 
 func (r *run) metricsSources(web *http.Client) (sources []usage.Source) {
-	scheme := "http://"
-	if r.TLS != nil {
-		scheme = "https://"
-	}
 	for _, node := range r.cluster.nodes {
-		sources = append(sources, usage.Metrics(node.Name, web, scheme+node.Address+"/metrics", r.Token))
+		sources = append(sources, usage.Metrics(node.Name, web, r.metricsURL(node), r.Token))
 	}
 	return sources
+}
+
+func (r *run) metricsURL(node *api.NodeAddress) string {
+	if r.TLS != nil {
+		return "https://" + node.Address + "/metrics"
+	}
+	return "http://" + node.Address + "/metrics"
 }

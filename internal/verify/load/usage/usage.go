@@ -13,6 +13,8 @@ type Sample struct {
 	Resident int64
 	// Peak is the most that was ever resident, if the source knows it.
 	Peak int64
+	// Written is the bytes that the process has sent to disks, if the source knows it.
+	Written uint64
 }
 
 // Source is a process that can be sampled.
