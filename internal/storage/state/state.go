@@ -128,6 +128,8 @@ type Checkpoint struct {
 	// Beside, if set, makes durable whatever must be so before the checkpoint is. It may run on another goroutine.
 	// It calls pause every so often with the share of its work that is done, and so keeps the checkpoint's pace.
 	Beside func(pause func(done float64)) error
+	// Borrow, if set, may be given a loan for each shard, in format 9. Beside then begins only once their file is synced.
+	Borrow func(Loan)
 }
 
 // RunBeside runs c.Beside, if there is one, without any pause.

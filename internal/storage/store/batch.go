@@ -14,7 +14,8 @@ type batch struct {
 	rows    *rowWriter
 	records *recordWriter
 	// file, if set, takes the events, and rows gets pointers to them.
-	file *runWriter
+	file   *runWriter
+	lender *lender
 	// erases is set once a cut may hide events that were saved before.
 	erases bool
 	// view has all that the batch's slots held before.
@@ -75,7 +76,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], b.drops[:0]
 		}
-		b.gatherEvents(w)
+		b.gatherEvents(w, b.lender.firstOf(number))
 		if last {
 			b.addRow(&head{point{slot, w.Key}, b.latest.take()}, erased)
 			erased = false
@@ -84,8 +85,8 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	b.mayPause()
 }
 
-// gatherEvents adds a write's events and drops to those of its key.
-func (b *batch) gatherEvents(w *entry.Write) {
+// gatherEvents adds a write's events and drops to those of its key. They are numbered from first on.
+func (b *batch) gatherEvents(w *entry.Write, first int32) {
 	for i := range w.Events {
 		if e := &w.Events[i]; e.Position == 0 {
 			b.gatherDrop(e.Field, e.DropsBefore())
@@ -94,6 +95,7 @@ func (b *batch) gatherEvents(w *entry.Write) {
 			b.events = append(b.events, event{})
 			added := &b.events[len(b.events)-1]
 			added.field, added.position, added.client, added.seq, added.text = e.Field, e.Position, w.Client, w.Seq, e.Text
+			added.number = first + int32(i)
 		}
 	}
 }
@@ -116,6 +118,7 @@ func (b *batch) sort(chunks []chunk) {
 				break
 			}
 			b.places = append(b.places, at)
+			b.lender.countWrite(len(w.Events))
 			if len(w.Key) > 0 {
 				b.byKey.add(w.Key, number)
 			}
@@ -201,6 +204,7 @@ func (b *batch) addEvents(record point) {
 			b.rows.events.addEvent(e)
 		} else {
 			b.file.addEvent(e)
+			b.lender.add(e)
 			b.rows.events.addPointer(e.field, e.position, pointer{b.file.highest, 1})
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 
 // startBeside returns a function that waits for the end of c.Beside.
 func (s *Store) startBeside(c state.Checkpoint, plan schedule) (await func() error) {
-	if c.Beside == nil || s.simulation != nil {
+	if c.Beside == nil || c.Borrow != nil || s.simulation != nil {
 		return c.RunBeside
 	}
 	await = sync.OnceValue(func() error { return c.Beside(plan.follower()) })
@@ -47,7 +47,9 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
 		origin := s.lastNumber.Add(1)
-		b.file = s.newRunWriter(origin, origin, 0)
+		if b.file = s.newRunWriter(origin, origin, 0); c.Borrow != nil {
+			b.lender = s.newLender(b.file, c.Borrow)
+		}
 	}
 	tenancies := s.tenancies(b.view, shards, summaries)
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(tenancies[a].slot, tenancies[b].slot) })
@@ -106,6 +108,7 @@ func (b *batch) addTape(frozen *tape, shards []uint32, tenancies map[uint32]tena
 		}
 		b.upcoming = upcoming
 		b.add(tenancies[shard].slot, chunks)
+		b.lender.lend(shard)
 	}
 }
 

@@ -118,7 +118,7 @@ func (v *survey) addSweep(due []*segment) {
 	sweep := v.chores[len(v.chores)-1]
 	sweep.purges, sweep.patches = true, map[*segment]bool{}
 	for _, file := range sweep.inputs {
-		sweep.patches[file] = file.worthPatching()
+		sweep.patches[file] = !file.isLent() && file.worthPatching()
 	}
 }
 

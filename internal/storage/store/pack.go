@@ -87,6 +87,8 @@ type packer struct {
 	writer  *table.Writer
 	// pack is the open one, and first and last are room for its keys.
 	pack, first, last []byte
+	// onPack, if set, is told of each pack, and of the offset at which it ends in the file.
+	onPack func(pack []byte, end int64)
 }
 
 func (p *packer) table() *table.Writer {
@@ -98,6 +100,9 @@ func (p *packer) table() *table.Writer {
 
 func (p *packer) endPack() {
 	p.table().Add(p.first, p.last, p.pack)
+	if p.onPack != nil {
+		p.onPack(p.pack, p.writer.PackEnd())
+	}
 	p.pack = p.pack[:0]
 }
 

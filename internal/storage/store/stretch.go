@@ -15,6 +15,8 @@ type event struct {
 	client   []byte
 	seq      uint64
 	text     []byte
+	// number is set only for a lender.
+	number int32
 }
 
 // appendTo adds the event to those of a stretch.

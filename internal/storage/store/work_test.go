@@ -189,7 +189,7 @@ func TestTrimsDoNotWalkTheGatheredEvents(t *testing.T) {
 	const writes, kept = 1000, 10
 	var b batch
 	for n := uint64(1); n <= writes; n++ {
-		b.gatherEvents(&entry.Write{Events: append(scans(n, n), entry.Drop([]byte("history"), max(n, kept)-kept+1))})
+		b.gatherEvents(&entry.Write{Events: append(scans(n, n), entry.Drop([]byte("history"), max(n, kept)-kept+1))}, 0)
 		require.Len(t, b.events, int(n))
 	}
 	require.Equal(t, drops{"history": writes - kept + 1}, b.applyDrops())
