@@ -33,6 +33,8 @@ const (
 	// each of them is that of a node of the cluster.
 	AddressesHeader = "Waybill-Addresses"
 	ListedHeader    = "Waybill-Listed"
+	// HintsHeader asks for notices that hold nothing but a Hint, one for each change of owner that the node hears of.
+	HintsHeader = "Waybill-Hints"
 
 	FrameHeaderSize = 8
 )

@@ -152,6 +152,9 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 	if len(dial.Compared) > 0 {
 		request += api.AddressesHeader + ": " + strings.Join(dial.Compared, ",") + "\r\n"
 	}
+	if dial.Direct {
+		request += api.HintsHeader + ": true\r\n"
+	}
 	if dial.Patient {
 		request += "Prefer: wait=" + startWait + "\r\n"
 	}

@@ -126,13 +126,20 @@ func (m *clusterMap) takeOwners(got *api.ShardMap) {
 	}
 }
 
-// takeHint believes only a later term, so that former owners cannot send a client
-// back and forth. If the map seems stale, it returns how soon to ask for another.
-func (m *clusterMap) takeHint(hint *api.Hint) (limit time.Duration, stale bool) {
+// learn takes a hint only from a later term, so that former owners cannot send a client back and forth.
+func (m *clusterMap) learn(hint *api.Hint) (taken bool) {
 	if hint == nil || int(hint.Shard) >= len(m.terms) || hint.Term <= m.terms[hint.Shard] {
-		return 0, false
+		return false
 	}
 	m.owners[hint.Shard], m.terms[hint.Shard] = hint.Node, hint.Term
+	return true
+}
+
+// takeHint learns from the reply to a forwarded call. If the map seems stale, it returns how soon to ask for another.
+func (m *clusterMap) takeHint(hint *api.Hint) (limit time.Duration, stale bool) {
+	if !m.learn(hint) {
+		return 0, false
+	}
 	m.hints++
 	if m.hints >= max(manyHints, m.shards/shardsPerHint) {
 		m.hints = 0

@@ -155,7 +155,7 @@ func (s *Session) startVisit(n *node) {
 		s.pingVisited()
 		return
 	}
-	v.dial = &Dial{Addr: n.addr, Named: s.links.lineage, node: n, at: s.now}
+	v.dial = &Dial{Addr: n.addr, Named: s.links.lineage, Direct: s.config.Direct, node: n, at: s.now}
 	v.dial.cancel = s.host.Dial(v.dial)
 }
 

@@ -42,6 +42,8 @@ type Dial struct {
 	// Patient means that other dials have failed, so a node that is starting should keep this one until it serves.
 	// The host reads it after Accepted.
 	Patient bool
+	// Direct means that the client sends calls to their owners, so the host should ask the node for notices of new ones.
+	Direct bool
 	// Cluster is set by the host before Dialled, to the id that the node gave. Nodes of version 1.0 give none.
 	Cluster string
 	// Lineage is set likewise.
@@ -254,7 +256,7 @@ func (ls *links) closeAll() {
 }
 
 func (ls *links) dial(n *node, now time.Duration) {
-	d := &Dial{Addr: n.addr, Named: ls.lineage, Patient: len(ls.open) == 0 && ls.search.dials >= eagerDials, node: n, at: now}
+	d := &Dial{Addr: n.addr, Named: ls.lineage, Patient: len(ls.open) == 0 && ls.search.dials >= eagerDials, Direct: !ls.single, node: n, at: now}
 	n.dialling, ls.pending = true, append(ls.pending, d)
 	d.cancel = ls.host.Dial(d)
 }

@@ -11,6 +11,10 @@ import (
 // Received takes a response. It does not keep r itself.
 func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	s.begin(now)
+	if r.Tag == 0 && r.Hint != nil && r.Response == nil {
+		s.takeNews(r.Hint)
+		return
+	}
 	if s.closed || s.takeVisitors(link, r) {
 		return
 	}
@@ -40,6 +44,14 @@ func (s *Session) Received(now time.Duration, link *Link, r *api.Response) {
 	}
 	s.release(link)
 	s.wakeAt(link.probeAt(&s.pace))
+	s.run()
+}
+
+// takeNews takes a notice of a new owner. That says nothing about its connection, and no call was forwarded for it.
+func (s *Session) takeNews(hint *api.Hint) {
+	if !s.closed && s.cluster.learn(hint) && !s.cluster.byID.Has(hint.Node) {
+		s.refreshWithin(refreshAfterHints)
+	}
 	s.run()
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -124,6 +125,14 @@ func (n *Node) Map(owners bool) *api.ShardMap {
 		m.Owners[shard], m.Terms[shard] = uint32(hint.Node), hint.Term
 	}
 	return m
+}
+
+// News returns the latest changes of owner, or nil until the node runs.
+func (n *Node) News() *route.News {
+	if !n.running.Load() {
+		return nil
+	}
+	return n.core.News()
 }
 
 // Cluster implements server.Backend.

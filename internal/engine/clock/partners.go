@@ -58,6 +58,12 @@ func (c *Clock) Hear(from cluster.NodeID, note Note, trip time.Duration) {
 func (t *table) lately(at int64) bool  { return at != 0 && t.own.mono-at <= t.patience }
 func (t *table) isPartner(r *row) bool { return r.ours || t.lately(r.drewAt) }
 
+// IsPartner reports whether a node is one of this node's partners.
+func (c *Clock) IsPartner(node cluster.NodeID) bool {
+	r := c.byID[node]
+	return r != nil && c.isPartner(r)
+}
+
 // Due appends the nodes that must be sent a packet in this round.
 func (c *Clock) Due(nodes []cluster.NodeID) []cluster.NodeID {
 	nodes, c.greeted = append(nodes, c.greeted...), nil

@@ -194,7 +194,8 @@ func (l *lane) collect() error {
 	for _, node := range l.routes.Suspects {
 		c.peers.Suspect(node)
 	}
-	l.routes.Suspects = l.routes.Suspects[:0]
+	c.news.Add(l.routes.Changes...)
+	l.routes.Suspects, l.routes.Changes = l.routes.Suspects[:0], nil
 	c.clock.Logged(l.shards.Time)
 	c.demand.Merge(l.shards.Demand, c.proofClock.Now)
 	c.snapshots.add(l.shards.Wishes)

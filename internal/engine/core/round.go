@@ -212,6 +212,7 @@ func (c *Core) sendPackets() {
 			c.round.held = append(c.round.held, node)
 			continue
 		}
+		c.addNews(node)
 		heartbeat := c.peers.Heartbeat(node, c.syncs.synced)
 		heartbeat.Clock = c.clock.NoteFor(node)
 		heartbeat.Format, heartbeat.Retired = c.layout.Formats.InUse, c.layout.Retired

@@ -5,6 +5,7 @@
 // replaced by those of later terms, so ex-owners cannot bounce a call between
 // them. While there is no owner, calls are parked and one search runs for them
 // all, so that to clients a failover is a pause and no reason to retry.
+// news.go tells other nodes and hub servers of a new owner before they call the old one.
 package route
 
 import (
@@ -41,6 +42,8 @@ type Env struct {
 	HasRoom func(to cluster.NodeID) bool
 	// Suspects are left for the caller: owners that an answer is overdue from.
 	Suspects []cluster.NodeID
+	// Changes are left for the caller to add to the node's News.
+	Changes []Change
 	// Parked is the work of the calls that are parked. While ParkingFull is set, no more may be.
 	Parked      int
 	ParkingFull bool
@@ -89,6 +92,8 @@ type Router struct {
 	search  search
 	// ownedAt is the last sign of an owner that this node has had while it had calls waiting.
 	ownedAt time.Duration
+	// spreadTerm is that of the last hint that went into the node's News.
+	spreadTerm uint64
 }
 
 // New returns a router that knows of no owner.
@@ -186,7 +191,10 @@ func (r *Router) learn(hint Hint) bool {
 func (r *Router) Update() {
 	if r.Local != nil {
 		node, term := r.Local.Leader()
-		if r.learn(Hint{Node: node, Term: term}) {
+		if was := r.hint; r.learn(Hint{Node: node, Term: term}) {
+			if was.Term != 0 && was.Node != node {
+				r.spread()
+			}
 			r.recallFlights()
 		}
 	}

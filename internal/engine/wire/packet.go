@@ -69,6 +69,13 @@ func (o *Outbox) Send(to cluster.NodeID, m *Message) {
 	}
 }
 
+// SendAlong is Send for a node whose packet is about to be packed, so it does not list the node in To.
+func (o *Outbox) SendAlong(to cluster.NodeID, m *Message) {
+	listed := len(o.To)
+	o.Send(to, m)
+	o.To = o.To[:listed]
+}
+
 // SendRaft is Send for a message between replicas.
 func (o *Outbox) SendRaft(to cluster.NodeID, shard uint32, m *RaftMessage) {
 	if u, i := o.open(to, shard); u != nil {

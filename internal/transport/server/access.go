@@ -11,6 +11,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
 	"github.com/parcelwise/waybill/internal/transport/origin"
 )
@@ -36,6 +37,8 @@ type pass struct {
 	shared *shared
 	// lineage is the one that a stream was last told.
 	lineage string
+	// news is nil unless a stream has asked for it.
+	news *route.News
 	// idleSince is shared with whoever makes room in the account: see idle.go.
 	idleSince *idleness
 }

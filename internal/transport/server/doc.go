@@ -24,6 +24,7 @@
 //   - upgrade.go makes one of an HTTP connection, and watch.go ends one that is stuck.
 //   - turn.go, stream.go, intake.go, streamcall.go: a frame becomes a call, and its reply a frame.
 //   - pong.go tells a client which of its requests the node still has.
+//   - news.go tells a hub server of shards' new owners.
 //   - inbox.go, outbox.go, gather.go: the bytes on either side, and how long they wait.
 //   - copies.go, cached.go: answering a client that sends one write again and again.
 //   - The files for Linux move many streams' bytes on one goroutine: start with

@@ -22,6 +22,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -161,6 +162,7 @@ type rig struct {
 	address string
 	tls     *tls.Config // the client's
 	header  string      // a line to add to each upgrade
+	news    *route.News
 }
 
 func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
@@ -173,6 +175,8 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	config.Lap = func() time.Duration { return time.Duration(r.backend.lap.Load()) }
 	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
 	config.Lineage = func() string { lineage, _ := r.backend.lineage.Load().(string); return lineage }
+	r.news = route.NewNews(1000)
+	config.News = func() *route.News { return r.news }
 	if via.secure {
 		config.TLS, r.tls = testCertificate()
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cores"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/call/fair"
 	"github.com/parcelwise/waybill/internal/transport/handshake"
@@ -58,6 +59,8 @@ type Config struct {
 	Lineage func() string
 	// Lacks, if set, reports whether a lineage is this cluster's, with a recovery that the node does not have.
 	Lacks func(lineage string) bool
+	// News, if set, returns the changes of owner for the streams that ask for them: see news.go.
+	News func() *route.News
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
 	Room   func() int
 	Logger *slog.Logger
@@ -93,6 +96,7 @@ type Server struct {
 	halted     func() bool
 	lineage    func() string
 	lacks      func(lineage string) bool
+	news       func() *route.News
 	changes    Changes
 	list       List
 	door       *door
@@ -140,6 +144,7 @@ func New(config Config) *Server {
 		halted:         config.Halted,
 		lineage:        config.Lineage,
 		lacks:          config.Lacks,
+		news:           config.News,
 		changes:        config.Changes,
 		list:           config.List,
 		tls:            WithProtocols(config.TLS),

@@ -41,6 +41,7 @@ type stream struct {
 	failed     atomic.Bool  // it takes no more input
 	share      turn.Share
 	toldToWait atomic.Int64 // the times in its notices, since its last turn
+	toldNews   atomic.Uint64
 	turns      atomic.Int64
 	received   atomic.Int64 // bytes, ever, also those of a TLS record that is not yet whole
 	chores     int          // not yet paid for
@@ -60,6 +61,9 @@ func newStream(server *Server, pass *pass, early []byte, by carrier) *stream {
 func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.server, st.pass, st.quota, st.carrier = server, *pass, server.pumps, by
 	st.in.start(server.buffersOf(pass), early)
+	if pass.news != nil {
+		st.toldNews.Store(pass.news.Count())
+	}
 	st.copies.vacancies = &server.vacancies
 	st.out.buffered, st.out.writer, st.out.frames = st.in.buffered, by, st.out.room[:0]
 }

@@ -81,6 +81,7 @@ func (c *streamCall) finish(now time.Time) {
 	if !c.load.waits {
 		server.metrics.waited(c.kind, now.Sub(c.started))
 	}
+	st.tellNews()
 	st.sendEncoded(c.encoded)
 	st.calls.remove(c.slot, c.started)
 	if c.original != nil {

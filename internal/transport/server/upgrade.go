@@ -50,6 +50,9 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 
 	p := passOf(r)
 	p.lineage = s.lineage()
+	if s.news != nil && r.Header.Get(api.HintsHeader) != "" {
+		p.news = s.news()
+	}
 	headers := api.ClusterHeader + ": " + cluster + "\r\n" + api.LineageHeader + ": " + p.lineage + "\r\n"
 	if s.listsAddresses(r) {
 		headers += api.ListedHeader + ": true\r\n"

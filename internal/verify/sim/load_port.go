@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client/session"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/route"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/transport/turn"
 )
@@ -56,6 +57,8 @@ type conn struct {
 	share  turn.Share
 	// sentIn is the last of the port's passes that had a reply for it.
 	sentIn int
+	// toldNews counts the changes of owner that a hub server has been sent or spared.
+	toldNews uint64
 	// closed is set once the client has let go of it, and severed once either end may have missed something.
 	closed, severed bool
 }
@@ -107,7 +110,7 @@ func (p *port) watch() {
 // accept shakes hands.
 func (p *port) accept(c *conn, then func()) {
 	n := p.node
-	n.run.conns = append(n.run.conns, c)
+	n.run.conns, c.toldNews = append(n.run.conns, c), n.core.News().Count()
 	n.run.figures.Handshakes++
 	n.cpu.run(handshakeThread, c.caller.handshake, then)
 }
@@ -319,6 +322,7 @@ func (p *port) send(replies []reply) {
 	if n.health.dark || len(replies) == 0 {
 		return
 	}
+	replies = p.withNews(replies)
 	n.world.after(n.costs[costLatency], func() {
 		for _, r := range replies {
 			if !r.conn.closed && !r.conn.severed {
@@ -326,6 +330,21 @@ func (p *port) send(replies []reply) {
 			}
 		}
 	})
+}
+
+// withNews puts the notices of new owners before the replies to hub servers.
+func (p *port) withNews(replies []reply) []reply {
+	var notices []reply
+	for _, r := range replies {
+		if c := r.conn; c.dialling.dial.Direct {
+			var changes []route.Change
+			changes, c.toldNews = p.node.core.News().AppendSince(nil, c.toldNews, route.Latest)
+			for _, change := range changes {
+				notices = append(notices, reply{c, &api.Response{Hint: &api.Hint{Shard: change.Shard, Node: uint32(change.Node), Term: change.Term}}})
+			}
+		}
+	}
+	return append(notices, replies...)
 }
 
 // shardMap is the node's best guess at each shard's owner.
