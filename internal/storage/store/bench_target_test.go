@@ -28,7 +28,7 @@ import (
 var (
 	targetFormat     = flag.Int("target.format", int(cluster.NewestFormat), "the format of the checkpoints")
 	targetCheckpoint = flag.Float64("target.checkpoint", 0.75, "a checkpoint's weight in segments: 0.75 at 33,000 writes a second")
-	targetGrace      = flag.Int("target.grace", 15, "the days that a purge waits, which is half of erase-within")
+	targetGrace      = flag.Int("target.grace", 24, "the days that a purge waits: 24 of 30 at the target's size, and 27 below half of it")
 	targetEarly      = flag.Int("target.early", 0, "erase one parcel in so many early, if this is not 0")
 	targetDays       = flag.Int("target.days", 45, "the days that are measured, after 155")
 )

@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // A chore replaces some segments by new ones that have what is live in them.
 type chore struct {
@@ -21,6 +24,8 @@ type chore struct {
 	taintedMeanwhile uint64
 	// marked is the result of a marking: how many live events each event file has.
 	marked map[*segment]int
+	// allowance is set by each survey while the chore runs.
+	allowance atomic.Pointer[allowance]
 	// survey is that in which the chore was found.
 	*survey
 }
@@ -43,8 +48,11 @@ type survey struct {
 	chores []*chore
 	// landings are where chores that run, or wait to, will add to the bottom level.
 	landings []span
-	// urgency says how far the tidier is behind. The higher it is, the less it rests.
+	// urgency says how far all chores are behind, and behind how far each kind is. The higher either is, the faster they go.
 	urgency int
+	behind  [kinds]int
+	// purgeSpeed is the work that each chore must do in a second, if a purge is to end in time.
+	purgeSpeed float64
 }
 
 func (v *survey) add(inputs []*segment, level, piece int) {
@@ -66,15 +74,15 @@ func (v *survey) planMerges() {
 				continue
 			}
 			if newer, all := v.due(c); all {
-				v.urgency = max(v.urgency, v.excess(c))
+				v.fallBehind(kindOn(level), v.excess(c))
 				v.addCell(c)
 			} else if newer != nil {
 				v.add(newer, level, 0)
 			} else if c.segments[0].busy && level == topLevel {
 				// That merge keeps pace with the writes by itself. It is late only once another cell's worth has come.
-				v.urgency = max(v.urgency, v.excess(c)-2*overfull)
+				v.fallBehind(onTop, v.excess(c)-2*overfull)
 			} else if c.segments[0].busy {
-				v.urgency = max(v.urgency, v.excess(c))
+				v.fallBehind(kindOn(level), v.excess(c))
 			}
 		}
 		if level == topLevel {
@@ -82,7 +90,7 @@ func (v *survey) planMerges() {
 			v.planEventMerges()
 		}
 	}
-	v.urgency = max(v.urgency, min(len(v.chores)/v.sizes.spread, maxUrgency/2))
+	v.fallBehind(belowTop, min(len(v.chores)/(2*v.sizes.spread), maxUrgency/2))
 }
 
 // due reports whether all of a cell is to be merged, or else which of its newer segments.
@@ -216,7 +224,7 @@ func (v *survey) addJoin(cells level) {
 
 // planRecords merges runs of segments of completion records, which keeps Find short.
 func (v *survey) planRecords() {
-	fanIn, limit := v.sizes.fanIn, 4*v.sizes.fullCell()
+	fanIn, limit, due := v.sizes.fanIn, 4*v.sizes.fullCell(), 0
 	for rest := v.records; len(rest) > 1; {
 		count, total, largest, capped := 0, 0, 0, false
 		for ; count < min(fanIn, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {
@@ -228,9 +236,10 @@ func (v *survey) planRecords() {
 		}
 		if count == fanIn && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
 			v.add(rest[:count], recordsLevel, 0)
-			rest = rest[count:]
+			rest, due = rest[count:], due+1
 		} else {
 			rest = rest[1:]
 		}
 	}
+	v.fallBehind(onRecords, 2*(due-1))
 }

@@ -103,10 +103,9 @@
 //
 // # Tidying
 //
-// After each commit the tidier surveys the segments' censuses, and starts up to five chores side by side (tidy.go),
-// and up to four more on event files.
-// They rest for three quarters of the time, and less as they fall behind (pacer.go).
-// Checkpoints, and the merges of checkpoints, keep pace with the writes instead (schedule.go). In order of precedence, they are for:
+// After each commit the tidier surveys the segments' censuses, and starts a few chores of each kind side by side (tidy.go).
+// They work in short stints (pacer.go), and spend credit that the writes earn, so that the disk sees an even flow (credit.go).
+// Checkpoints keep pace with the writes too (schedule.go). In order of precedence, chores are for:
 //
 //   - full cells, and small segments that have piled up (chores.go);
 //   - conversion;

@@ -33,7 +33,7 @@ func (v *survey) planEventMerges() {
 			rest = rest[1:]
 		}
 	}
-	v.urgency = max(v.urgency, min(2*(due-1), maxUrgency))
+	v.fallBehind(onEventFiles, 2*(due-1))
 }
 
 func (c *chore) mergesRuns() bool { return c.level == eventsLevel && c.piece > 0 }

@@ -68,7 +68,9 @@ func (v *survey) planErased() {
 		}
 	}
 	if excess := livePerErased*(upper.count+bottom.count) - live; excess > 0 {
-		v.urgency = max(v.urgency, min(maxUrgency*excess/(live+v.sizes.fullCell()/itemWeight), maxUrgency-1))
+		urgency := min(maxUrgency*excess/(live+v.sizes.fullCell()/itemWeight), maxUrgency-1)
+		v.fallBehind(onTop, urgency)
+		v.fallBehind(belowTop, urgency)
 		// Usually the upper cells fill soon enough by themselves.
 		if upper.count > bottom.count {
 			v.addCell(upper.best)

@@ -1,5 +1,7 @@
 package store
 
+import "time"
+
 // sizes are in bytes, but for the counts. None is part of the disk format, and tests shrink them.
 type sizes struct {
 	// widePack is when a pack of completion records ends. One of events ends between pack and that.
@@ -70,3 +72,29 @@ func (s *sizes) width(level int) int {
 	}
 	return s.spread * s.width(level+1)
 }
+
+// A tempo says how fast background work goes when no writes drive it. Tests slow it down, so that a small store acts as a large one.
+type tempo struct {
+	// speed is the work that all chores together do in a second, in bytes.
+	speed int
+	// leastMargin is kept at the end of a purge's time, for restarts and for merges that are put off.
+	leastMargin time.Duration
+}
+
+var defaultTempo = tempo{speed: slowestSpeed, leastMargin: time.Hour}
+
+// mostOwed is the work that a chore may do ahead of its credit, and mostSaved the credit that it may keep for later.
+func (t tempo) mostOwed() float64  { return float64(t.speed) / 64 }
+func (t tempo) mostSaved() float64 { return float64(t.speed) / 4 }
+
+// earlyPurge is how many bytes a second a store may rewrite to purge sooner than it must.
+// It is more on a disk that is filling, since hidden.go does not see all that cuts would free.
+func (t tempo) earlyPurge(tight bool) int {
+	if tight {
+		return t.speed / 4
+	}
+	return t.speed / 128
+}
+
+// timeFor returns the milliseconds that some work takes at a speed.
+func timeFor(work, speed int) uint64 { return uint64(float64(work) * 1000 / float64(speed)) }

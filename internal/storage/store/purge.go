@@ -9,10 +9,6 @@ import (
 // rewrite. So a segment is tainted from when it has cuts, or bytes that are no longer wanted. A merge hands
 // the earliest such time on, for as long as cuts remain. When that is overdue, the purge takes them to the bottom.
 
-// cheapPurge is how many bytes a second a store may rewrite to purge sooner than it must.
-// On a disk that is filling it is tightPurge, since hidden.go does not see all that cuts would free.
-const cheapPurge, tightPurge = 256 << 10, 8 << 20
-
 // now is in milliseconds, or in epochs for a simulation. It is never 0. The caller holds s.writing.
 func (s *Store) now() uint64 {
 	if s.simulation != nil {
@@ -38,17 +34,21 @@ type deadline struct {
 	grace uint64
 	// allowed is when its bytes must be gone, or 0 if there is no limit.
 	allowed uint64
+	// margin is the last part of allowed, which is kept for the work.
+	margin uint64
 	// hurried is the last that gets no grace.
 	hurried uint64
 }
 
-// deadline leaves half of the time allowed for the work, which may be to rewrite the whole store.
-func (s *Store) deadline(all []*segment, allowed int64, rate uint64) deadline {
-	d := deadline{now: s.now(), grace: uint64(totalWeight(all)) * 1000 / rate, allowed: uint64(allowed)}
+// deadline leaves a margin for the work, which may be to walk the tree and then to rewrite the whole store. The margin is enough
+// to rewrite the store twice at the usual speed, and is from a tenth to a half of the time allowed.
+func (s *Store) deadline(weight int, allowed int64) deadline {
+	d := deadline{now: s.now(), grace: timeFor(weight, s.tempo.earlyPurge(s.tight.Load())), allowed: uint64(allowed)}
+	d.margin = min(max(d.allowed/10, uint64(s.tempo.leastMargin.Milliseconds()), timeFor(2*weight, s.tempo.speed)), d.allowed/2)
 	if s.simulation != nil {
 		d.grace = uint64(s.simulation.FanIn - 2)
 	} else if allowed > 0 {
-		d.grace = min(d.grace, d.allowed/2)
+		d.grace = min(d.grace, d.allowed-d.margin)
 	}
 	return d
 }
@@ -58,12 +58,24 @@ func (d deadline) overdue(taintedAt uint64) bool {
 	return taintedAt != 0 && (d.now-taintedAt >= d.grace || taintedAt <= d.hurried)
 }
 
-// urgency rises from the half of the time allowed to three quarters.
-func (d deadline) urgency(taintedAt uint64) int {
-	if d.allowed == 0 {
-		return 0
+// hasten speeds the chores up once a taint has reached the margin. At first they are to rewrite a store of some weight
+// in half of the margin. In case that is not enough, urgency rises from a quarter of the margin to its half.
+func (d deadline) hasten(v *survey, taintedAt uint64, weight int) {
+	left := d.allowed - min(d.now-taintedAt, d.allowed)
+	if d.allowed == 0 || left > d.margin {
+		return
 	}
-	return int(4*maxUrgency*min(d.now-taintedAt, d.allowed)/d.allowed) - 2*maxUrgency
+	margin := max(d.margin, 1)
+	v.purgeSpeed = max(v.purgeSpeed, 2*float64(weight)*1000/float64(margin))
+	v.urgency = max(v.urgency, 3*maxUrgency-int(4*maxUrgency*left/margin))
+}
+
+// patience is how long a step of an overdue purge may wait for others that it could share work with.
+func (d deadline) patience() uint64 {
+	if d.allowed == 0 {
+		return d.grace / 4
+	}
+	return min(d.grace, d.margin) / 4
 }
 
 // PurgeWithin sets how soon records and completion records must leave the disk, once a checkpoint or a Replace has given them up.
@@ -96,11 +108,11 @@ func (s *Store) taint(all []*segment, vacated []slot, live *liveSlots) error {
 
 // planPurge adds the chores for overdue taints. When there are none, it clears the manifest of what they replaced.
 func (s *Store) planPurge(v *survey, all []*segment) error {
-	rate := uint64(cheapPurge)
 	if s.tight.Load() {
-		rate = tightPurge
+		v.urgency = max(v.urgency, maxUrgency/2)
 	}
-	rows, records := s.deadline(all, s.purgeRows.Load(), rate), s.deadline(all, s.purgeRecords.Load(), rate)
+	weight := totalWeight(all)
+	rows, records := s.deadline(weight, s.purgeRows.Load()), s.deadline(weight, s.purgeRecords.Load())
 	if v.takeHidden(all) {
 		s.hurriedAt = rows.now
 	}
@@ -115,7 +127,8 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 		if !d.overdue(in.taintedAt) {
 			continue
 		}
-		due, v.urgency = append(due, in), max(v.urgency, d.urgency(in.taintedAt))
+		due = append(due, in)
+		d.hasten(v, in.taintedAt, weight)
 		if d.allowed > 0 && d.now > in.taintedAt+d.allowed {
 			late += uint64(in.size)
 		}
@@ -141,7 +154,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	s.planEventGarbage(v, all, rows)
 	// A purge that never pauses must not keep the manifest waiting, nor have it written after each step.
 	m := &s.manifest
-	if rows.overdue(m.taintedAt) && (len(due) == 0 || rows.now-m.writtenAt >= rows.grace/4) {
+	if rows.overdue(m.taintedAt) && (len(due) == 0 || rows.now-m.writtenAt >= rows.patience()) {
 		return s.writeManifest(s.view)
 	}
 	return nil

@@ -24,7 +24,7 @@ func withASecret(t *testing.T, s *Store) (secret string) {
 		Key: []byte(secret), Head: []byte(secret), Events: []entry.Event{{Field: []byte("field"), Position: 1, Text: []byte(secret)}},
 	}))
 	for n := range uint64(500) {
-		s.Apply(1, numbered(n+1, string(make([]byte, 40*cheapPurge/1000))))
+		s.Apply(1, numbered(n+1, string(make([]byte, 40*defaultTempo.earlyPurge(false)/1000))))
 	}
 	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
 	s.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{Key: []byte(secret)}))

@@ -18,13 +18,13 @@ type rewrite struct {
 	effort      int
 	pace        pacer
 	freeAtFirst uint64
-	// keptUpTo is what Store.applied may reach before the work so far lags behind it.
-	keptUpTo int64
+	credit      credit
 }
 
 // rewrite returns the segments that are to replace a chore's inputs.
 func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
-	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}, keptUpTo: s.applied()}
+	r := &rewrite{chore: c, store: s, ctx: ctx, keeps: c.live.keeper(), pace: pacer{time.Now()}}
+	r.credit = credit{applied: s.applied(), earnedAt: time.Now()}
 	r.freeAtFirst, _ = s.space()
 	switch inputs := those(c.inputs, c.live.anyIn); {
 	case c.marks():
@@ -130,28 +130,20 @@ func (r *rewrite) did(effort int) error {
 
 // glance rests after each stint.
 func (r *rewrite) glance() error {
-	r.keptUpTo, r.effort = r.keptUpTo+int64(aimedShare*float64(r.effort)), 0
+	r.credit.left, r.effort = r.credit.left-float64(r.effort), 0
 	if r.store.simulation != nil {
 		if err := r.store.interleave(); err != nil {
 			return err
 		}
 		return r.store.runBeside(r.ctx)
 	}
-	if !r.pace.due() {
+	if !r.pace.due() && r.credit.left > -r.store.tempo.mostOwed() {
 		if r.freeAtFirst < tightRoom {
 			return r.checkRoom()
 		}
 		return nil
 	}
 	err := cmp.Or(r.ctx.Err(), r.store.failure.check(), r.checkRoom())
-	r.pace.rest(r.haste())
+	r.rest()
 	return err
-}
-
-// haste keeps a merge of checkpoints a little faster than they come. It would otherwise begin too slowly, and end in a rush.
-func (r *rewrite) haste() int {
-	if r.from() == topLevel && r.store.applied() > r.keptUpTo {
-		return maxUrgency
-	}
-	return int(r.store.urgency.Load())
 }

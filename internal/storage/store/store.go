@@ -48,6 +48,7 @@ type Config struct {
 	Simulation *Simulation
 
 	sizes *sizes
+	tempo tempo
 }
 
 // Store implements state.Store on disk.
@@ -55,6 +56,7 @@ type Store struct {
 	fs      vfs.FS
 	dir     string
 	sizes   *sizes
+	tempo   tempo
 	tables  *table.Set
 	log     *slog.Logger
 	failure *failure
@@ -72,6 +74,7 @@ type Store struct {
 	// hurriedAt is when cuts were last found to hide much. All taints until then are overdue.
 	hurriedAt uint64
 	marking   marking
+	inflow    inflow
 	// salvaged are the suspects that Open has dealt with, and that are still on the disk.
 	salvaged []string
 
@@ -90,9 +93,8 @@ type Store struct {
 	tight atomic.Bool
 	// taped is the size of all the tapes that were ever frozen.
 	taped atomic.Int64
-	// urgency is that of the last survey, and debt the weight of its chores.
-	urgency atomic.Int32
-	debt    atomic.Uint64
+	// debt is the weight of the last survey's chores.
+	debt atomic.Uint64
 
 	slots     slots
 	pieces    pieces
@@ -130,6 +132,7 @@ func newStore(config Config) *Store {
 		fs:       cmp.Or(config.FS, vfs.Default),
 		dir:      config.Dir,
 		sizes:    cmp.Or(config.sizes, sizesFor(stageMemory)),
+		tempo:    cmp.Or(config.tempo, defaultTempo),
 		log:      cmp.Or(config.Logger, slog.Default()),
 		failure:  &failure{notify: config.OnFailure},
 		pace:     config.Pace,

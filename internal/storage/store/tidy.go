@@ -59,7 +59,7 @@ func (s *Store) takeChore() (taken *chore, err error) {
 		if err != nil {
 			return err
 		}
-		s.urgency.Store(int32(min(v.urgency, maxUrgency)))
+		defer s.dealCredit(v)
 		debt := 0
 		for _, c := range slices.Concat(v.chores, s.running) {
 			debt += totalWeight(c.inputs)
@@ -80,29 +80,17 @@ func (s *Store) takeChore() (taken *chore, err error) {
 	return taken, err
 }
 
-// mayStart keeps places for the merges of checkpoints, as reads slow down if those pile up.
+// mayStart gives each kind of chore its own places, since a merge lasts for most of the time until the next of its kind.
+// Markings and sweeps have one each.
 func (s *Store) mayStart(c *chore) bool {
-	if c.level == eventsLevel {
-		return s.hasPlaceForEventFiles(c)
-	}
 	places := 2
-	if s.simulation == nil {
+	if c.kind() == belowTop && s.simulation == nil {
 		places = min(max(cores.Count()/2, 1), 4)
-	}
-	if level := c.inputs[0].level; level == topLevel || level == recordsLevel {
-		places++
-	}
-	return s.countRunning(func(c *chore) bool { return c.level != eventsLevel }) < places
-}
-
-// hasPlaceForEventFiles gives each kind of chore on event files its own places, as any of them can take hours.
-func (s *Store) hasPlaceForEventFiles(c *chore) bool {
-	places := 1
-	if c.mergesRuns() {
-		places++
+	} else if c.kind() == onEventFiles && !c.mergesRuns() {
+		places = 1
 	}
 	return s.countRunning(func(other *chore) bool {
-		return other.level == eventsLevel && other.marks() == c.marks() && other.mergesRuns() == c.mergesRuns()
+		return other.kind() == c.kind() && other.marks() == c.marks() && other.mergesRuns() == c.mergesRuns()
 	}) < places
 }
 

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// These tests run the real tidier on a fake clock, at a tempo that makes a few megabytes take minutes.
+
+var bothFormats = map[string]cluster.Formats{"format 8": {}, "format 9": format9}
+
+func slowConfig(disk vfs.FS, speed int) Config {
+	config := testConfig(disk)
+	config.sizes = &sizes{pack: 1 << 10, widePack: 2 << 10, segment: 32 << 10, minSegment: 1 << 10, stagePiece: 8 << 10,
+		frame: 4 << 10, glance: 1 << 10, decoded: 100, spread: 8, fanIn: 8, runFanIn: 8}
+	config.tempo = tempo{speed: speed, leastMargin: time.Second}
+	return config
+}
+
+// scanOf returns a write that makes a new parcel, with a text that does not compress.
+func scanOf(n int) (shard uint32, data []byte, text string) {
+	text = rand.Text() + rand.Text() + rand.Text() + rand.Text()
+	return uint32(n % testShards), entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{
+		Client: []byte("client"), Seq: uint64(n + 1), Completion: entry.Completion{Answer: []byte(rand.Text())},
+		Key: scatteredKey(n), Head: []byte("head"), Events: []entry.Event{{Field: []byte("field"), Position: 1, Text: []byte(text)}},
+	}), text
+}
+
+func scatteredKey(n int) []byte { return fmt.Appendf(nil, "parcel/%010d", uint32(n)*0x9e3779b1) }
+
+// mergeMeter counts the bytes that chores write.
+type mergeMeter struct {
+	vfs.FS
+	written atomic.Int64
+	// perByte is how long the disk takes for them.
+	perByte time.Duration
+}
+
+type mergedFile struct {
+	vfs.File
+	meter *mergeMeter
+}
+
+func (m *mergeMeter) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := m.FS.Create(name, category)
+	if err != nil || category == vfs.WriteCategoryUnspecified {
+		return file, err
+	}
+	return mergedFile{file, m}, nil
+}
+
+func (f mergedFile) Write(p []byte) (int, error) {
+	f.meter.written.Add(int64(len(p)))
+	time.Sleep(f.meter.perByte * time.Duration(len(p)))
+	return f.File.Write(p)
+}
+
+// A table is written in pieces of 256 KB, so the checkpoints here must be larger than that.
+func TestMergesWriteEvenlyAndKeepUp(t *testing.T) {
+	for name, formats := range bothFormats {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const checkpoints, steps, each = 40, 20, 200
+				disk := &mergeMeter{FS: vfs.NewMem()}
+				config := slowConfig(disk, 1<<20)
+				config.sizes.segment, config.sizes.glance = 1<<20, 16<<10
+				s, _ := mustOpen(t, config)
+				defer s.Close()
+				var merged []int64
+				for n, deepest := 0, 0; len(merged) < checkpoints; {
+					for range steps {
+						for range each {
+							shard, data, _ := scanOf(n)
+							s.Apply(shard, data)
+							n++
+						}
+						time.Sleep(5 * time.Millisecond)
+					}
+					require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formats})())
+					merged = append(merged, disk.written.Swap(0))
+					v := s.current()
+					deepest = max(len(v.records), len(v.files.runs()), len(v.ofSlot(1)))
+					require.Less(t, deepest, 3*config.sizes.spread, "the merges fall behind")
+				}
+				var sum int64
+				for _, written := range merged[checkpoints/2:] {
+					sum += written
+				}
+				require.Less(t, slices.Max(merged), 5*sum/checkpoints, "the peak is over 2.5 times the mean: %v", merged)
+			})
+		})
+	}
+}
+
+func TestAPurgeWaitsAsLongAsItSafelyCan(t *testing.T) {
+	const limit, parcels, erasedOneIn = 200 * time.Second, 4000, 10
+	type life struct {
+		// The node runs in spells, and is down for the outage before the first of them.
+		outage, spell time.Duration
+		// rewrite is how long the whole store takes at the usual speed, and waits how long the purge must not begin.
+		rewrite, waits time.Duration
+	}
+	for name, c := range map[string]life{
+		"a small store":            {spell: limit, rewrite: limit / 25, waits: limit * 89 / 100},
+		"a large store":            {spell: limit, rewrite: limit / 10, waits: limit * 79 / 100},
+		"too large for its speed":  {spell: limit, rewrite: 4 * limit, waits: limit * 49 / 100},
+		"restarts":                 {spell: limit / 50, rewrite: limit / 25, waits: limit * 87 / 100},
+		"an outage before its end": {outage: limit * 96 / 100, spell: limit / 100, rewrite: limit / 10},
+	} {
+		for format, formats := range bothFormats {
+			t.Run(name+", "+format, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					disk := newMemDisk()
+					s, _ := mustOpen(t, stepwise(slowConfig(disk, 1<<30)))
+					var secrets []string
+					for n := range parcels {
+						shard, data, text := scanOf(n)
+						if s.Apply(shard, data); n%erasedOneIn == 0 {
+							secrets = append(secrets, text, string(scatteredKey(n)))
+						}
+						if n%100 == 99 {
+							require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formats})())
+							tidyFully(t, s)
+						}
+					}
+					slow := &mergeMeter{FS: disk, perByte: limit / 50 / time.Duration(fileSize(s.view.all()...))}
+					config := slowConfig(slow, int(float64(totalWeight(s.view.all()))/c.rewrite.Seconds()))
+					require.NoError(t, s.Close())
+
+					s, _ = mustOpen(t, config)
+					for n := 0; n < parcels; n += erasedOneIn {
+						s.Apply(uint32(n%testShards), entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &entry.Write{Key: scatteredKey(n)}))
+					}
+					require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formats})())
+					erased := time.Now()
+					require.Equal(t, len(secrets), foundOf(secrets, searchable(t, disk, s)))
+					require.NoError(t, s.Close())
+
+					for time.Sleep(c.outage); time.Since(erased) < limit; require.NoError(t, s.Close()) {
+						s, _ = mustOpen(t, config)
+						s.PurgeWithin(limit, limit)
+						for began := time.Now(); time.Since(began) < c.spell; time.Sleep(time.Second) {
+							require.True(t, time.Since(erased) >= c.waits || s.Tidied().Purges == 0, "it began after %v", time.Since(erased))
+							require.Zero(t, s.LateToPurge())
+						}
+					}
+					s, _ = mustOpen(t, stepwise(config))
+					defer s.Close()
+					require.Zero(t, foundOf(secrets, searchable(t, disk, s)))
+				})
+			})
+		}
+	}
+}
