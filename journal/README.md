@@ -150,6 +150,7 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
   - [No one clock is believed](wrong-clocks.md)
 - [Calls that did not find their owner](finding-the-owner.md)
 - [News of owners](news-of-owners.md): gossip tells nodes and hub servers where shards have gone
+- [Giving way at the first stall](first-stall.md): a starved machine leaves the tail
 - [Bugs at the client's edges](client-bugs.md)
 - [The end of the log](log-end.md): a flipped bit passed for a torn write
 - [Limits that were never hit](limits.md): small writes to large records crashed nodes for good

@@ -44,6 +44,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
 | Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
+| A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 
 ## What guards the gate
 

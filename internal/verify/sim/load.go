@@ -43,6 +43,7 @@ type Scenario struct {
 	crude   bool
 	// throttled means that slow processors show no rivals, as under a quota or a lowered clock.
 	throttled bool
+	format    formatPlan
 }
 
 func (s Scenario) String() string {
@@ -96,7 +97,7 @@ func newLoadRun(s Scenario, log io.Writer) *loadRun {
 		nodes: s.nodes, founders: s.nodes, replicas: zones, shards: s.nodes * s.hardware.shardsEach,
 		window: 15 * time.Minute, keepOutcomes: time.Hour,
 		segmentSize: 48 << 10, checkpointSize: s.hardware.memory / 32, retainedLog: 1 << 30,
-		latency: r.costs[costLatency], diskLatency: r.costs[costSync], drift: 0.0001,
+		latency: r.costs[costLatency], diskLatency: r.costs[costSync], drift: 0.0001, format: s.format,
 	}, newDice(s.seed), log)
 	r.load, r.calm = r, true
 	r.limits.Set(limit.CallMemory, int(s.hardware.memory/waitingShare))

@@ -1,0 +1,122 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// A host that starves a machine stops it again and again, for some seconds. The judgment in outlier.go takes most of that time.
+// So from format 9 on, a node rests after its first stall: it calls itself slow until its stalls have ceased.
+//
+// A stall counts only if most of the node's peers ran smoothly through it and have time to spare. The node waits
+// a round trip for their word, because nodes that stall together would otherwise all give their shards away.
+// See journal/first-stall.md.
+
+const (
+	// leastStall is how late a round must be to count as a stall. A shorter wait costs a write less than a transfer does.
+	leastStall = 25 * time.Millisecond
+	// gapTime is how long a node tells its peers of a gap between its rounds, and how long one that has stalled waits for their word.
+	gapTime = 2 * timeout.Heartbeat
+	// restTime is how long a rest outlasts the latest stall.
+	restTime = 2 * time.Second
+	// hotFactor times the peers' work is a hot shard's, which would only stall the next node.
+	hotFactor = 2
+)
+
+// stalls decides when this node rests.
+type stalls struct {
+	// gap is the longest time between two rounds of late. It counts until gapUntil.
+	gap, gapUntil time.Duration
+	// length is that of the latest stall, which ended at lastAt.
+	length, lastAt time.Duration
+	// askedAt is set while the node waits for its peers' word on a stall.
+	askedAt time.Duration
+	// restUntil is set while the node rests, and repeated once it has stalled again meanwhile.
+	restUntil time.Duration
+	repeated  bool
+	// Until waryUntil the node rests only after two stalls in a row, because its last rest was for a lone one.
+	waryUntil time.Duration
+}
+
+// JudgeStalls takes what Advance is about to, and reports whether a rest begins. It asks mayRest just before that.
+func (t *Table) JudgeStalls(now time.Duration, measured Pace, mayRest func() bool) (rests bool) {
+	s := &t.stalls
+	s.noteGap(now, now-t.now)
+	stalled := measured.Round > leastStall
+	// The round that works off a stall's backlog may be late too, and is a part of that stall.
+	again := stalled && now-s.lastAt < restTime && now-measured.Round-s.lastAt > leastStall/2
+	switch {
+	case s.restUntil != 0:
+		s.rest(now, stalled, again)
+	case stalled && s.askedAt == 0 && (now >= s.waryUntil || again) && t.standsOut(measured):
+		s.length, s.askedAt = measured.Round, now
+		t.oweWatched()
+	case s.askedAt != 0 && t.peersRanSmoothly():
+		if s.askedAt, rests = 0, mayRest(); rests {
+			s.restUntil, s.repeated = now+restTime, false
+		}
+	case now-s.askedAt > gapTime:
+		s.askedAt = 0
+	}
+	if stalled {
+		s.lastAt = now
+	}
+	return rests
+}
+
+func (s *stalls) noteGap(now, gap time.Duration) {
+	if gap < leastStall/2 {
+		gap = 0
+	}
+	if gap >= s.gap || now >= s.gapUntil {
+		s.gap, s.gapUntil = gap, now+gapTime
+	}
+}
+
+// rest extends the rest, or ends it.
+func (s *stalls) rest(now time.Duration, stalled, again bool) {
+	switch {
+	case stalled:
+		s.restUntil, s.repeated = now+restTime, s.repeated || again
+	case now < s.restUntil:
+	case s.repeated:
+		s.restUntil, s.waryUntil = 0, 0
+	default:
+		s.restUntil, s.waryUntil = 0, now+timeout.Rest
+	}
+}
+
+// standsOut reports whether a stall is long beside the peers' rounds and the trips of a transfer, and not the work of this node's own load.
+func (t *Table) standsOut(measured Pace) bool {
+	peers := t.others
+	long := measured.Round > max(timeout.Multiple*peers.Round, lagFactor*t.trip)
+	return long && peers.able && peers.Work >= leastWork && !measured.Overloaded && t.self.pace.Work <= hotFactor*peers.Work
+}
+
+func (t *Table) oweWatched() {
+	for _, p := range t.peers {
+		p.owed = p.owed || p.watched
+	}
+}
+
+// peersRanSmoothly reports whether over half of the watched nodes have said since the stall that they had none, and have time to spare.
+func (t *Table) peersRanSmoothly() bool {
+	watched, smooth := 0, 0
+	for _, p := range t.peers {
+		if !p.watched {
+			continue
+		}
+		watched++
+		if p.live && p.ack >= t.stalls.askedAt && p.gap < t.stalls.length/2 && p.pace.Round < busyRound {
+			smooth++
+		}
+	}
+	return 2*smooth > watched
+}
+
+// Resting reports whether this node calls itself slow because it has lately stalled.
+func (t *Table) Resting() bool { return t.stalls.restUntil != 0 }
+
+// LastStall returns the length of the stall that began the latest rest.
+func (t *Table) LastStall() time.Duration { return t.stalls.length }

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These are the stories of journal/first-stall.md. They need a load, and the Go library's hub servers.
+
+const (
+	// A starved machine is stopped for the first half of each period.
+	starvePeriod = 120 * time.Millisecond
+	// stallRate is about half of what a node can serve, and peakRate is nearly all.
+	stallRate, peakRate = 200, 390
+)
+
+type stallStory struct {
+	*loadRun
+	*require.Assertions
+}
+
+// tellOfStalls plays a story under a steady load. With maxNodes, nine nodes hold the shards, and each has four peers.
+func tellOfStalls(t *testing.T, nodes int, rateEach float64, story func(stallStory)) {
+	t.Parallel()
+	hardware := thinNode
+	hardware.scannersEach = 10
+	r := newLoadRun(Scenario{seed: 1, hardware: hardware, nodes: nodes, skew: asMeasured, throttled: true, format: newestFormat}, nil)
+	result := r.play(func(*world) {
+		r.begin()
+		r.rate = rateEach * float64(nodes/zones*zones)
+		r.expect(r.rate, 0)
+		r.arrive()
+		r.runFor(calmTime)
+		story(stallStory{r, require.New(t)})
+		r.rate = 0
+		r.awaitAnswers()
+		r.over = true
+		r.settle()
+	})
+	require.Nil(t, result.Failure, "%v", result.Failure)
+}
+
+func (s stallStory) starve(length time.Duration, victims ...*machine) {
+	for end := s.now + length; s.now < end; s.runFor(starvePeriod) {
+		s.freeze(victims, starvePeriod/2)
+	}
+}
+
+func (s stallStory) owned(m *machine) uint64 { return m.process.core.Stats().Owned }
+
+// ownerChanges counts those during a part of the story, and for a moment after it.
+func (s stallStory) ownerChanges(during func()) int {
+	before := s.terms()
+	during()
+	s.runFor(time.Second / 2)
+	s.figures.OwnerChanges = 0
+	s.countOwners(before)
+	return s.figures.OwnerChanges
+}
+
+func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
+	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+		victim := s.machines[0]
+		share := s.owned(victim)
+		s.starve(3*starvePeriod, victim)
+		s.Zero(s.owned(victim))
+		s.False(victim.process.core.Report().Slow, "the balancer has no reason to act")
+
+		bounces, from := victim.process.core.Stats().Bounces, s.now
+		s.starve(6*starvePeriod, victim)
+		s.Equal(bounces, victim.process.core.Stats().Bounces, "other nodes have heard")
+		s.Zero(victim.process.core.Stats().Owned)
+		late, until := 0, s.now
+		s.runFor(starvePeriod)
+		for _, w := range s.waits {
+			if w.clean && w.due >= from && w.due < until && w.done-w.due > starvePeriod/2 {
+				late++
+			}
+		}
+		// Scanners stay with the node, and have 1.1% of the writes. Its shards have 11%.
+		s.Less(float64(late), 0.012*s.rate*(until-from).Seconds(), "hub servers have heard")
+
+		s.runFor(5 * time.Second)
+		s.Equal(share, s.owned(victim))
+	})
+}
+
+func TestNodesThatStallTogetherKeepTheirShards(t *testing.T) {
+	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+		for _, length := range []time.Duration{35 * time.Millisecond, 45 * time.Millisecond, 55 * time.Millisecond} {
+			s.Zero(s.ownerChanges(func() { s.freeze(s.machines, length) }))
+		}
+		s.Zero(s.ownerChanges(func() { s.starve(time.Second, s.machines...) }))
+	})
+}
+
+func TestSmallClusterKeepsItsOwnersThroughStalls(t *testing.T) {
+	tellOfStalls(t, 3, stallRate, func(s stallStory) {
+		s.Zero(s.ownerChanges(func() { s.starve(time.Second, s.machines[0]) }))
+	})
+}
+
+func TestClusterAtItsPeakKeepsItsOwnersThroughStalls(t *testing.T) {
+	tellOfStalls(t, maxNodes, peakRate, func(s stallStory) {
+		s.Zero(s.ownerChanges(func() {
+			for _, m := range s.machines {
+				s.starve(starvePeriod, m)
+			}
+		}))
+	})
+}
+
+func TestOnlyAFifthOfTheShardsMayBeAway(t *testing.T) {
+	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+		first, second := s.machines[0], s.machines[zones]
+		share := s.owned(second)
+		s.starve(3*starvePeriod, first)
+		s.starve(3*starvePeriod, first, second)
+		s.Equal([]uint64{0, share}, []uint64{s.owned(first), s.owned(second)})
+	})
+}
+
+func TestLoneStallsMoveShardsOnlyOnce(t *testing.T) {
+	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+		stall := func() { s.starve(starvePeriod, s.machines[0]) }
+		s.NotZero(s.ownerChanges(stall))
+		s.runFor(5 * time.Second)
+		s.Zero(s.ownerChanges(stall))
+		s.NotZero(s.ownerChanges(stall), "a second stall soon after the first is not a lone one")
+	})
+}
