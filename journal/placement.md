@@ -63,6 +63,41 @@ On real processes, at 3,000 writes a second on a shared machine
 and shrinking 2,943 in 39 s. Over the whole run p99 was 43 ms on clean links, the
 longest wait 0.35 s, and no answer was wrong. Those shards were nearly empty.
 
+## Growth by whole shards
+
+**The problem.** A newcomer needs replicas from at least four nodes, and so it met the peers of each. Adding 30% more nodes took the mean number of peers from 6 to 12 or more.
+One plan for 1,000 nodes took 21 s, because each move searched all shards.
+
+**The choice.** If at least nine nodes are under their share and nine are over it, the empty ones form copysets of their own, as founders do, and whole shards move to those.
+A shard's owner could already move several replicas without crowding a zone. The planner still remembers nothing: the placements in the map show which copysets exist, and it deals only those that are missing.
+Single moves finish whatever the zones leave over. Their search now looks first at the nodes that have a peer in common with the receiver, and picks exactly what it picked before.
+
+    go test ./internal/control/placement -run '^$' -bench Change -benchtime 1x
+
+| Nodes and shards | Change | Copies, before and after | Mean peers | Longest plan, s |
+|---|---|--:|--:|--:|
+| 30 and 2,000 | 30% more | 1,489, 1,377 | 10.6, **5.6** | 0.07, 0.01 |
+| 120 and 2,000 | 30% more | 1,571, 1,368 | 11.9, **6.0** | 0.33, 0.01 |
+| 120 and 16,000 | 30% more | 11,747, 10,944 | 17.1, **6.0** | 2.7, 0.04 |
+| 1,000 and 16,000 | 30% more | 13,071, 10,801 | 13.4, **6.1** | 21, **0.2** |
+| 1,000 and 16,000 | 10% more, all in one zone | 4,368, 4,368 | 9.4, 9.4 | 6.9, **1.1** |
+| 1,000 and 16,000 | six more | 276, 276 | 6.4, 6.4 | 0.56, 0.31 |
+| 1,000 and 16,000 | 30% drained | 15,277, 15,538 | 12.3, 12.6 | 3.0, **0.6** |
+
+The times are from a shared machine. The old planner ran once, and the new one's worst of three runs is shown for 1,000 nodes.
+The second row gains nothing from the quicker search, and the fifth gains only from it. On real processes under load, nine nodes grew to 18 while a newcomer was killed and started again. That took 861 copies, the longest wait was 0.25 s, and no answer was wrong.
+
+| Option | Why not |
+|---|---|
+| Move a shard to its new copyset one replica at a time | The map would not say where the shard is heading, so a later plan could leave it half moved, with peers on both sides. |
+| Whole shards for smaller batches too | Three newcomers would form one triple, and each would take half of a dead one's work. The same holds for three old nodes. |
+| Fold copysets together after a drain or after small batches | Not built. A drain still doubles the peers, and undoing that takes copies that no other need justifies. |
+
+## While a node is down
+
+The planner once evened nothing while any node was down, and among 1,000 nodes one nearly always is. Now that node keeps its share, and its shards stay where they are, since they are already short of a replica.
+Other replicas move only from over a share to under one, so no copy is wasted when the node returns. Its heirs bear its shards' load, but not their count. Otherwise each restart would shuffle the owners of an idle cluster.
+
 ## Owners
 
 Spreading by count when idle and by load when busy would need a switch, and a

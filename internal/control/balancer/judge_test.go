@@ -231,6 +231,8 @@ func TestDrainingNodeTakesASeatThatNoOtherCan(t *testing.T) {
 	w.dead = []cluster.NodeID{4}
 	w.run(time.Second)
 	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, w.Seats)
+	require.Equal(t, 1, w.run(time.Hour), "only the owners are evened, once")
+	require.ElementsMatch(t, []cluster.NodeID{1, 2, 3}, w.Seats)
 	require.Zero(t, w.run(time.Hour))
 
 	w.Seats = []cluster.NodeID{1} // As a rebuild leaves them.

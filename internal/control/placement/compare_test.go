@@ -50,11 +50,12 @@ func TestRandomAgainstCopysets(t *testing.T) {
 func describe(t *testing.T, name string, w *world) float64 {
 	held, _ := w.counts()
 	held = slices.DeleteFunc(held, func(n int) bool { return n == 0 })
-	peers, shared := w.peers(), newLayout(w.View).shared
-	chance := float64(len(shared)) / float64(len(held)*(len(held)-1)/2)
+	peers := w.peers()
+	pairs := mean(peers) * float64(len(peers)) / 2
+	chance := pairs / float64(len(held)*(len(held)-1)/2)
 	t.Logf("%-22s replicas %d-%d, peers median %d most %d, two failures stop a shard %.1f%%, and then %.1f shards",
 		name, slices.Min(held), slices.Max(held), peers[len(peers)/2], slices.Max(peers),
-		100*chance, float64(3*len(w.Shards))/float64(len(shared)))
+		100*chance, float64(3*len(w.Shards))/pairs)
 	return chance
 }
 

@@ -24,17 +24,13 @@ func Found(nodes []cluster.Node, settings cluster.Settings) [][]cluster.NodeID {
 	for _, n := range nodes {
 		zoneSizes[n.Zone]++
 	}
-	perZone := zoneLimit(zoneSizes, replicas)
-	held := map[cluster.NodeID]int{}
+	dealer := newDealer(replicas, zoneLimit(zoneSizes, replicas))
 	owned := map[cluster.NodeID]int{}
-	met := map[pair]int{}
 
 	placed := make([][]cluster.NodeID, shards)
 	for c := range copysets {
-		// Ties go to the first node seen. Starting elsewhere on each pass keeps
-		// the same few from always being left over, to share every copyset.
-		start := c * replicas / len(nodes) * len(nodes) / replicas % len(nodes)
-		set := nextCopyset(slices.Concat(nodes[start:], nodes[:start]), replicas, perZone, held, met)
+		set := dealer.next(nodes)
+		dealer.add(set)
 		for shard := c; shard < shards; shard += copysets {
 			first := 0
 			for i, id := range set {
@@ -72,36 +68,6 @@ func polish(nodes []cluster.Node, placed [][]cluster.NodeID, v View) {
 			placed[c.Shard] = c.Nodes
 		}
 	}
-}
-
-// nextCopyset picks the nodes that are in the fewest copysets so far and,
-// among those, the ones that have met each other least.
-func nextCopyset(nodes []cluster.Node, size, perZone int, held map[cluster.NodeID]int, met map[pair]int) []cluster.NodeID {
-	var set []cluster.NodeID
-	inZone := map[string]int{}
-	for len(set) < size {
-		var best cluster.Node
-		var bestCost [2]int
-		for _, n := range nodes {
-			if inZone[n.Zone] >= perZone || slices.Contains(set, n.ID) {
-				continue
-			}
-			cost := [2]int{held[n.ID], 0}
-			for _, other := range set {
-				cost[1] += met[pairOf(n.ID, other)]
-			}
-			if best.ID == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
-				best, bestCost = n, cost
-			}
-		}
-		for _, other := range set {
-			met[pairOf(best.ID, other)]++
-		}
-		set = append(set, best.ID)
-		held[best.ID]++
-		inZone[best.Zone]++
-	}
-	return set
 }
 
 // levelOwners passes ownership from nodes to others that own at least two

@@ -17,9 +17,7 @@ type layout struct {
 	// replicas is how many each shard can have, and perZone how many of those
 	// one zone may hold.
 	replicas, perZone int
-	// shared counts the shards that two nodes have in common.
-	shared  map[pair]int
-	changes []Change
+	changes           []Change
 }
 
 // holder is a node and what it holds.
@@ -31,14 +29,14 @@ type holder struct {
 	share float64
 	// busy counts the copies that it is sending or receiving, and shrunk the shards of its own that are to lose a replica.
 	busy, shrunk int
+	// shared counts the shards that it has in common with each of its peers.
+	shared map[cluster.NodeID]int
+	// movable lists the shards that it could give up for the sake of an even layout.
+	movable []int
 }
 
-type pair struct{ low, high cluster.NodeID }
-
-func pairOf(a, b cluster.NodeID) pair { return pair{min(a, b), max(a, b)} }
-
 func newLayout(v View) *layout {
-	l := &layout{View: v, shared: map[pair]int{}}
+	l := &layout{View: v}
 	l.Shards = slices.Clone(v.Shards)
 	zoneSizes := map[string]int{}
 	staying := 0
@@ -75,7 +73,7 @@ func newLayout(v View) *layout {
 // node treats an id that is not in the view as a node that is leaving.
 func (l *layout) node(id cluster.NodeID) *holder {
 	for int(id) >= len(l.byID) {
-		l.byID = append(l.byID, &holder{Node: Node{ID: cluster.NodeID(len(l.byID)), Status: Leaving}})
+		l.byID = append(l.byID, &holder{Node: Node{ID: cluster.NodeID(len(l.byID)), Status: Leaving}, shared: map[cluster.NodeID]int{}})
 	}
 	return l.byID[id]
 }
@@ -85,8 +83,15 @@ func (l *layout) count(nodes []cluster.NodeID, by int) {
 	for i, id := range nodes {
 		l.node(id).held += by
 		for _, other := range nodes[:i] {
-			l.shared[pairOf(id, other)] += by
+			l.node(id).countShared(other, by)
+			l.node(other).countShared(id, by)
 		}
+	}
+}
+
+func (h *holder) countShared(peer cluster.NodeID, by int) {
+	if h.shared[peer] += by; h.shared[peer] == 0 {
+		delete(h.shared, peer)
 	}
 }
 
@@ -157,7 +162,7 @@ func (l *layout) hasRoom(s *Shard, to *holder) bool {
 // newPeers counts the nodes that to would share a shard with for the first time.
 func (l *layout) newPeers(s *Shard, from, to cluster.NodeID) (count int) {
 	for _, id := range s.Nodes {
-		if id != from && l.shared[pairOf(id, to)] == 0 {
+		if id != from && l.node(to).shared[id] == 0 {
 			count++
 		}
 	}
@@ -192,6 +197,11 @@ func (l *layout) place(shard int, nodes []cluster.NodeID) {
 // turnedAway reports whether the shard is on its way to a node that has no room for it.
 func (s *Shard) turnedAway(id cluster.NodeID) bool {
 	return slices.Contains(s.NoRoom, id) && slices.Contains(s.Arriving, id)
+}
+
+// allUp reports whether all of some nodes are up.
+func (l *layout) allUp(nodes []cluster.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id cluster.NodeID) bool { return l.node(id).Status != Up })
 }
 
 // free reports whether a shard may be moved for the sake of a better layout.

@@ -35,12 +35,19 @@ func (l *layout) evenOwners() {
 	if able == 0 {
 		return
 	}
-	base := idleLoad * float64(able) / float64(len(l.Shards))
+	// The heirs of a node that is down bear its load but not its count, or each restart would shuffle an idle cluster's owners.
+	counted := len(l.Shards)
+	for _, h := range l.nodes {
+		if h.Status == Down {
+			counted -= h.owned
+		}
+	}
+	base := idleLoad * float64(able) / float64(max(1, counted))
 	weights := map[cluster.NodeID]float64{}
 	heaviestFirst := make([]int, len(l.Shards))
 	var load float64
 	for i, s := range l.Shards {
-		weights[l.bearer(&s)] += base + s.Load
+		weights[l.bearer(&s)] += base*bit(l.node(s.Nodes[0]).Status != Down) + s.Load
 		load += s.Load
 		heaviestFirst[i] = i
 	}
@@ -50,7 +57,7 @@ func (l *layout) evenOwners() {
 	tolerance := slack*idleLoad + max(loadSlack*meanLoad, min(2*l.Shards[heaviestFirst[0]].Load, smallLoad))
 
 	for _, h := range l.nodes {
-		if l.Slow[h.ID] || !h.mayOwn {
+		if l.Slow[h.ID] || !h.mayOwn || h.Status == Down {
 			weights[h.ID] = math.Inf(1)
 		}
 	}
@@ -62,6 +69,7 @@ func (l *layout) evenOwners() {
 		weight, gap := base+s.Load, weights[from]-weights[to]
 		switch {
 		case !s.free() || l.node(to).Status != Up || math.IsInf(weights[from], 1):
+		case l.node(s.Nodes[0]).Status == Down, slices.Contains(s.Missing, to):
 		case weights[from] <= mean+tolerance && weights[to] >= mean-tolerance:
 		case gap < 2*weight-1e-6 || gap < tolerance:
 		case max(transfers[from], transfers[to]) >= transfersPerNode:
@@ -75,10 +83,10 @@ func (l *layout) evenOwners() {
 	}
 }
 
-// bearer returns the node that a shard's load falls on. The heirs of a slow node are chosen
+// bearer returns the node that a shard's load falls on. The heirs of a node that is slow or down are chosen
 // without regard to load, and one that has a hot shard or several slow peers has no room for more.
 func (l *layout) bearer(s *Shard) cluster.NodeID {
-	if l.Slow[s.Nodes[0]] && s.Owner != 0 {
+	if (l.Slow[s.Nodes[0]] || l.node(s.Nodes[0]).Status == Down) && s.Owner != 0 {
 		return s.Owner
 	}
 	return s.Nodes[0]

@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"slices"
-
-	"github.com/parcelwise/waybill/internal/base/cluster"
-)
+import "github.com/parcelwise/waybill/internal/base/cluster"
 
 // Status is what the planner may do with a node.
 type Status uint8
@@ -66,7 +62,7 @@ type View struct {
 }
 
 // Change gives a shard a new placement, which differs from its last in one
-// node or only in order.
+// node, in all of them, or only in order.
 type Change struct {
 	Shard uint32
 	Nodes []cluster.NodeID
@@ -78,9 +74,7 @@ func Next(v View) []Change {
 	l := newLayout(v)
 	waiting := l.repair()
 	waiting = l.homeOwners() || waiting
-	// A node that is briefly down would skew everyone's share.
-	someDown := slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Status == Down })
-	if !waiting && !someDown && !v.RepairOnly {
+	if !waiting && !v.RepairOnly {
 		if uneven := l.evenReplicas(); !uneven {
 			l.evenOwners()
 		}

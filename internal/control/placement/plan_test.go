@@ -86,26 +86,13 @@ func TestAnyHistoryEndsWell(t *testing.T) {
 				w.Nodes[rapid.IntRange(0, len(w.Nodes)-1).Draw(t, "node")].Status = Status(rapid.IntRange(0, 2).Draw(t, "status"))
 			},
 		})
-		up := 0
 		for i, n := range w.Nodes {
 			if n.Status != Leaving || i < w.Replicas {
 				w.Nodes[i].Status = Up
-				up++
 			}
 		}
 		w.settle(sometimes)
-
-		l := newLayout(w.View)
-		for _, s := range w.Shards {
-			require.Len(t, s.Nodes, min(up, w.Replicas))
-			for _, id := range s.Nodes {
-				require.Equal(t, Up, w.Nodes[id-1].Status)
-				require.LessOrEqual(t, l.inZone(&s, w.Nodes[id-1].Zone, 0), l.perZone)
-			}
-		}
-		for _, h := range l.nodes {
-			require.InDelta(t, h.share, h.held, max(2, 0.1*h.share), "node %d", h.ID)
-		}
+		w.requireGoodLayout()
 	})
 }
 

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -17,7 +16,7 @@ func (l *layout) repair() (work bool) {
 			continue
 		}
 		from, needed := l.defect(s)
-		if !needed {
+		if !needed || work && l.node(s.Owner).busy >= l.MovesPerNode {
 			continue
 		}
 		to := l.destination(s, from)
@@ -134,91 +133,6 @@ func (l *layout) destination(s *Shard, from cluster.NodeID) *holder {
 		}
 	}
 	return best
-}
-
-// evenReplicas moves replicas from nodes over their share to nodes under it,
-// while either is out of bounds. It reports whether there was any such work.
-func (l *layout) evenReplicas() (work bool) {
-	if !slices.ContainsFunc(l.nodes, func(h *holder) bool { return h.tooFull() || h.tooEmpty() }) {
-		return false
-	}
-	emptiestFirst := slices.SortedStableFunc(slices.Values(l.nodes), func(a, b *holder) int {
-		return cmp.Compare(a.excess(), b.excess())
-	})
-	emptiestFirst = slices.DeleteFunc(emptiestFirst, func(h *holder) bool { return l.Full[h.ID] })
-	for _, allowed := range []func(from, to *holder) bool{direct, roundabout} {
-		for _, to := range emptiestFirst {
-			work = l.fill(to, allowed) || work
-		}
-		if work {
-			break
-		}
-	}
-	return work
-}
-
-// direct moves are never wasted: they take from over a share and give to under one.
-func direct(from, to *holder) bool {
-	return from.excess() > 0 && to.excess() < 0 && roundabout(from, to)
-}
-
-// roundabout moves are for when zones forbid all direct ones. Each lowers the
-// sum of squared excesses, so they too come to an end.
-func roundabout(from, to *holder) bool {
-	return (from.tooFull() || to.tooEmpty()) && from.excess()-to.excess() > 1+1e-6
-}
-
-// fill starts as many allowed moves to one node as there is room for, and
-// reports whether any is possible, now or once others have finished.
-func (l *layout) fill(to *holder, allowed func(from, to *holder) bool) (possible bool) {
-	for l.takes(to, mayFill) && slices.ContainsFunc(l.nodes, func(from *holder) bool { return allowed(from, to) }) {
-		if to.busy >= l.MovesPerNode {
-			return true
-		}
-		best, bestFrom, bestCost := -1, cluster.NodeID(0), [4]float64{}
-		for i := range l.Shards {
-			s := &l.Shards[i]
-			if s.Owner == 0 || s.Pinned {
-				continue
-			}
-			for _, id := range s.Nodes {
-				from := l.node(id)
-				if !allowed(from, to) || !l.fits(s, id, to) || !to.mayOwn && l.strands(s, id) {
-					continue
-				}
-				possible = true
-				if !s.free() {
-					continue
-				}
-				if cost := l.moveCost(s, from, to); best < 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
-					best, bestFrom, bestCost = i, id, cost
-				}
-			}
-		}
-		if best < 0 || !l.hasRoom(&l.Shards[best], to) {
-			break
-		}
-		l.move(best, bestFrom, to)
-	}
-	return possible
-}
-
-// moveCost ranks moves to one node. The best brings it no new peer, can start
-// now, takes ownership along if that is due, and helps from to lose a peer.
-func (l *layout) moveCost(s *Shard, from, to *holder) [4]float64 {
-	inCommon := 0
-	for _, id := range s.Nodes {
-		if id != from.ID {
-			inCommon += l.shared[pairOf(id, from.ID)]
-		}
-	}
-	ownershipDue := to.owned*l.replicas <= to.held
-	return [4]float64{
-		float64(l.newPeers(s, from.ID, to.ID)),
-		bit(!l.hasRoom(s, to)),
-		bit(ownershipDue != (s.Nodes[0] == from.ID)),
-		float64(inCommon),
-	}
 }
 
 func bit(b bool) float64 {

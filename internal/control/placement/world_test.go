@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -75,13 +74,14 @@ func (w *world) start(c Change) {
 	s := &w.Shards[c.Shard]
 	added := slices.DeleteFunc(slices.Clone(c.Nodes), func(id cluster.NodeID) bool { return slices.Contains(s.Nodes, id) })
 	require.NotZero(w.t, s.Owner, "a shard with no owner was moved")
-	require.LessOrEqual(w.t, len(added), 1)
+	require.Contains(w.t, []int{0, 1, len(c.Nodes)}, len(added), "a change brings in one node, or a whole copyset")
 	require.GreaterOrEqual(w.t, len(c.Nodes), min(len(s.Nodes), max(w.Replicas, len(s.Nodes)-1)))
 	require.Len(w.t, slices.Compact(slices.Sorted(slices.Values(c.Nodes))), len(c.Nodes))
 	if len(added) == 0 {
 		w.handed++
-	} else {
-		require.Equal(w.t, Up, w.Nodes[added[0]-1].Status)
+	}
+	for _, id := range added {
+		require.Equal(w.t, Up, w.Nodes[id-1].Status)
 		w.moved++
 	}
 	s.Nodes, s.Moving = c.Nodes, true
@@ -123,12 +123,14 @@ func (w *world) counts() (held, owned []int) {
 
 // peers returns how many others each node that holds anything shares a shard with, sorted.
 func (w *world) peers() []int {
-	peers := map[cluster.NodeID]int{}
-	for p := range newLayout(w.View).shared {
-		peers[p.low]++
-		peers[p.high]++
+	var peers []int
+	for _, h := range newLayout(w.View).nodes {
+		if len(h.shared) > 0 {
+			peers = append(peers, len(h.shared))
+		}
 	}
-	return slices.Sorted(maps.Values(peers))
+	slices.Sort(peers)
+	return peers
 }
 
 // requireEven checks counts of the nodes that are up against their mean.
@@ -143,5 +145,21 @@ func (w *world) requireEven(counts []int, tolerance float64) {
 	mean := float64(total) / float64(len(up))
 	for _, count := range up {
 		require.InDelta(w.t, mean, count, max(1, tolerance*mean), "%v", up)
+	}
+}
+
+// requireGoodLayout checks a world that has settled with no node down.
+func (w *world) requireGoodLayout() {
+	up := len(slices.DeleteFunc(slices.Clone(w.Nodes), func(n Node) bool { return n.Status != Up }))
+	l := newLayout(w.View)
+	for _, s := range w.Shards {
+		require.Len(w.t, s.Nodes, min(up, w.Replicas))
+		for _, id := range s.Nodes {
+			require.Equal(w.t, Up, w.Nodes[id-1].Status)
+			require.LessOrEqual(w.t, l.inZone(&s, w.Nodes[id-1].Zone, 0), l.perZone)
+		}
+	}
+	for _, h := range l.nodes {
+		require.InDelta(w.t, h.share, h.held, max(2, 0.1*h.share), "node %d", h.ID)
 	}
 }
