@@ -19,3 +19,33 @@ func TestGarbageDoesNotPileUpForMinutes(t *testing.T) {
 	require.True(t, isOverdue(700, 200, rareEnough))
 	require.False(t, isOverdue(250, 200, 10*rareEnough), "an idle node has nothing to collect")
 }
+
+func TestOnlyANodeThatFillsItsBuffersCountsAsBusy(t *testing.T) {
+	const checkpoint = 6400
+	var f inflow
+	var buffered int64
+	apply := func(bytes int64) bool {
+		if buffered += bytes; buffered >= checkpoint {
+			buffered = bytes
+		}
+		return f.isBusy(buffered, checkpoint)
+	}
+	for range 1000 {
+		require.False(t, apply(300), "a buffer that fills in five seconds")
+	}
+	require.True(t, apply(2000))
+	for range busyPeriodsAfter - 1 {
+		require.True(t, apply(0), "a lull")
+	}
+	for range busyPeriods {
+		apply(0)
+	}
+	require.False(t, apply(0))
+}
+
+func TestABusyHeapKeepsToTheBudget(t *testing.T) {
+	for total := int64(MinMemory); total <= 64<<30; total += total / 4 {
+		b := splitMemory(total)
+		require.LessOrEqual(t, int64(b.busyHeapGoal(1<<20)), min(b.usualHeap, 13*b.checkpoint), "of %d MiB", total>>20)
+	}
+}

@@ -34,6 +34,8 @@ type budget struct {
 	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
 	heap, usualHeap int64
+	// busyHeap is the size that a busy node's heap takes at once. It grows with the budget only as far as the buffers do.
+	busyHeap int64
 }
 
 // splitMemory leaves a tenth unused, as Go's limit on its heap is a soft one.
@@ -48,6 +50,7 @@ func splitMemory(total int64) budget {
 		packets:    min(total/32, 64<<20),
 		staging:    total / 16,
 		usualHeap:  total * 2 / 5,
+		busyHeap:   min(total, 8<<30) * 2 / 5,
 	}
 	b.heap = total - total/10 - fixedMemory - b.heads
 	b.filters = max(b.heap-b.usualHeap-total/20, total/16)

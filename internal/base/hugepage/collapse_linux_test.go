@@ -128,3 +128,11 @@ func TestAGrowingHeapFindsHugePages(t *testing.T) {
 	require.True(t, c.pages.isHuge(addressOf(second[len(second)/2:])&^(hugeSize-1)))
 	runtime.KeepAlive(first)
 }
+
+func TestAHeapThatIsExpectedToGrowGetsItsPagesAtOnce(t *testing.T) {
+	mustCollapser(t)
+	heap := ReserveHeap(2 * pieceSize)
+	heap.Expect(heap.size + pieceSize)
+	require.Len(t, heap.ahead(), pieceSize/hugeSize)
+	require.Empty(t, heap.ahead())
+}

@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -23,6 +24,7 @@ type Heap struct {
 	size   uint64
 	// allocated is Go's count at the last look.
 	allocated uint64
+	expected  atomic.Uint64
 }
 
 // ReserveHeap finds the addresses of the next size bytes of Go's heap, and uses none
@@ -49,10 +51,13 @@ func ReserveHeap(size int64) *Heap {
 	return h
 }
 
+// Expect has the pages for a heap of a size made now, and not bit by bit as the heap grows. Any goroutine may call it.
+func (h *Heap) Expect(size uint64) { h.expected.Store(size) }
+
 // ahead returns, once each, the places that the heap will soon reach. An idle one has none.
 func (h *Heap) ahead() (places []uintptr) {
 	size, goal, allocated := readHeap()
-	soon := min(size+lead*(allocated-h.allocated), goal)
+	soon := max(min(size+lead*(allocated-h.allocated), goal), h.expected.Load())
 	h.allocated = allocated
 	count := min(int((max(soon, h.size)-h.size)/hugeSize), len(h.places))
 	places, h.places, h.size = h.places[:count], h.places[count:], h.size+uint64(count)*hugeSize
