@@ -155,6 +155,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-that-did-without-overrules](copy-that-did-without-overrules.md)
 - [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
 - [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
+- [crash-brings-back-old-volumes](crash-brings-back-old-volumes.md)
 - [cut-greeting-ends-kafka-consumer](cut-greeting-ends-kafka-consumer.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)

@@ -84,6 +84,9 @@ func (c *Core) checkpoint() {
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
 	c.standing.room.flushing = c.config.Store.Buffered()
+	if c.layout.Formats.Uses(cluster.Format9) {
+		checkpoint.Borrow = c.long.Borrow
+	}
 	checkpoint.Beside = c.long.BeginCheckpoint()
 	finish := c.config.Store.BeginCheckpoint(checkpoint)
 

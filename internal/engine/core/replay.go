@@ -23,9 +23,9 @@ const (
 // replayPace settles the rate of replays, in bytes a second, once in each heartbeat.
 type replayPace struct {
 	rate, spare uint64
-	// at and logEnd are as of the last time. To has the nodes that were replayed to since.
+	// at and logged are as of the last time. To has the nodes that were replayed to since.
 	at     time.Duration
-	logEnd uint64
+	logged uint64
 	to     []cluster.NodeID
 	// applied has each shard's index as of then.
 	applied []uint64
@@ -39,6 +39,9 @@ func (p *replayPace) note(to cluster.NodeID) {
 	}
 }
 
+// logged counts the shared log's bytes before any coding, as a replay counts its own.
+func (c *Core) logged() uint64 { return c.log.End() + c.spared() }
+
 func (c *Core) replayRate() uint64 {
 	p, waiting := &c.fetches.pace, len(c.fetches.replays.waiting)
 	if elapsed := c.now.Mono - p.at; elapsed >= timeout.Heartbeat {
@@ -47,7 +50,7 @@ func (c *Core) replayRate() uint64 {
 		} else {
 			c.reviewReplays(elapsed)
 		}
-		p.at, p.logEnd, p.to = c.now.Mono, c.log.End(), p.to[:0]
+		p.at, p.logged, p.to = c.now.Mono, c.logged(), p.to[:0]
 	}
 	return min(max(p.rate, leastSpare), cmp.Or(c.layout.CopyRate, math.MaxUint64))
 }
@@ -66,7 +69,7 @@ func (c *Core) reviewReplays(elapsed time.Duration) {
 	p.spare = min(max(p.spare, leastSpare), fetchRate)
 
 	p.share = max(p.share, c.replayingShare())
-	load := float64(c.log.End()-p.logEnd) / elapsed.Seconds() * p.share
+	load := float64(c.logged()-p.logged) / elapsed.Seconds() * p.share
 	p.rate = uint64(load)*uint64(multiple) + p.spare
 }
 

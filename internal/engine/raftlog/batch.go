@@ -21,6 +21,9 @@ const (
 	itemCompressed
 	// itemCompact stands for a whole record too: see compact.go.
 	itemCompact
+	// itemNext: shard, lag, an entry without its term. It is only in compact records, and stands for an itemAppend of the
+	// log's next entry, in the same term and with the same vote. The commit index lies before that entry by the lag.
+	itemNext
 )
 
 // inBatch flags a position as counted from the start of a batch that has no
@@ -43,16 +46,22 @@ type Batch struct {
 	chunks
 	compressor compressor
 	coder      coder
+	// hasPlain is set while the open record has an entry that is not coded.
+	hasPlain bool
 	// unplaced has the logs whose newest places are still flagged inBatch.
 	unplaced []*Log
 }
 
 // Append adds copies of entries to l, and writes them with its hard state.
 func (b *Batch) Append(l *Log, entries []Entry) {
-	b.appendHeader(l, entries)
 	if len(entries) > 0 && l.lastAt&inBatch == 0 {
 		b.unplaced = append(b.unplaced, l)
 	}
+	if len(entries) > 0 && b.codes() {
+		b.appendCoded(l, entries)
+		return
+	}
+	b.appendHeader(l, entries)
 	for i := range entries {
 		e := &entries[i]
 		stored := b.appendEntry(e)
@@ -75,7 +84,12 @@ func (b *Batch) Restate(l *Log) {
 
 	b.appendHeader(l, l.tail)
 	for i := range l.tail {
-		b.appendEntry(&l.tail[i])
+		if e := &l.tail[i]; b.codes() {
+			b.appendTerm(e)
+			b.codeEntry(e)
+		} else {
+			b.appendEntry(e)
+		}
 	}
 }
 
@@ -93,8 +107,8 @@ func (b *Batch) appendHeader(l *Log, entries []Entry) {
 	buf = codec.AppendUint(buf, l.Hard.Vote)
 	buf = codec.AppendUint(buf, l.Hard.Commit)
 	buf = codec.AppendUint(buf, len(entries))
-	if len(entries) > 0 {
-		buf = codec.AppendUint(buf, entries[0].Index)
+	if l.logged = (ballot{}); len(entries) > 0 {
+		buf, l.logged = codec.AppendUint(buf, entries[0].Index), ballot{l.Hard.Term, l.Hard.Vote}
 	}
 	b.buf = buf
 }
@@ -105,7 +119,7 @@ func (b *Batch) appendEntry(e *Entry) (stored []byte) {
 	buf := codec.AppendUint(codec.AppendUint(b.buf, e.Term), 1+len(e.Data))
 	b.buf = append(append(buf, byte(e.Type)), e.Data...)
 	prefetch.After(b.buf, prefetchSize)
-	b.coder.extents = append(b.coder.extents, extent{plain: len(buf) - b.start, size: 1 + len(e.Data)})
+	b.hasPlain = true
 	return slices.Clip(b.buf[len(buf):])
 }
 
@@ -116,19 +130,19 @@ type Appender interface {
 
 // Flush appends the batch, if it holds anything, and empties it.
 func (b *Batch) Flush(shared Appender) {
-	if len(b.record()) == 0 {
+	if len(b.record())+len(b.coder.pieces) == 0 {
 		return
 	}
-	stored, at := b.record(), locator(blocks(nil))
+	stored, at, plainSize := b.record(), locator(blocks(nil)), len(b.record())
 	var dictionary *compact.Dictionary
-	if b.Compact && len(b.coder.extents) > 0 {
-		stored = b.coder.code(stored, b.Lane)
-		at, dictionary = &b.coder.extents, b.coder.encoder.Dictionary()
+	if len(b.coder.pieces) > 0 {
+		stored, at, plainSize = b.endCoded()
+		dictionary = b.coder.encoder.Dictionary()
 	} else if b.Compress && !b.Compact {
 		stored, at = b.compressor.compress(stored)
 	}
 	// A small record may grow, and the count then goes down.
-	b.Spared += uint64(len(b.record()) - len(stored))
+	b.Spared += uint64(plainSize - len(stored))
 	position := shared.Append(stored)
 	for _, l := range b.unplaced {
 		// Nothing is applied in the round that logs it, so only the tail can be in the batch.
@@ -143,6 +157,6 @@ func (b *Batch) Flush(shared Appender) {
 		}
 	}
 	clear(b.unplaced)
-	b.unplaced, b.coder.extents = b.unplaced[:0], b.coder.extents[:0]
+	b.unplaced, b.hasPlain = b.unplaced[:0], false
 	b.closeRecord()
 }

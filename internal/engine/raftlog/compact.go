@@ -5,30 +5,33 @@ import (
 	"slices"
 	"sort"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // From format 9 on, a record with entries is stored in the coding of package compact:
 //
-//	itemCompact, the lane, whether a new dictionary begins, the names that the dictionary gains, and then pairs
+//	itemCompact, the lane, whether a new dictionary begins, the names that the dictionary gains, and then pieces
 //
-// A pair is the plain record's bytes up to an entry's length, as a string, and then that entry, coded.
-// The last pair has no entry.
+// A piece is a varint for the plain record's bytes up to an entry's length, and then that entry, coded. The last piece
+// may have no entry. The varint's low bits are 0 if the bytes follow as they are, and its other bits then count them.
+// Otherwise the bytes are an itemNext. The low bits then have its lag plus 1, and the others its shard.
+// Any lag from longLag on follows in full.
 //
 // Each lane has a dictionary, and begins a new one at each checkpoint. Recovery starts at a checkpoint, so it meets
-// every name before its use, and the shared log's checksums cover both. A name is stored in a record that has an
-// entry with that name, so it leaves the disk no later than that entry does. An entry is read back with the dictionary
+// every name before its use, and the shared log's checksums cover both. A name is stored between the same two
+// checkpoints as an entry with that name, so they leave the disk together. An entry is read back with the dictionary
 // in memory, which its log keeps for as long as it keeps the entry's place.
+
+const lagBits, longLag = 3, 6
 
 // skipCompact, as a place's skip, means that its span is one entry in the compact coding.
 const skipCompact = math.MaxUint32
 
 // An extent is where an entry's type and data lie in a plain record, and in the coded one.
 type extent struct {
-	plain, size int
+	plain       int
 	coded, span int
 }
 
@@ -43,49 +46,150 @@ func (all extents) locate(p *place, record uint64) {
 	}
 }
 
-// coder codes the records of one batch.
+// coder codes the records of one batch. Each entry is coded as it is logged, and only then, for both logs.
 type coder struct {
 	// encoder is nil until it is needed. begun is set once a record has begun its dictionary.
 	encoder *compact.Encoder
 	begun   bool
-	// extents has the entries of the open record.
-	extents              extents
-	names, pairs, stored []byte
+	// era numbers the dictionary. shares is set if that began at a checkpoint in format 9, so that the long log can use it too.
+	era    uint32
+	shares bool
+	// pieces are those of the open record so far, and stand for plainSize bytes.
+	pieces    []byte
+	plainSize int
+	header    piecesAt
+
+	names, stored, scratch []byte
 }
 
-// NewDictionary makes the next record depend on no earlier one, so that recovery may start there.
-func (b *Batch) NewDictionary() { b.coder.begun = false }
-
-// code returns a record as it is stored, and completes the extents. Its result is good until the next call.
-func (c *coder) code(record []byte, lane int) []byte {
-	if c.encoder == nil {
-		c.encoder = new(compact.Encoder)
-	}
-	begins := !c.begun
-	if c.begun = true; begins {
+// NewDictionary makes the next record depend on no earlier one, so that recovery may start there. The batch must be empty.
+func (b *Batch) NewDictionary() {
+	c := &b.coder
+	if c.begun, c.shares, c.era = false, b.Compact, c.era+1; c.encoder != nil {
 		c.encoder.Reset()
 	}
-	pairs, done := c.pairs[:0], 0
-	for i := range c.extents {
-		e := &c.extents[i]
-		pairs = codec.AppendBytes(pairs, record[done:e.plain-protowire.SizeVarint(uint64(e.size))])
-		e.coded, done = len(pairs), e.plain+e.size
-		pairs = c.encoder.Encode(pairs, record[e.plain:done])
-		e.span = len(pairs) - e.coded
-	}
-	pairs = codec.AppendBytes(pairs, record[done:])
-
-	c.names = c.encoder.AppendNames(c.names[:0])
-	stored := codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.stored[:0], itemCompact), lane), begins), c.names)
-	for i := range c.extents {
-		c.extents[i].coded += len(stored)
-	}
-	stored = append(stored, pairs...)
-	if c.pairs, c.stored = pairs, stored; cap(stored) > maxUnused {
-		c.pairs, c.stored = nil, nil
-	}
-	return stored
 }
+
+func (c *coder) encode(buf, stored []byte) []byte {
+	if c.encoder == nil {
+		c.encoder = new(compact.Encoder)
+		c.encoder.Reset()
+	}
+	return c.encoder.Encode(buf, stored)
+}
+
+// Coded returns an entry of one of the batch's logs in the compact coding, which is good until the next call.
+// Its dictionary is the same from one NewDictionary to the next, and nil if the entry must stay plain.
+func (b *Batch) Coded(e *Entry) ([]byte, *compact.Dictionary) {
+	c := &b.coder
+	if !c.shares {
+		return nil, nil
+	}
+	if e.era == c.era {
+		return e.Data[len(e.Data):cap(e.Data)], c.encoder.Dictionary()
+	}
+	// The entry is from before the checkpoint, or has passed through the Raft library.
+	c.scratch = append(append(c.scratch[:0], byte(e.Type)), e.Data...)
+	plain := len(c.scratch)
+	both := c.encode(c.scratch, c.scratch)
+	if c.scratch = both; cap(both) > maxUnused {
+		c.scratch = nil
+	}
+	return both[plain:], c.encoder.Dictionary()
+}
+
+// codes reports whether the open record is a compact one. Compact may have changed since its first entry.
+func (b *Batch) codes() bool { return len(b.coder.pieces) > 0 || b.Compact && !b.hasPlain }
+
+// appendCoded is Append for a compact record. The chunk gets each entry, and behind that its coding.
+func (b *Batch) appendCoded(l *Log, entries []Entry) {
+	follows := l.goesOnWith(entries) && len(b.record()) == 0
+	if !follows {
+		b.appendHeader(l, entries)
+	}
+	c := &b.coder
+	for i := range entries {
+		e := &entries[i]
+		if follows {
+			c.appendNext(l.Shard, e.Index-min(l.Hard.Commit, e.Index))
+		} else {
+			b.appendTerm(e)
+		}
+		stored, at := b.codeEntry(e)
+		coded := c.pieces[at:]
+		l.add(e.EntryID, stored, inBatch|uint64(at), b.current)
+		b.current.held++
+		p := l.place(e.Index)
+		p.span, p.skip = uint32(len(coded)), skipCompact
+		if c.shares && len(coded) <= cap(b.buf)-len(b.buf) {
+			b.buf = append(b.buf, coded...)
+			added := &l.tail[len(l.tail)-1]
+			added.Data, added.era = b.buf[b.start-len(e.Data):b.start:len(b.buf)], c.era
+			b.start = len(b.buf)
+		}
+		prefetch.After(b.buf, prefetchSize)
+	}
+}
+
+// goesOnWith reports whether itemNext can stand for each of some entries. Only a header with entries tells recovery where the log ends.
+func (l *Log) goesOnWith(entries []Entry) bool {
+	first, last := &entries[0], &entries[len(entries)-1]
+	return l.logged == ballot{l.Hard.Term, l.Hard.Vote} && first.Index == l.last.Index+1 &&
+		first.Term == l.Hard.Term && last.Term == l.Hard.Term && l.Hard.Commit <= last.Index
+}
+
+func (c *coder) appendNext(shard uint32, lag uint64) {
+	c.pieces = codec.AppendUint(c.pieces, uint64(shard)<<lagBits|(min(lag, longLag)+1))
+	if lag >= longLag {
+		c.pieces = codec.AppendUint(c.pieces, lag)
+	}
+}
+
+// appendTerm ends the bytes that precede an entry, and moves them to the pieces.
+func (b *Batch) appendTerm(e *Entry) {
+	b.reserve(maxHeader)
+	b.buf = codec.AppendUint(b.buf, e.Term)
+	b.movePlain()
+}
+
+func (b *Batch) movePlain() {
+	c, plain := &b.coder, b.record()
+	c.pieces, c.plainSize = append(codec.AppendUint(c.pieces, len(plain)<<lagBits), plain...), c.plainSize+len(plain)
+	b.buf = b.buf[:b.start]
+}
+
+// codeEntry returns a copy of the entry's type and data, and the offset of its coding in the pieces.
+func (b *Batch) codeEntry(e *Entry) (stored []byte, at int) {
+	b.reserve(1 + len(e.Data))
+	b.buf = append(append(b.buf, byte(e.Type)), e.Data...)
+	stored, b.start = slices.Clip(b.record()), len(b.buf)
+	c := &b.coder
+	at = len(c.pieces)
+	c.pieces, c.plainSize = c.encode(c.pieces, stored), c.plainSize+len(stored)
+	return stored, at
+}
+
+// endCoded returns the record as it is stored, which is good until the next call, and the size of its plain form.
+func (b *Batch) endCoded() (stored []byte, _ locator, plainSize int) {
+	if len(b.record()) > 0 {
+		b.movePlain()
+	}
+	c := &b.coder
+	c.names = c.encoder.AppendNames(c.names[:0])
+	stored = codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.stored[:0], itemCompact), b.Lane), !c.begun), c.names)
+	c.header, plainSize = piecesAt(len(stored)), c.plainSize
+	stored = append(stored, c.pieces...)
+	if c.begun, c.pieces, c.plainSize, c.stored = true, c.pieces[:0], 0, stored; cap(stored) > maxUnused {
+		c.pieces, c.stored = nil, nil
+	}
+	return stored, &c.header, plainSize
+}
+
+// piecesAt is the offset at which a record's pieces begin.
+type piecesAt uint64
+
+// locate takes a place whose position is an offset in the pieces.
+func (at *piecesAt) locate(p *place, record uint64) { p.position += record + uint64(*at) }
 
 // Dictionaries has the latest of each lane, for a reader that is given all records in their order. The zero value is ready.
 type Dictionaries struct {
@@ -119,13 +223,29 @@ func (d *Dictionaries) decode(stored []byte) (plain []byte, at extents, _ *compa
 		return nil, nil, nil, false
 	}
 	var entry []byte
-	for plain = append(make([]byte, 0, 3*len(stored)), r.Bytes()...); r.More(); plain = append(plain, r.Bytes()...) {
+	for plain = make([]byte, 0, 3*len(stored)); r.More(); {
+		if plain = appendBefore(plain, &r); !r.More() {
+			break
+		}
 		from := len(stored) - r.Len()
 		entry = dictionary.Decode(entry[:0], &r)
 		plain = codec.AppendBytes(plain, entry)
-		at = append(at, extent{len(plain) - len(entry), len(entry), from, len(stored) - r.Len() - from})
+		at = append(at, extent{len(plain) - len(entry), from, len(stored) - r.Len() - from})
 	}
 	return plain, at, dictionary, r.Err() == nil
+}
+
+// appendBefore takes the start of a piece, and appends the bytes that it stands for.
+func appendBefore(plain []byte, r *codec.Reader) []byte {
+	tag := r.Uint()
+	high, low := tag>>lagBits, tag%(1<<lagBits)
+	switch low {
+	case 0:
+		return append(plain, r.Take(int(high))...)
+	case longLag + 1:
+		return codec.AppendUints(plain, itemNext, high, r.Uint())
+	}
+	return codec.AppendUints(plain, itemNext, high, low-1)
 }
 
 // A dictionaryUse says which dictionary a log's coded entries need, from a position of the shared log on.

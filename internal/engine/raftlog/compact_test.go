@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/wal"
 )
@@ -182,4 +183,77 @@ func TestARecordWithoutItsDictionaryIsDamage(t *testing.T) {
 	})
 	r.NoError(err)
 	r.Equal(1, records)
+}
+
+// Most entries here follow the last in its term, and so have no header of their own.
+func TestRecoveryFindsTheSameLogWithoutFullHeaders(t *testing.T) {
+	r := newCompactRig(t)
+	b, l, from := &r.batches[0], r.logs[0], uint64(0)
+	for step := range 400 {
+		next, count := l.Last().Index+1, 1+r.dice.Uint64N(3)
+		switch r.dice.IntN(20) {
+		case 0:
+			l.Hard.Term, l.Hard.Vote, next = l.Hard.Term+1, 0, max(next-2, l.Hard.Commit+1)
+		case 1:
+			l.Hard.Vote++
+		case 2:
+			l.Release(l.Hard.Commit)
+			from = r.checkpoint()
+		case 3, 4, 5:
+			l.Hard.Commit += r.dice.Uint64N(next + count - l.Hard.Commit)
+		}
+		var entries []Entry
+		for index := next; index < next+count; index++ {
+			entries = append(entries, Entry{EntryID: EntryID{Index: index, Term: l.Hard.Term}, Data: fmt.Append(nil, step, index)})
+		}
+		b.Append(l, entries)
+		b.Flush(r.shared)
+
+		recovery, err := r.recover(from)
+		r.NoError(err)
+		term, _ := l.Term(l.Applied())
+		found, err := recovery.Take(l.Shard, 1, EntryID{Index: l.Applied(), Term: term})
+		r.NoError(err)
+		r.Equal(l.Hard, found.Hard)
+		r.Equal(ToLibrary(l.Unapplied()), ToLibrary(found.Unapplied()))
+	}
+}
+
+func TestAnEntryThatFollowsTheLastHasTwoBytesOfFraming(t *testing.T) {
+	r := newCompactRig(t)
+	b, l := &r.batches[0], New(1999, 1<<40, EntryID{Index: 1 << 30, Term: 300})
+	for range 3 {
+		before := len(b.coder.pieces)
+		l.Hard.Commit = l.Last().Index
+		b.Append(l, []Entry{{EntryID: EntryID{Index: l.Last().Index + 1, Term: 300}, Data: []byte("data")}})
+		if before > 0 {
+			r.Equal(2, len(b.coder.pieces)-before-int(l.place(l.Last().Index).span))
+		}
+	}
+}
+
+func TestTheLongLogIsGivenEachEntryInTheCodingOfThePresentDictionary(t *testing.T) {
+	r := newCompactRig(t)
+	b, l := &r.batches[0], r.logs[0]
+	r.write(0, "before")
+	r.checkpoint()
+	r.write(0, "after")
+	kept := 0
+	for _, e := range l.Unapplied() {
+		coded, dictionary := b.Coded(&e)
+		reader := codec.NewReader(coded)
+		r.Equal(r.written[0][e.Index], dictionary.Decode(nil, &reader)[1:])
+		r.False(reader.More())
+		if e.era == b.coder.era {
+			kept++
+		}
+	}
+	r.Positive(kept)
+	r.Less(kept, len(l.Unapplied()))
+	r.write(0, "before") // These need names that only Coded has added.
+	recovery, err := r.recover(0)
+	r.NoError(err)
+	recovered, err := recovery.Take(0, 1, l.Last())
+	r.NoError(err)
+	r.readBack(recovered)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // EntryID names one entry.
@@ -20,10 +22,21 @@ func (id EntryID) Before(other EntryID) bool {
 type Entry struct {
 	EntryID
 	Type pb.EntryType
+	// era, unless 0, is that of the dictionary with which the entry is coded in the spare capacity of Data.
+	era uint32
 	// Data, in an entry that a log gave out, is good until the log releases or replaces that entry.
 	Data []byte
 	// chunk is where Data lies, if a batch has the memory.
 	chunk *chunk
+}
+
+// Prefetch fetches all that is read when the entry is applied.
+func (e *Entry) Prefetch() {
+	if e.era != 0 {
+		prefetch.Slice(e.Data[:cap(e.Data)])
+	} else {
+		prefetch.Slice(e.Data)
+	}
 }
 
 // ChangesMembers reports whether the entry is a change of the shard's members.

@@ -23,6 +23,9 @@ type HardState struct {
 	Term, Vote, Commit uint64
 }
 
+// A ballot is the part of a HardState that seldom changes.
+type ballot struct{ term, vote uint64 }
+
 // Log is one replica's log. The fields that each append needs come first.
 type Log struct {
 	Shard   uint32
@@ -37,6 +40,8 @@ type Log struct {
 	tail []Entry
 	// lastTermFrom is the first index of the last entry's term that is in terms.
 	lastTermFrom uint64
+	// logged is the ballot in the latest header of the log, if that had entries. It is zero otherwise.
+	logged ballot
 	// fetch is the one under way, if any.
 	fetch *Fetch
 	// lastDictionary is the last of dictionaries, if any.

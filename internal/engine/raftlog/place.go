@@ -20,7 +20,7 @@ type place struct {
 	span, skip uint32
 }
 
-// A locator knows how a record was stored: it is blocks or extents.
+// A locator knows how a record was stored: it is blocks, extents or piecesAt.
 type locator interface {
 	locate(p *place, record uint64)
 }

@@ -30,13 +30,15 @@ func (rec *Recovery) Replay(position uint64, record []byte) error {
 	} else if isCompact(record) {
 		record, at, dictionary, sound = rec.dictionaries.decode(record)
 	}
-	r := codec.NewReader(record)
+	r, from := codec.NewReader(record), replayed{position, len(record), at, dictionary}
 	for r.More() {
 		switch r.Uint() {
 		case itemStart:
 			rec.start(&r)
 		case itemAppend:
-			rec.append(&r, len(record), at, dictionary, position)
+			rec.append(&r, &from)
+		case itemNext:
+			rec.next(&r, &from)
 		case itemNote:
 			if rec.note(r.Bytes()) != nil {
 				r.Fail()
@@ -61,7 +63,15 @@ func (rec *Recovery) start(r *codec.Reader) {
 	}
 }
 
-func (rec *Recovery) append(r *codec.Reader, recordSize int, at locator, dictionary *compact.Dictionary, position uint64) {
+// replayed says how the record that is being replayed was stored. Its size is that of the plain form.
+type replayed struct {
+	position   uint64
+	size       int
+	at         locator
+	dictionary *compact.Dictionary
+}
+
+func (rec *Recovery) append(r *codec.Reader, from *replayed) {
 	l := rec.logs[uint32(r.Uint())]
 	if l == nil {
 		r.Fail()
@@ -77,18 +87,33 @@ func (rec *Recovery) append(r *codec.Reader, recordSize int, at locator, diction
 		r.Fail()
 		return
 	}
-	l.useDictionary(dictionary, position)
-	for i := range uint64(count) {
-		term, stored := r.Uint(), r.Bytes()
-		if len(stored) == 0 {
-			r.Fail()
-			return
-		}
-		id := EntryID{Index: index + i, Term: term}
-		l.add(id, bytes.Clone(stored), uint64(recordSize-r.Len()-len(stored)), nil)
-		at.locate(l.place(id.Index), position)
-		l.lastAt = l.place(id.Index).position
+	for i := uint64(0); i < uint64(count) && r.Err() == nil; i++ {
+		from.add(r, l, EntryID{Index: index + i, Term: r.Uint()})
 	}
+}
+
+func (rec *Recovery) next(r *codec.Reader, from *replayed) {
+	l, lag := rec.logs[uint32(r.Uint())], r.Uint()
+	if l == nil || lag > l.last.Index+1 {
+		r.Fail()
+		return
+	}
+	id := EntryID{Index: l.last.Index + 1, Term: l.Hard.Term}
+	l.Hard.Commit = id.Index - lag
+	from.add(r, l, id)
+}
+
+// add takes an entry's type and data from r.
+func (from *replayed) add(r *codec.Reader, l *Log, id EntryID) {
+	stored := r.Bytes()
+	if len(stored) == 0 {
+		r.Fail()
+		return
+	}
+	l.useDictionary(from.dictionary, from.position)
+	l.add(id, bytes.Clone(stored), uint64(from.size-r.Len()-len(stored)), nil)
+	from.at.locate(l.place(id.Index), from.position)
+	l.lastAt = l.place(id.Index).position
 }
 
 // Take returns the log of a replica whose state in the store is at applied.

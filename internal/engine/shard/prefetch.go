@@ -53,7 +53,7 @@ func (r *Replica) PrefetchGroup() {
 func (r *Replica) PrefetchCommitted(commit uint64) {
 	committed := r.raft.Committed(commit)
 	for i := range min(len(committed), 32) {
-		prefetch.Slice(committed[i].Data)
+		committed[i].Prefetch()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // blockSize closes a block, which is the least that a reader reads.
@@ -25,6 +26,8 @@ type block struct {
 	count      uint64
 	// body has each entry's term, and its stored bytes with their length.
 	body []byte
+	// dictionary is set only on the way to a volume, if the stored bytes are in the compact coding.
+	dictionary *compact.Dictionary
 	// made is when it was written, by the log's clock. A volume has one for all its blocks.
 	made time.Duration
 }

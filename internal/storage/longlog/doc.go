@@ -9,8 +9,12 @@
 // changed, and is deleted whole (trim.go). Volumes are numbered, and form a series (series.go).
 // A copy of a shard brings its log along, which becomes a series of its own (copy.go).
 //
+// In format 9 the entries come in the coding that the shared log has given them (coding.go), and a volume leaves
+// out the texts that the same checkpoint has written to the store (borrow.go). Readers always get plain, whole entries.
+//
 //	manifest             the ends of each series, and a few numbers for each shard
 //	0-17.vol, 0-18.vol   the node's own series
+//	0-18.texts           in format 9, a hard link to the event file that has the texts of that volume's events
 //	copies/5-1.vol       the first volume that came with some shard
 //
 // Nothing in memory or in the manifest lists the volumes. They find each other: see series.

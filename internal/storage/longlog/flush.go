@@ -4,10 +4,35 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // spareSpaces are where a track's entries are grouped by shard.
 var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
+
+// A flush writes the frozen tapes as a volume. It takes no track's lock to read, as only other jobs change what it reads.
+type flush struct {
+	log  *Log
+	made time.Duration
+	// borrows is set if the last checkpoint's loans were worth taking. Those of this one come too late to tell.
+	borrows bool
+	offer   offer
+	// lent is the file of the loans.
+	lent string
+
+	begun bool
+	// writer is nil if there is nothing to write, or no room.
+	writer *writer
+	err    error
+	// done counts the tapes' bytes that are written, of size.
+	done, size int
+	// dealt has the tracks whose entries are grouped already. A body is nil once it is written.
+	dealt [tracks]struct {
+		space  *[]byte
+		bodies [][]byte
+	}
+}
 
 // BeginCheckpoint marks the present end, while no Append runs. The returned
 // function makes the log durable up to there, and must end before the store's checkpoint does.
@@ -17,60 +42,97 @@ func (l *Log) BeginCheckpoint() (finish func(pause func(done float64)) error) {
 	for i := range l.tracks {
 		l.tracks[i].freeze()
 	}
-	made := l.present()
-	l.frozenAt.Store(int64(made))
-	return func(pause func(float64)) error { return l.flush(made, pause) }
+	l.flush = &flush{log: l, made: l.present(), borrows: l.flush == nil || l.flush.offer.worthTaking() || l.config.BorrowAlways}
+	l.frozenAt.Store(int64(l.flush.made))
+	return l.flush.finish
 }
 
 func (k *track) freeze() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.active, k.frozen = k.frozen, k.active
+	var scratch []byte
 	for slot, c := range k.frozen.chains {
 		if s := &k.shards[slot]; c.count > 0 {
-			last, _ := k.frozen.entry(c.last, s.cut.Index+uint64(c.count))
-			s.cut = last.mark()
+			s.cut = k.frozen.entry(c.last, s.cut.Index+uint64(c.count), &scratch).mark()
 		}
 	}
 }
 
-func (l *Log) flush(made time.Duration, pause func(float64)) error {
+// Borrow writes a shard's part of the checkpoint that has begun, without the texts of a loan. It needs format 9.
+// The checkpoint may be finished only once the loan's file is synced. It then returns any error of this call.
+func (l *Log) Borrow(loan state.Loan) {
 	l.job.Lock()
 	defer l.job.Unlock()
-	size := 0
-	for i := range l.tracks {
-		size += l.tracks[i].frozen.size()
+	f := l.flush
+	if f.offer.add(&loan); !f.borrows {
+		loan.Texts = nil
 	}
-	// If the tape does not fit, all before it has gone. So it leaves no gap.
-	fits, err := l.makeRoom(uint64(size))
-	if err == nil && fits && size > 0 {
-		err = l.writeTape(made, func(done int) { pause(float64(done) / float64(size)) })
+	if f.lent = loan.Path; f.begin() {
+		f.writeShard(loan.Shard, loan.Texts)
 	}
-	if err != nil {
-		return err
+}
+
+// begin reports whether a volume is being written.
+func (f *flush) begin() bool {
+	if l := f.log; !f.begun {
+		f.begun = true
+		for i := range l.tracks {
+			f.size += l.tracks[i].frozen.size()
+		}
+		room, fits := uint64(f.size), false
+		if f.borrows && f.lent != "" {
+			room *= 2 // See worthTaking.
+		}
+		// If the tape does not fit, all before it has gone. So it leaves no gap.
+		if fits, f.err = l.makeRoom(room); f.err == nil && fits && f.size > 0 {
+			f.writer, f.err = l.newWriter(l.own)
+		}
+	}
+	return f.writer != nil
+}
+
+// writeShard does nothing the second time.
+func (f *flush) writeShard(shard uint32, texts []state.Text) {
+	k, slot := f.log.trackOf(shard)
+	dealt := &f.dealt[shard%tracks]
+	if dealt.space == nil {
+		size := k.frozen.size()
+		dealt.space = spareSpaces.Get().(*[]byte)
+		*dealt.space = slices.Grow((*dealt.space)[:0], size)
+		dealt.bodies = k.frozen.deal((*dealt.space)[:size])
+	}
+	s, body := &k.shards[slot], dealt.bodies[slot]
+	f.writer.texts = texts
+	f.writer.addAll(block{shard: shard, generation: s.generation, before: s.filed, dictionary: k.frozen.source}, body, s.cut.Index)
+	f.done, dealt.bodies[slot] = f.done+len(body), nil
+}
+
+func (f *flush) finish(pause func(done float64)) error {
+	l := f.log
+	l.job.Lock()
+	defer l.job.Unlock()
+	if f.begin() {
+		f.err = f.endVolume(pause)
+	}
+	if f.writer = nil; f.err != nil {
+		return f.err
 	}
 	l.each(func(_ uint32, s *shardLog) { s.prior, s.filed = s.filed.Index, s.cut })
 	return l.save(nil)
 }
 
-// writeTape takes no track's lock to read. Only other jobs change what it reads.
-func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
-	w, err := l.newWriter(l.own)
-	if err != nil {
-		return err
-	}
-	space := spareSpaces.Get().(*[]byte)
-	defer spareSpaces.Put(space)
-	done := 0
+// endVolume writes the shards that have had no loan.
+func (f *flush) endVolume(pause func(done float64)) error {
+	l, w := f.log, f.writer
 	for i := range l.tracks {
-		k := &l.tracks[i]
-		size := k.frozen.size()
-		*space = slices.Grow((*space)[:0], size)
-		for slot, body := range k.frozen.deal((*space)[:size]) {
-			s := &k.shards[slot]
-			w.addAll(block{shard: uint32(slot*tracks + i), generation: s.generation, before: s.filed}, body, s.cut.Index)
-			done += len(body)
-			pause(done)
+		for slot := range l.tracks[i].shards {
+			f.writeShard(uint32(slot*tracks+i), nil)
+			pause(float64(f.done) / float64(f.size))
+		}
+		if dealt := &f.dealt[i]; dealt.space != nil {
+			spareSpaces.Put(dealt.space)
+			dealt.space, dealt.bodies = nil, nil
 		}
 	}
 	number := l.own.next
@@ -81,7 +143,12 @@ func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
 			w.rows = append(w.rows, row{shard: shard, last: s.filed.Index})
 		}
 	})
-	longer, err := w.finish(made)
+	longer, err := w.finish(f.made)
+	if err == nil && w.borrowed {
+		var size uint64
+		size, err = l.keepTexts(volumeID{number: number}, f.lent)
+		longer.end += size
+	}
 	if err == nil {
 		l.update(&l.own, longer)
 	}
@@ -90,16 +157,20 @@ func (l *Log) writeTape(made time.Duration, pause func(done int)) error {
 
 // addAll cuts a body that ends at the index last into blocks. B is the first, without its entries.
 func (w *writer) addAll(b block, body []byte, last uint64) {
-	for len(body) > blockSize {
+	full := blockSize
+	if b.dictionary != nil {
+		full /= codingGain
+	}
+	for len(body) > full {
 		var e Entry
 		size := 0
-		for b.count = 0; size < blockSize; b.count++ {
+		for b.count = 0; size < full; b.count++ {
 			next, n := firstEntry(body[size:], b.last()+1)
 			e, size = next, size+n
 		}
 		b.body, body = body[:size], body[size:]
 		w.add(&b)
-		b.before = e.mark()
+		b.before = e.decoded(b.dictionary).mark()
 	}
 	if len(body) > 0 {
 		b.body, b.count = body, last-b.before.Index

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -25,6 +26,8 @@ type Config struct {
 	// Compress, if set, says whether the next volume is worth the processor time for that. It spares the disk two fifths.
 	// Volumes in the compact coding are never compressed.
 	Compress func() bool
+	// BorrowAlways takes all loans, even those that spare too little for their room. It is for the simulator, whose files are tiny.
+	BorrowAlways bool
 	// OnDamage, if set, is told of each read that fails, on the reader's goroutine.
 	OnDamage func(path string, err error)
 }
@@ -44,6 +47,8 @@ type Log struct {
 	tracks [tracks]track
 	// job is held by whatever changes files or series.
 	job sync.Mutex
+	// flush is that of the latest checkpoint.
+	flush *flush
 	// pinned is shared by those who read a tape, so that its chunks are not used again meanwhile.
 	pinned sync.RWMutex
 
@@ -125,7 +130,21 @@ func (l *Log) each(visit func(shard uint32, s *shardLog)) {
 func (l *Log) Append(shard uint32, term uint64, kind pb.EntryType, data []byte) {
 	k, slot := l.trackOf(shard)
 	k.mu.Lock()
+	k.active.mustBeIn(nil)
 	k.active.add(slot, term, byte(kind), data)
+	k.mu.Unlock()
+}
+
+// AppendCoded is Append for an entry in the compact coding. Between two checkpoints, shards whose numbers are a multiple
+// of 16 apart must all use Append, or all the same dictionary. That dictionary may grow only until the next checkpoint.
+func (l *Log) AppendCoded(shard uint32, term uint64, coded []byte, dictionary *compact.Dictionary) {
+	k, slot := l.trackOf(shard)
+	k.mu.Lock()
+	t := &k.active
+	if t.mustBeIn(dictionary); t.source == nil || t.names.Size() != dictionary.Size() {
+		t.source, t.names = dictionary, *dictionary
+	}
+	t.add(slot, term, coded[0], coded[1:])
 	k.mu.Unlock()
 }
 

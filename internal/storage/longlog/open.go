@@ -105,7 +105,10 @@ func (l *Log) removeLitter() error {
 			err = errors.Join(err, l.remove(l.path(id)))
 		}
 	}
-	return errors.Join(err, l.freeName(l.path(volumeID{number: l.own.next})))
+	for _, path := range l.filesOf(volumeID{number: l.own.next}) {
+		err = errors.Join(err, l.freeName(path))
+	}
+	return err
 }
 
 func (l *Log) volumesIn(folder string) (ids []volumeID, _ error) {

@@ -46,6 +46,10 @@ func (l *Log) LastChecksum(shard uint32) uint32 {
 type reader struct {
 	log     *Log
 	volumes map[volumeID]*volume
+	// lent counts their open files of texts.
+	lent int
+	// restored is scratch space.
+	restored []byte
 	// latest has, by shard, the volume that gave the last block. A reader's indexes only rise.
 	latest map[uint32]volumeID
 	// lasting is that of the cursor whose turn it is.
@@ -75,6 +79,7 @@ func (r *reader) close() {
 		v.close()
 	}
 	clear(r.volumes)
+	r.lent = 0
 }
 
 // extend adds a block's entries to a run, and returns their size. What ends a run that has some is left for the next read to find.
@@ -160,7 +165,7 @@ func (l *Log) recent(shard uint32, index uint64, maxSize int) (s shardLog, b blo
 	if index <= s.cut.Index {
 		from, b.before, b.made = &k.frozen, s.thawed, time.Duration(l.frozenAt.Load())
 	}
-	view, c := tape{chunks: from.chunks}, from.chains[slot]
+	view, c := from.view(), from.chains[slot]
 	k.mu.Unlock()
 	if index > s.thawed.Index && index <= last+1 {
 		// Each turn walks the chain from its end, so it takes more than a volume's would.
@@ -240,7 +245,7 @@ func (r *reader) goOn(in series, shard uint32, generation, index uint64) (block,
 }
 
 func (r *reader) limitOpen() {
-	if len(r.volumes) > maxOpen {
+	if len(r.volumes)+r.lent > maxOpen {
 		r.close()
 	}
 }

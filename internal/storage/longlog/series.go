@@ -1,7 +1,9 @@
 package longlog
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/bits"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 const (
 	copiesName = "copies"
 	volumeName = "%d-%d.vol"
+	textsName  = "%d-%d.texts"
 )
 
 // A series is volumes with consecutive numbers, from 1 on, less the oldest.
@@ -22,7 +25,7 @@ type series struct {
 	// id is 0 for the node's own.
 	id          uint64
 	first, next uint64
-	// start and end count the bytes of all volumes before first, and before next.
+	// start and end count the bytes of all volumes before first, and before next, with their texts.
 	start, end uint64
 	// made is when the first was. In a copy that goes by its newest entry, and began by its oldest.
 	made, began time.Duration
@@ -50,6 +53,21 @@ func (l *Log) path(id volumeID) string {
 		return l.join(name)
 	}
 	return l.join(copiesName, name)
+}
+
+// textsPath is that of the file that one of the node's own volumes has borrowed from, if it has.
+func (l *Log) textsPath(id volumeID) string {
+	return l.join(fmt.Sprintf(textsName, id.series, id.number))
+}
+
+// filesOf returns the paths of a volume and of any texts, in the order in which they are deleted.
+func (l *Log) filesOf(id volumeID) []string {
+	if id.series == 0 {
+		if _, err := l.config.FS.Stat(l.textsPath(id)); !errors.Is(err, fs.ErrNotExist) {
+			return []string{l.textsPath(id), l.path(id)}
+		}
+	}
+	return []string{l.path(id)}
 }
 
 // Folders returns those of a log in dir, the outer first.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 const (
@@ -31,6 +32,10 @@ type tape struct {
 	// Readers use chunks without a lock. So how much is used of each but the last stands apart.
 	chunks [][]byte
 	used   []int
+
+	// source is the dictionary of all the entries, or nil if they are plain. It may still grow, so readers use the copy in names.
+	source *compact.Dictionary
+	names  compact.Dictionary
 }
 
 // A spot is a chunk's number, and then an offset in it. A record that fits no chunk has a larger one to itself.
@@ -42,14 +47,15 @@ type chain struct {
 	count, size uint32
 }
 
-func (t *tape) add(slot uint32, term uint64, kind byte, data []byte) {
+// add takes an entry's stored bytes as the first and the others.
+func (t *tape) add(slot uint32, term uint64, first byte, data []byte) {
 	if most := recordHeader + 2*binary.MaxVarintLen64 + 1 + len(data); len(t.open)+most > min(cap(t.open), chunkSize) {
 		t.addChunk(most)
 	}
 	c, n, offset := &t.chains[slot], len(t.chunks)-1, len(t.open)
 	buf := order.AppendUint32(order.AppendUint32(t.open, uint32(c.last)), slot)
 	buf = codec.AppendUint(codec.AppendUint(buf, term), 1+len(data))
-	buf = append(append(buf, kind), data...)
+	buf = append(append(buf, first), data...)
 	t.open = buf
 	prefetch.After(buf, prefetchSize)
 
@@ -57,6 +63,13 @@ func (t *tape) add(slot uint32, term uint64, kind byte, data []byte) {
 		c.first = c.last
 	}
 	c.count, c.size = c.count+1, c.size+uint32(len(buf)-offset-recordHeader)
+}
+
+// mustBeIn takes the dictionary of the next entry. With another than the tape's, that entry would be read back wrongly.
+func (t *tape) mustBeIn(dictionary *compact.Dictionary) {
+	if t.source != dictionary && t.open != nil {
+		panic("the entries of a tape have different codings")
+	}
 }
 
 func (t *tape) addChunk(size int) {
@@ -73,11 +86,18 @@ func (t *tape) addChunk(size int) {
 
 func (t *tape) at(s spot) []byte { return t.chunks[s>>chunkBits][s%chunkSize:] }
 
-// entry returns the one at a spot, and its bytes as a block has them.
-func (t *tape) entry(s spot, index uint64) (Entry, []byte) {
-	body := t.at(s)[recordHeader:]
-	e, size := firstEntry(body, index)
-	return e, body[:size]
+// view returns what a reader may use without the track's lock.
+func (t *tape) view() tape { return tape{chunks: t.chunks, source: t.source, names: t.names} }
+
+// entry returns the one at a spot, in its plain form. That may be in scratch, which it overwrites.
+func (t *tape) entry(s spot, index uint64, scratch *[]byte) Entry {
+	e, _ := firstEntry(t.at(s)[recordHeader:], index)
+	if t.source != nil {
+		r := codec.NewReader(e.Stored)
+		*scratch = t.names.Decode((*scratch)[:0], &r)
+		e.Stored = *scratch
+	}
+	return e
 }
 
 // fill gives b about maxSize bytes of a chain, from an index on. At first b.before is the entry before the chain.
@@ -86,13 +106,13 @@ func (t *tape) fill(b *block, c chain, from uint64, maxSize int) {
 	for i := range slices.Backward(spots) {
 		spots[i], s = s, spot(order.Uint32(t.at(s)))
 	}
+	var scratch []byte
 	if from-1 > b.before.Index {
-		e, _ := t.entry(s, from-1)
-		b.before = e.mark()
+		b.before = t.entry(s, from-1, &scratch).mark()
 	}
 	for ; b.count < uint64(len(spots)) && len(b.body) < maxSize; b.count++ {
-		_, encoded := t.entry(spots[b.count], 0)
-		b.body = append(b.body, encoded...)
+		e := t.entry(spots[b.count], 0, &scratch)
+		b.body = codec.AppendBytes(codec.AppendUint(b.body, e.Term), e.Stored)
 	}
 }
 
@@ -131,6 +151,6 @@ func (t *tape) empty() {
 			spareChunks.Put((*[chunkSize]byte)(chunk))
 		}
 	}
-	t.open, t.chunks, t.used = nil, nil, nil
+	*t = tape{chains: t.chains}
 	clear(t.chains)
 }

@@ -56,6 +56,7 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 	defer l.measure()
 	all := l.allSeries()
 	room := min(l.spare(), int64(min(l.config.MaxBytes, math.MaxInt64/2))-l.size.Load()) - int64(wanted)
+	var shortened []*series
 	for len(all) > 0 {
 		s := slices.MinFunc(all, byAge)
 		if room >= 0 && l.now()-s.made < time.Duration(l.keep.Load()) {
@@ -69,10 +70,25 @@ func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 		if err := l.dropFirst(s); err != nil {
 			return false, err
 		}
-		room += int64(s.start - start)
+		room, shortened = room+int64(s.start-start), append(shortened, s)
 		all = slices.DeleteFunc(all, (*series).empty)
 	}
-	return room >= 0, nil
+	return room >= 0, l.syncDeletions(shortened)
+}
+
+// syncDeletions must come before the manifest forgets volumes of some series. A crash might otherwise bring those back for ever.
+func (l *Log) syncDeletions(of []*series) (err error) {
+	var folders []string
+	for _, s := range of {
+		if folder := l.config.FS.PathDir(l.path(volumeID{series: s.id})); !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
+			// A folder goes if someone deletes the log to make room.
+			if failure := durable.SyncOn(l.config.FS, folder); !errors.Is(failure, fs.ErrNotExist) {
+				err = errors.Join(err, failure)
+			}
+		}
+	}
+	return err
 }
 
 // Outlasts reports whether the log has room to keep an entry for so long.
@@ -114,15 +130,21 @@ func GiveWay(config Config) error {
 	if all = slices.DeleteFunc(all, (*series).empty); room >= 0 || len(all) == 0 {
 		return nil
 	}
+	shortened := slices.Clone(all)
 	for ; room < 0 && len(all) > 0; all = slices.DeleteFunc(all, (*series).empty) {
 		s := slices.MinFunc(all, byAge)
 		// After a failure, the manifest may list volumes that are already gone.
-		if info, err := config.FS.Stat(l.path(volumeID{s.id, s.first})); err == nil {
-			room += info.Size()
+		for _, path := range l.filesOf(volumeID{s.id, s.first}) {
+			if info, err := config.FS.Stat(path); err == nil {
+				room += info.Size()
+			}
 		}
 		if err := l.dropFirst(s); err != nil {
 			return err
 		}
+	}
+	if err := l.syncDeletions(shortened); err != nil {
+		return err
 	}
 	return l.writeManifest(&m)
 }
@@ -139,8 +161,10 @@ func (l *Log) removeUnlisted(listed []*series) (freed int64) {
 			if id.number < next[id.series] {
 				continue
 			}
-			if info, err := l.config.FS.Stat(l.path(id)); err == nil && l.freeName(l.path(id)) == nil {
-				freed += info.Size()
+			for _, path := range l.filesOf(id) {
+				if info, err := l.config.FS.Stat(path); err == nil && l.freeName(path) == nil {
+					freed += info.Size()
+				}
 			}
 		}
 	}
@@ -187,7 +211,12 @@ func (l *Log) dropFirst(s *series) error {
 		shorter.began = s.made // All that was made after that is still there.
 	}
 	l.update(s, shorter)
-	return l.remove(l.path(id))
+	for _, path := range l.filesOf(id) {
+		if err := l.remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // dropAll deletes a series that is no longer in use.

@@ -13,17 +13,16 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
-	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
-// A volume's file has these parts. Each block and page is sealed, and so are the dictionary and the contents.
+// A volume's file has these parts. Each block and page is sealed, and so are each dictionary and the contents.
 //
-//	blocks     each with its header, how its body is stored (coding.go), and that body
-//	dictionary only if the bodies are in the compact coding
-//	pages      a table with a row for each block, in order of shard and index
-//	zeros      on a real disk, as many as make the file whole blocks of that
-//	contents   the volume's id, start and time, a row for each page, and where any dictionary is
-//	4 bytes    the size of the contents
+//	blocks         each with its header, how its body is stored (coding.go), and that body
+//	dictionaries   those of the bodies that are in the compact coding
+//	pages          a table with a row for each block, in order of shard and index
+//	zeros          on a real disk, as many as make the file whole blocks of that
+//	contents       the volume's id, start and time, a row for each page, and where each dictionary is
+//	4 bytes        the size of the contents
 
 const (
 	rowSize     = 24
@@ -79,10 +78,9 @@ type volume struct {
 	// pages has those that were read, by offset.
 	pages map[uint64]rows
 
-	dictionaryAt row
-	// dictionary is nil until it is needed.
-	dictionary    *compact.Dictionary
-	dictionaryErr error
+	dictionaries []storedDictionary
+	// texts is the file that its blocks have borrowed from. It is nil until it is needed.
+	texts vfs.File
 }
 
 func (l *Log) openVolume(id volumeID) *volume {
@@ -119,8 +117,8 @@ func (v *volume) load() error {
 		return errGarbled
 	}
 	v.start, v.made, v.contents = r.Uint(), time.Duration(r.Uint()), r.Bytes()
-	if r.More() {
-		v.dictionaryAt = row{offset: r.Uint(), size: uint32(r.Uint())}
+	for r.More() {
+		v.dictionaries = append(v.dictionaries, storedDictionary{at: row{offset: r.Uint(), size: uint32(r.Uint())}})
 	}
 	return r.Err()
 }
@@ -208,14 +206,16 @@ func (v *volume) expand(stored []byte) ([]byte, error) {
 		return nil, errGarbled
 	case stored[0] == storedPlain:
 		return stored[1:], nil
-	case stored[0] == storedCompact:
-		return v.decodeCompact(stored[1:])
+	case stored[0] == storedCompact || stored[0] == storedBorrowing:
+		return v.decodeCompact(stored[1:], stored[0] == storedBorrowing)
 	}
 	return s2.Decode(nil, stored[1:])
 }
 
 func (v *volume) close() {
-	if v.file != nil {
-		_ = v.file.Close() // It was only read.
+	for _, file := range [...]vfs.File{v.file, v.texts} {
+		if file != nil {
+			_ = file.Close() // It was only read.
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/model/compact"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // Writes bypass the kernel's cache. Filling that cost a third of the log's processor time, and pushed out what is read more often.
@@ -28,13 +29,21 @@ type writer struct {
 	of          series
 	file        vfs.File
 	buf, header []byte
-	compresses  bool
-	compressed  []byte
-	// encoder is set if the volume is in the compact coding.
-	encoder *compact.Encoder
-	written uint64
-	rows    []row
-	err     error
+	written     uint64
+	rows        []row
+	err         error
+
+	compresses, compacts bool
+	// encoder codes the blocks that come plain. It is nil until the first does.
+	encoder      *compact.Encoder
+	dictionaries []*compact.Dictionary
+	// texts are what is left of the present shard's loan. borrowed is set once a block lacks any.
+	texts    []state.Text
+	borrowed bool
+
+	// Scratch space.
+	stored, coded, scratch []byte
+	holes                  []hole
 }
 
 func (l *Log) newWriter(of series) (*writer, error) {
@@ -43,13 +52,8 @@ func (l *Log) newWriter(of series) (*writer, error) {
 		return nil, err
 	}
 	durable.BypassCache(file)
-	w := &writer{of: of, file: file, buf: *spareBuffers.Get().(*[]byte)}
-	if l.compact.Load() {
-		w.encoder = spareEncoders.Get().(*compact.Encoder)
-		w.encoder.Reset()
-	} else {
-		w.compresses = l.config.Compress != nil && l.config.Compress()
-	}
+	w := &writer{of: of, file: file, buf: *spareBuffers.Get().(*[]byte), compacts: l.compact.Load()}
+	w.compresses = l.config.Compress != nil && l.config.Compress()
 	return w, nil
 }
 
@@ -86,33 +90,32 @@ func (w *writer) flush() {
 
 func (w *writer) add(b *block) {
 	body, how := w.store(b)
-	w.header = append(b.appendHeader(w.header[:0]), how)
+	w.header = append(b.appendHeader(w.header[:0]), how...)
 	w.rows = append(w.rows, w.put(row{shard: b.shard, last: b.last()}, w.header, body))
 }
 
-// store returns a block's body as the volume is to have it.
-func (w *writer) store(b *block) (_ []byte, how byte) {
-	if w.encoder != nil {
-		w.compressed = appendCompact(w.compressed[:0], b, w.encoder)
-		return w.compressed, storedCompact
+// store returns a block's body as the volume is to have it, and the bytes that say how that is.
+func (w *writer) store(b *block) (_, how []byte) {
+	if w.compacts || b.dictionary != nil {
+		body, dictionary := w.code(b)
+		if holes := w.findTexts(body); len(holes) > 0 {
+			w.stored, w.borrowed = appendWithout(w.stored[:0], body, holes), true
+			return w.stored, []byte{storedBorrowing, byte(dictionary)}
+		}
+		return body, []byte{storedCompact, byte(dictionary)}
 	}
 	body := b.body
 	if w.compresses && len(body) >= minCompressed {
-		if w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], body); len(w.compressed) < len(body)-len(body)/8 {
-			return w.compressed, storedCompressed
+		if w.stored = s2.Encode(w.stored[:cap(w.stored)], body); len(w.stored) < len(body)-len(body)/8 {
+			return w.stored, []byte{storedCompressed}
 		}
 	}
-	return body, storedPlain
+	return body, []byte{storedPlain}
 }
 
 // finish syncs and closes the file, and returns the series with the volume in it. The file's name is not synced.
 func (w *writer) finish(made time.Duration) (series, error) {
-	var dictionaryAt []byte
-	if w.encoder != nil {
-		at := w.put(row{}, w.encoder.AppendNames(nil))
-		dictionaryAt = codec.AppendUints(nil, at.offset, uint64(at.size))
-		spareEncoders.Put(w.encoder)
-	}
+	dictionariesAt := w.putDictionaries()
 	slices.SortFunc(w.rows, row.compare)
 	var contents rows
 	for page := range slices.Chunk(w.rows, pageRows) {
@@ -123,7 +126,7 @@ func (w *writer) finish(made time.Duration) (series, error) {
 		contents = contents.append(w.put(page[len(page)-1], encoded))
 	}
 	end := codec.AppendBytes(codec.AppendUints(nil, w.of.id, w.of.next, w.of.end, uint64(made)), contents)
-	end = seal(append(end, dictionaryAt...), 0)
+	end = seal(append(end, dictionariesAt...), 0)
 	end = order.AppendUint32(end, uint32(len(end)))
 	if w.file.Fd() != vfs.InvalidFd {
 		w.write(make([]byte, -(w.size()+uint64(len(end)))%durable.BlockSize))

@@ -231,8 +231,7 @@ func (s watchedStore) Lacks(shard uint32, key string) bool {
 }
 
 func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
-	finish := s.Store.BeginCheckpoint(state.Checkpoint{ReplayFrom: c.ReplayFrom, Summaries: c.Summaries, Formats: c.Formats})
-	return func() error {
+	beside := func(func(float64)) error {
 		// The power may fail between the two.
 		if err := c.RunBeside(); err != nil {
 			return err
@@ -241,6 +240,21 @@ func (s watchedStore) BeginCheckpoint(c state.Checkpoint) func() error {
 			return err
 		}
 		s.process.world.reach(Checkpointed)
+		return nil
+	}
+	inStore := state.Checkpoint{ReplayFrom: c.ReplayFrom, Summaries: c.Summaries, Formats: c.Formats}
+	if c.Borrow != nil && s.process.store != nil {
+		inStore.Beside, inStore.Borrow = beside, func(loan state.Loan) {
+			s.process.world.reached[TextsLent] += len(loan.Texts)
+			c.Borrow(loan)
+		}
+		return s.Store.BeginCheckpoint(inStore)
+	}
+	finish := s.Store.BeginCheckpoint(inStore)
+	return func() error {
+		if err := beside(nil); err != nil {
+			return err
+		}
 		return finish()
 	}
 }

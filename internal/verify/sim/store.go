@@ -27,6 +27,7 @@ const (
 	EventFilesMerged Mark = "event files were merged"
 	EventFilesSwept  Mark = "dead events were swept out of event files"
 	EventFilePatched Mark = "an event file was patched in place"
+	TextsLent        Mark = "the long log borrowed texts from an event file"
 )
 
 // useRealStore turns a shape into one of RealStoreSeeds.
@@ -173,7 +174,9 @@ func (s *realStore) Buffered() int64 { return s.model.Buffered() }
 
 // BeginCheckpoint implements state.Store.
 func (s *realStore) BeginCheckpoint(c state.Checkpoint) func() error {
-	finish, finishModel := s.real.BeginCheckpoint(c), s.model.BeginCheckpoint(c)
+	finish := s.real.BeginCheckpoint(c)
+	c.Beside = nil
+	finishModel := s.model.BeginCheckpoint(c)
 	return func() error {
 		return s.changed(finish(), c.Summaries, func() { must(finishModel()) })
 	}
