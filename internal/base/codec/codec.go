@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"unsafe"
 )
@@ -73,6 +74,9 @@ func (r *Reader) Len() int { return len(r.buf) - r.at }
 
 // More reports whether any bytes are left.
 func (r *Reader) More() bool { return r.at < len(r.buf) }
+
+// Peek returns the next byte, which must be there, and does not take it.
+func (r *Reader) Peek() byte { return r.buf[r.at] }
 
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error {
@@ -166,6 +170,20 @@ func (r *Reader) Take(n int) []byte {
 	}
 	r.at += n
 	return r.buf[r.at-n : r.at : r.at]
+}
+
+// CommonPrefix returns how many bytes two strings begin with alike.
+func CommonPrefix(a, b []byte) (n int) {
+	size := min(len(a), len(b))
+	for ; n+8 <= size; n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
+	for n < size && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // View returns the bytes of s without copying them. They must not be changed.

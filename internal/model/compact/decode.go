@@ -9,11 +9,14 @@ import (
 )
 
 // Decode takes one coded entry from r, and appends the entry to buf. It makes r fail if the input is malformed.
-func (d *Dictionary) Decode(buf []byte, r *codec.Reader) []byte {
+func (d *Dictionary) Decode(buf []byte, r *codec.Reader) []byte { return d.DecodePart(buf, r, 0) }
+
+// DecodePart is Decode for a head or an answer. It needs the time that the encoder was given.
+func (d *Dictionary) DecodePart(buf []byte, r *codec.Reader, time uint64) []byte {
 	var (
-		time, deadline uint64
-		repeatable     [maxRepeatable][]byte
-		values         int
+		deadline   uint64
+		repeatable [maxRepeatable][]byte
+		values     int
 	)
 	for shape := d.shapes.read(r); len(shape) > 0 && len(shape) >= int(shape[0])+3 && r.Err() == nil; {
 		end := 1 + int(shape[0])
@@ -43,9 +46,9 @@ func (d *Dictionary) Decode(buf []byte, r *codec.Reader) []byte {
 		case op == opTime && len(buf) >= fixedSize:
 			time = binary.LittleEndian.Uint64(buf[len(buf)-fixedSize:])
 		case op == opSeq:
-			buf = codec.AppendFixed(buf, time+readDistance(r))[:len(buf)+seqSize]
+			buf = codec.AppendFixed(buf, time+ReadDistance(r))[:len(buf)+seqSize]
 		case op == opDeadline:
-			deadline = time + uint64(argument)*day + readDistance(r)
+			deadline = time + uint64(argument)*day + ReadDistance(r)
 		case op == opDeadlineFixed:
 			buf = codec.AppendFixed(buf, deadline)
 		case op == opDeadlineVarint:
@@ -58,4 +61,5 @@ func (d *Dictionary) Decode(buf []byte, r *codec.Reader) []byte {
 	return buf
 }
 
-func readDistance(r *codec.Reader) uint64 { return uint64(protowire.DecodeZigZag(r.Uint())) }
+// ReadDistance takes what AppendDistance has appended, and returns what must be added to the other number.
+func ReadDistance(r *codec.Reader) uint64 { return uint64(protowire.DecodeZigZag(r.Uint())) }

@@ -9,6 +9,8 @@
 // Only the encoder knows the layout of an entry, and it uses that only to choose the holes (holes.go). Whatever it
 // does not recognize is kept as it is. So a change to that layout may cost room, but needs no change here.
 //
+// The store's tables use the same shapes and dictionaries for heads, answers and names (parts.go, stored.go).
+//
 // A coded entry depends on its dictionary, and on no other entry. The caller stores the dictionary, and keeps a
 // checksum of both. The package starts no goroutines, and equal input gives equal output.
 //

@@ -24,6 +24,8 @@ const (
 	followUpFlag = 1
 	// An answer has its outcome, and then its results. It may end with one of two fields for the digest of its key.
 	outcomeSize, resultTag, labelTag, guardTag = 2, 3<<3 | 2, 14<<3 | 1, 15<<3 | 1
+	// A result that is a deadline begins with this.
+	deadlineTag = 4 << 3
 )
 
 // varint returns the number at an offset, and where it ends. It refuses one that is longer than it need be.
@@ -84,7 +86,7 @@ func (e *Encoder) write() int {
 
 	if client < seq {
 		e.step(e.done, seq, opClient, 0)
-		e.out = appendName(e.out, e.clients.number(&e.dictionary.clients, in[client:seq]), in[client:seq])
+		e.out = e.AppendClient(e.out, in[client:seq])
 		e.step(seq, seq+seqSize, opSeq, 0)
 		e.out = binary.AppendVarint(e.out, int64((binary.LittleEndian.Uint64(in[seq:])-e.time)<<8)>>8)
 	}
@@ -138,16 +140,20 @@ func (e *Encoder) deadline(head []byte) uint64 {
 	if len(head) <= fixedSize || head[0] != deadlineKind {
 		return 0
 	}
+	deadline := binary.LittleEndian.Uint64(head[1:])
+	e.noteDeadline(deadline)
+	return deadline
+}
+
+func (e *Encoder) noteDeadline(deadline uint64) {
 	// A write that sets a deadline usually asks for whole days. One that keeps an old deadline would make a shape for each day.
 	const near = 1 << 27
-	deadline := binary.LittleEndian.Uint64(head[1:])
 	days := (deadline - e.time + near) / day
 	if days > maxByte || (deadline-e.time+near)%day > 2*near {
 		days = 0
 	}
 	e.step(e.done, e.done, opDeadline, byte(days))
-	e.out = binary.AppendVarint(e.out, int64(deadline-e.time-days*day))
-	return deadline
+	e.out = AppendDistance(e.out, e.time+days*day, deadline)
 }
 
 // results makes holes of an answer's numbers, and of its digest.

@@ -78,7 +78,7 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		}
 		b.gatherEvents(w, b.lender.firstOf(number))
 		if last {
-			b.addRow(&head{point{slot, w.Key}, b.latest.take()}, erased)
+			b.addRow(&head{point: point{slot, w.Key}, value: b.latest.take()}, erased)
 			erased = false
 		}
 	})

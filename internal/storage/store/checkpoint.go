@@ -44,9 +44,13 @@ func (s *Store) startBeside(c state.Checkpoint, plan schedule) (await func() err
 func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint32]state.Summary) error {
 	plan := s.newSchedule(frozen)
 	awaitBeside := s.startBeside(c, plan)
+	if c.Formats.Uses(cluster.Format9) {
+		s.inFormat9.Store(true)
+	}
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
 		origin := s.lastNumber.Add(1)
+		b.rows.events.headsCarry = true
 		if b.file = s.newRunWriter(origin, origin, 0); c.Borrow != nil {
 			b.lender = s.newLender(b.file, c.Borrow)
 		}

@@ -50,8 +50,8 @@
 // and there is one more level for each twelvefold growth. Only a record is never split, so one with a history
 // of many gigabytes makes merges of that size, each time that it has doubled.
 //
-// In format 9 a checkpoint also writes an event file (event_file.go), and the tree's tables of events get only
-// pointers (pointer.go). Runs of event files are merged with their neighbours in age (event_merge.go). Events that were
+// In format 9 a checkpoint also writes an event file (event_file.go), and the tree gets only pointers (pointer.go),
+// which the heads carry (carried.go). Runs of event files are merged with their neighbours in age (event_merge.go). Events that were
 // saved in format 8, or that came in a snapshot, stay in the tree until they are erased.
 //
 // A read takes the tapes and its segments in one step, and goes from new to old (view.go):
@@ -71,10 +71,12 @@
 // keys.go has the tables' keys, and manifest.go the manifest. The items in packs are
 // made of varints and of byte strings with their lengths:
 //
-//	heads     key, value
+//	heads     key, value; and perhaps 0 and the stretches that the head carries
 //	events    key, field, first position, count, and for each event client, seq, text
 //	pointers  key, field, 0, first origin, first position, count, and the later origins (pointer.go)
 //	records   step in seq, fingerprint, answer; a step of 0 is followed by client and seq
+//
+// From format 9 on, tables store these packs in a compact coding, with a dictionary for each table (encode.go).
 //
 // A store or a snapshot of formats 2 to 4 is read through package legacy, and converted (convert.go).
 //

@@ -119,7 +119,8 @@ func (d *depot) check(s *Store) {
 	}
 }
 
-// searchable returns all files as they are, and the packs of the store's tables as they were before compression.
+// searchable returns all files as they are, and the packs of the store's tables both before compression and before coding.
+// Dictionaries lie in the files as they are.
 func searchable(t *testing.T, disk vfs.FS, s *Store) string {
 	var all []byte
 	for _, name := range files(t, disk) {
@@ -129,7 +130,9 @@ func searchable(t *testing.T, disk vfs.FS, s *Store) string {
 		for _, searched := range in.tables() {
 			c := searched.Cursor(nil, nil)
 			for c.Next() {
-				all = append(all, c.Pack()...)
+				plain, err := new(packDecoder).decode(c.Dictionary(), c.Last(), c.Pack())
+				require.NoError(t, err)
+				all = append(append(all, c.Pack()...), plain...)
 			}
 			c.Close()
 			require.NoError(t, c.Err())

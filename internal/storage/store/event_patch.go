@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
@@ -31,6 +32,10 @@ type filePatcher struct {
 	file    *segment
 	patcher *table.Patcher
 	cursor  eventCursor
+	// names is set for a coded file. All its live events are coded again, to learn which names its dictionary must keep.
+	names   *compact.Subset
+	encoder packEncoder
+	decoder packDecoder
 	// err is the first. The sweep then copies the file instead.
 	err error
 	// size and items are what is left of the file's.
@@ -82,20 +87,39 @@ func (p *filePatcher) endStretch() {
 
 // nextPack ends the present pack, if there is one. The cursor asks for the next only once it has passed all of this.
 func (p *filePatcher) nextPack() (slot, []byte, error) {
-	if p.endStretch(); p.events < p.hadEvents {
-		p.patcher.Replace(p.first, p.last, p.pack)
+	p.endStretch()
+	stored := p.pack
+	if p.names != nil && p.events > 0 {
+		stored = p.encoder.encode(eventsPack, p.last, p.pack)
+	}
+	if p.events < p.hadEvents {
+		p.patcher.Replace(p.first, p.last, stored)
 		p.size, p.items = p.size+len(p.pack)-p.hadSize, p.items+p.events-p.hadEvents
 	} else if p.events > 0 {
 		p.patcher.Keep(p.first)
 	}
-	last, pack, _ := p.patcher.Next()
+	last, pack, err := p.readPack()
 	p.slot, p.hadSize, p.hadEvents, p.pack, p.events = keySlot(last), len(pack), 0, p.pack[:0], 0
 	var s stretch
 	for r := codec.NewReader(pack); r.More(); p.hadEvents += int(s.count) {
 		r.Bytes()
 		s.read(&r)
 	}
-	return p.slot, pack, p.patcher.Err()
+	return p.slot, pack, err
+}
+
+func (p *filePatcher) readPack() (last, plain []byte, err error) {
+	last, pack, ok := p.patcher.Next()
+	if !ok {
+		return nil, nil, p.patcher.Err()
+	}
+	dictionary := p.patcher.Dictionary()
+	if dictionary != nil && p.names == nil {
+		p.names = compact.NewSubset(dictionary)
+		p.encoder.names = p.names
+	}
+	plain, err = p.decoder.decode(dictionary, last, pack)
+	return last, plain, err
 }
 
 // patcherPacks leaves the closing to the sweep.
@@ -114,7 +138,11 @@ func (p *filePatcher) end() (*segment, error) {
 	}
 	var patched, patch *table.Table
 	if err == nil {
-		patched, patch, err = p.patcher.Finish(p.store.lastNumber.Add(1))
+		var dictionary *compact.Dictionary
+		if p.names != nil {
+			dictionary = p.names.Dictionary()
+		}
+		patched, patch, err = p.patcher.Finish(p.store.lastNumber.Add(1), dictionary)
 	}
 	// A copy passes over damage to a lost shard, and reports any other.
 	_, isDamage := errors.AsType[*table.Damage](err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/table"
@@ -93,12 +94,21 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) erro
 			cursors[i].source = oldHistory(in, *record, field, p.next)
 		} else if admits, err := in.main.Admits(hash); err != nil {
 			return err
-		} else if admits && in.events != nil {
-			probes = append(probes, &probe{store: r.store, table: in.events, record: *record, mayHaveCuts: in.cuts > 0, probeKeys: keys})
-			cursors[i].source = probes[len(probes)-1]
+		} else if admits && (in.events != nil || in.carries) {
+			p := &probe{store: r.store, table: in.events, record: *record, mayHaveCuts: in.cuts > 0, probeKeys: keys}
+			if cursors[i].source = p; !in.carries {
+				probes = append(probes, p)
+			} else if carried := r.store.carriedLately.find(in, hash, *record); carried != nil {
+				p.fetched = [][]byte{carried}
+			} else {
+				p.heads, probes = in.main, append(probes, p)
+			}
 		}
 	}
 	if err := fetch(packs, probes); err != nil {
+		return err
+	}
+	if err := fetch(packs, slices.DeleteFunc(probes, func(p *probe) bool { return !p.headCarriesNothing })); err != nil {
 		return err
 	}
 	var h histories
@@ -162,6 +172,9 @@ type probe struct {
 	table       *table.Table
 	record      point
 	mayHaveCuts bool
+	// heads, if set, is read first. Then table, which may be nil, is read only if the record's head carries nothing.
+	heads              *table.Table
+	headCarriesNothing bool
 	*probeKeys
 	// fetched has the record's part of the packs of its cuts and of the first events.
 	fetched [][]byte
@@ -190,6 +203,13 @@ const firstPacks = 4
 
 // locate appends the probe's first packs.
 func (p *probe) locate(places []table.Place) (_ []table.Place, err error) {
+	if p.heads != nil {
+		place, ok, err := p.heads.Locate(headsKey(nil, p.record))
+		if ok {
+			places = append(places, place)
+		}
+		return places, err
+	}
 	at, from := len(places), p.start
 	if p.mayHaveCuts {
 		from = p.cuts
@@ -199,7 +219,7 @@ func (p *probe) locate(places []table.Place) (_ []table.Place, err error) {
 		return places, err
 	}
 	places, _, err = p.table.Span(places, p.start, p.last, firstPacks)
-	return append(places[:at], slices.Compact(places[at:])...), err
+	return append(places[:at], slices.CompactFunc(places[at:], table.Place.Equal)...), err
 }
 
 // fetch reads the first packs of some probes, all at once.
@@ -213,30 +233,55 @@ func fetch(packs table.Reader, probes []*probe) (err error) {
 			owners = append(owners, p)
 		}
 	}
-	return packs.Read(places, func(i int, last, pack []byte) error {
-		owners[i].take(last, pack)
+	if len(places) == 0 {
 		return nil
+	}
+	return packs.Read(places, func(i int, last, pack []byte) error {
+		if owners[i].heads != nil {
+			return owners[i].takeHead(places[i].Dictionary, last, pack)
+		}
+		return owners[i].take(places[i].Dictionary, last, pack)
 	})
 }
 
-func (p *probe) take(last, pack []byte) {
+func (p *probe) takeHead(dictionary *compact.Dictionary, last, pack []byte) error {
+	if p.heads = nil; keySlot(last) != p.record.slot {
+		return nil
+	}
+	return findHead(dictionary, last, pack, p.record.key, func(h head) {
+		if len(h.stretches) > 0 {
+			p.fetched = append(p.fetched, h.appendAsPack(nil))
+		} else {
+			p.headCarriesNothing = p.table != nil
+		}
+	})
+}
+
+func (p *probe) take(dictionary *compact.Dictionary, last, pack []byte) error {
 	if p.more {
 		p.after = append(append(p.after[:0], last...), 0)
 	}
+	if keySlot(last) != p.record.slot {
+		return nil
+	}
 	var s stretch
-	from, to := 0, 0
-	for r := codec.NewReader(pack); keySlot(last) == p.record.slot && r.More(); {
-		order := bytes.Compare(r.Bytes(), p.record.key)
-		if s.read(&r); order > 0 {
-			break
+	var found []byte
+	err := scanPack(dictionary, last, pack, func(items []byte) bool {
+		for r := codec.NewReader(items); r.More(); {
+			from := len(items) - r.Len()
+			order := bytes.Compare(r.Bytes(), p.record.key)
+			if s.read(&r); order > 0 {
+				return false
+			} else if order == 0 {
+				found = append(found, items[from:len(items)-r.Len()]...)
+			}
 		}
-		if to = len(pack) - r.Len(); order < 0 {
-			from = to
-		}
+		return true
+	})
+	if len(found) > 0 {
+		p.fetched = append(p.fetched, found)
 	}
-	if from < to {
-		p.fetched = append(p.fetched, bytes.Clone(pack[from:to]))
-	}
+	return err
 }
 
 func (p *probe) next() (slot, []byte, error) {

@@ -142,14 +142,19 @@ func (r *reading) firstIn(packs table.Reader, segments []*segment, from *record)
 		}
 	}
 	// The places are all in segments before any that has given a record.
-	err = packs.Read(places, func(_ int, last, pack []byte) error {
-		next := record{slot: keySlot(last)}
-		for items := codec.NewReader(pack); items.More() && next.compare(from) < 0; {
-			if next.readNext(&items); take(&next) {
-				return errEnough
+	err = packs.Read(places, func(i int, last, pack []byte) error {
+		next, taken := record{slot: keySlot(last)}, false
+		err := scanPack(places[i].Dictionary, last, pack, func(some []byte) bool {
+			for items := codec.NewReader(some); items.More() && next.compare(from) < 0; {
+				next.readNext(&items)
+				taken = take(&next)
 			}
+			return next.compare(from) < 0
+		})
+		if err == nil && taken {
+			return errEnough
 		}
-		return nil
+		return err
 	})
 	if errors.Is(err, errEnough) {
 		return first, nil

@@ -11,14 +11,21 @@ type head struct {
 	point
 	// value is empty once the record is erased.
 	value []byte
+	// stretches are those that the head carries (carried.go). Only read sets them.
+	stretches []byte
 }
 
-// appendTo adds h, less its slot, to a pack.
+// appendTo adds h, less its slot and its stretches, to a pack.
 func (h *head) appendTo(pack []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(pack, h.key), h.value)
 }
 
-func (h *head) read(pack *codec.Reader) { h.key, h.value = pack.Bytes(), pack.Bytes() }
+func (h *head) read(pack *codec.Reader) {
+	if h.key, h.value, h.stretches = pack.Bytes(), pack.Bytes(), nil; pack.More() && pack.Peek() == 0 {
+		pack.Bytes()
+		h.stretches = pack.Bytes()
+	}
+}
 
 // A fold adds up the heads that one record's writes have logged, oldest first. It copies only if it meets a patch.
 type fold struct {

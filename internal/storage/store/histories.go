@@ -24,7 +24,9 @@ func (c *eventCursor) next() {
 		return
 	}
 	if c.more() {
-		c.at = point{c.packSlot, c.pack.Bytes()}
+		if key := c.pack.Bytes(); len(key) > 0 { // What a head has carried has its key only once.
+			c.at = point{c.packSlot, key}
+		}
 		if c.read(&c.pack); c.pack.Err() == nil {
 			if c.isPointer() {
 				c.pointers.reset(&c.stretch)

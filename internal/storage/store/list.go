@@ -117,7 +117,7 @@ func (l *listing) buffered(backlogs []backlog) (heads []head) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		heads = append(heads, head{point{l.slot, codec.View(key)}, values[key]})
+		heads = append(heads, head{point: point{l.slot, codec.View(key)}, value: values[key]})
 	}
 	return heads
 }
@@ -167,6 +167,8 @@ func (l *listing) readPacks(segments []*segment, most int) (err error) {
 	}
 	beyond := l.through + "\x00"
 	var found gap
+	decoder := newPackDecoder()
+	defer decoder.release()
 	return l.packs.Read(l.places, func(i int, last, pack []byte) error {
 		role := l.roles[i]
 		if role.first {
@@ -176,7 +178,8 @@ func (l *listing) readPacks(segments []*segment, most int) (err error) {
 			if l.through = min(l.through, l.into.Through()); role.last && role.more {
 				l.through = min(l.through, string(keyPoint(last).key))
 			}
-			if err := l.takePack(pack, &found); err != nil {
+			pack, err := decoder.decode(l.places[i].Dictionary, last, pack)
+			if err := cmp.Or(err, l.takePack(pack, &found)); err != nil {
 				return err
 			}
 		}
@@ -233,5 +236,5 @@ func (l *listing) readByCursor(in *segment, most int) error {
 func (l *listing) keep(h *head) {
 	at := len(l.copies)
 	l.copies = append(append(l.copies, h.key...), h.value...)
-	l.heads = append(l.heads, head{point{l.slot, l.copies[at:][:len(h.key)]}, slices.Clip(l.copies[at+len(h.key):])})
+	l.heads = append(l.heads, head{point: point{l.slot, l.copies[at:][:len(h.key)]}, value: slices.Clip(l.copies[at+len(h.key):])})
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/table"
@@ -20,7 +18,7 @@ func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
 		return nil, err
 	}
 	defer r.finish(&err)
-	h := &headSearch{point: point{r.slot, codec.View(key)}}
+	h := &headSearch{point: point{r.slot, codec.View(key)}, store: s.Store}
 	for i := 0; !h.whole && i < len(r.backlogs); i++ {
 		if older := r.backlogs[i].head(key); older != nil {
 			h.add(older)
@@ -42,6 +40,9 @@ type headSearch struct {
 	point
 	value []byte
 	whole bool
+	// These say where the search is.
+	store *Store
+	in    *segment
 	place [1]table.Place
 }
 
@@ -67,7 +68,7 @@ func (h *headSearch) lookIn(in *segment, packs table.Reader) error {
 	if !ok {
 		return err
 	}
-	h.place[0] = place
+	h.in, h.place[0] = in, place
 	return packs.Read(h.place[:], h.lookInPack)
 }
 
@@ -75,14 +76,11 @@ func (h *headSearch) lookInPack(_ int, last, pack []byte) error {
 	if keySlot(last) != h.slot {
 		return nil
 	}
-	var next head
-	for r := codec.NewReader(pack); r.More(); {
-		if next.read(&r); bytes.Equal(next.key, h.key) {
-			h.add(next.value)
-			break
-		}
-	}
-	return nil
+	return findHead(h.place[0].Dictionary, last, pack, h.key, func(found head) {
+		found.slot = h.slot
+		h.add(found.value)
+		h.store.carriedLately.note(h.in, h.hash(), &found)
+	})
 }
 
 // Lacks implements state.Store.

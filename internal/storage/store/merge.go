@@ -16,12 +16,27 @@ var errEnough = errors.New("enough")
 type rowCursor struct {
 	headCursor
 	events eventCursor
+	// carried walks copied, which has what the present head carries.
+	carried eventCursor
+	copied  []byte
 	// age is the segment's place among those that are merged.
-	age int
+	age        int
+	withEvents bool
 }
 
 // rank puts the newer of a record's heads first.
 func (c *rowCursor) rank(r *rank) { r.set(c.slot, 0, c.key, uint64(len(c.key))<<32|uint64(c.age)) }
+
+// stretchesOfHead returns the cursor that has those of the present head. It stays good when the head moves on.
+func (c *rowCursor) stretchesOfHead() *eventCursor {
+	if len(c.stretches) == 0 || !c.withEvents {
+		return &c.events
+	}
+	c.copied = c.appendAsPack(c.copied[:0])
+	c.carried.pack.Reset(c.copied)
+	c.carried.packSlot, c.carried.at, c.carried.pointers.rest.count = c.slot, point{}, 0
+	return &c.carried
+}
 
 // A row is the sum of what some segments have of one record.
 type row struct {
@@ -62,7 +77,7 @@ func inSteps(segments []*segment, all span, take func([]*segment, span) error) e
 func (s *Store) mergeRows(segments []*segment, wanted span, events bool, visit func(*row) error) (err error) {
 	var cursors []*rowCursor
 	for age, segment := range segments {
-		c := &rowCursor{age: age}
+		c := &rowCursor{age: age, withEvents: events}
 		defer c.close()
 		if c.start(s, segment, wanted) {
 			cursors = append(cursors, c)
@@ -79,10 +94,10 @@ func (s *Store) mergeRows(segments []*segment, wanted span, events bool, visit f
 		newest := t.first()
 		sum.slot, sum.key, sum.value = newest.slot, append(sum.key[:0], newest.key...), append(sum.value[:0], newest.value...)
 		sum.histories = histories{sources: sum.sources[:0]}
-		err = cmp.Or(sum.addOlder(&newest.events, &sum.point), t.advance())
+		err = cmp.Or(sum.addOlder(newest.stretchesOfHead(), &sum.point), t.advance())
 		for err == nil && t.more(noSlot) && t.first().slot == sum.slot && bytes.Equal(t.first().key, sum.key) {
 			sum.value = fields.Under(sum.value, t.first().value)
-			err = cmp.Or(sum.addOlder(&t.first().events, &sum.point), t.advance())
+			err = cmp.Or(sum.addOlder(t.first().stretchesOfHead(), &sum.point), t.advance())
 		}
 		if err == nil {
 			err = visit(&sum)

@@ -69,7 +69,7 @@ func (s *Store) oldHeads(in *segment, wanted span) packs {
 	return pullPacks(func(emit func(slot, []byte) error) error {
 		var pack []byte
 		return s.eachOld(in, wanted, func(slot slot, r *legacy.Record) error {
-			pack = (&head{point{key: r.Key}, r.Head}).appendTo(pack[:0])
+			pack = (&head{point: point{key: r.Key}, value: r.Head}).appendTo(pack[:0])
 			return emit(slot, pack)
 		})
 	})
@@ -161,7 +161,7 @@ func (in *intake) endOldParts() error {
 		return in.take(frame{part: partRows, items: full})
 	}
 	err := spool.EachRecord(func(r *legacy.Record) error {
-		items = (&head{point{key: r.Key}, r.Head}).appendTo(items)
+		items = (&head{point: point{key: r.Key}, value: r.Head}).appendTo(items)
 		if err := flush(in.store.sizes.frame); err != nil {
 			return err
 		}

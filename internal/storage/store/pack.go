@@ -13,18 +13,19 @@ type packs interface {
 
 // tablePacks passes over damage that has been paid for already.
 type tablePacks struct {
-	store  *Store
-	cursor *table.Cursor
+	store   *Store
+	cursor  *table.Cursor
+	decoder *packDecoder
 }
 
 func (s *Store) packsOf(t *table.Table, start, end []byte) packs {
 	if t == nil {
 		return nil
 	}
-	return tablePacks{s, t.Cursor(start, end)}
+	return &tablePacks{s, t.Cursor(start, end), newPackDecoder()}
 }
 
-func (p tablePacks) next() (slot, []byte, error) {
+func (p *tablePacks) next() (slot, []byte, error) {
 	for {
 		if !p.cursor.Next() {
 			if err := p.cursor.Err(); err == nil || !p.store.harmless(err) {
@@ -32,12 +33,17 @@ func (p tablePacks) next() (slot, []byte, error) {
 			}
 			p.cursor.Resume()
 		} else if len(p.cursor.Pack()) > 0 {
-			return keySlot(p.cursor.Last()), p.cursor.Pack(), nil
+			pack, err := p.decoder.decode(p.cursor.Dictionary(), p.cursor.Last(), p.cursor.Pack())
+			return keySlot(p.cursor.Last()), pack, err
 		}
 	}
 }
 
-func (p tablePacks) close() { p.cursor.Close() }
+func (p *tablePacks) close() {
+	p.cursor.Close()
+	p.decoder.release()
+	p.decoder = nil
+}
 
 // packCursor walks packs, for a cursor that decodes their items.
 type packCursor struct {
@@ -85,10 +91,22 @@ type packer struct {
 	store   *Store
 	options table.Options
 	writer  *table.Writer
+	// kind is 0 if packs are stored as they are. Otherwise encoder is set from the table's first pack on.
+	kind    packKind
+	encoder *packEncoder
+	// shrank is set if the last pack was coded in half its bytes.
+	shrank bool
 	// pack is the open one, and first and last are room for its keys.
 	pack, first, last []byte
-	// onPack, if set, is told of each pack, and of the offset at which it ends in the file.
+	// onPack, if set, is told of each pack as it is stored, and of the offset at which it ends in the file.
 	onPack func(pack []byte, end int64)
+}
+
+func (s *Store) newPacker(kind packKind) packer {
+	if !s.inFormat9.Load() {
+		kind = 0
+	}
+	return packer{store: s, kind: kind}
 }
 
 func (p *packer) table() *table.Writer {
@@ -99,25 +117,40 @@ func (p *packer) table() *table.Writer {
 }
 
 func (p *packer) endPack() {
-	p.table().Add(p.first, p.last, p.pack)
-	if p.onPack != nil {
-		p.onPack(p.pack, p.writer.PackEnd())
+	w, stored := p.table(), p.pack
+	if p.kind != 0 {
+		if p.encoder == nil {
+			p.encoder = packEncoders.Get().(*packEncoder)
+			p.encoder.shapes.Reset()
+			w.Dictionary = p.encoder.shapes.Dictionary()
+		}
+		stored = p.encoder.encode(p.kind, p.last, p.pack)
 	}
-	p.pack = p.pack[:0]
+	if w.Add(p.first, p.last, stored); p.onPack != nil {
+		p.onPack(stored, w.PackEnd())
+	}
+	p.pack, p.shrank = p.pack[:0], 2*len(stored) <= len(p.pack)
+}
+
+// takeWriter returns nil if there were no packs.
+func (p *packer) takeWriter() (w *table.Writer) {
+	if p.encoder != nil {
+		packEncoders.Put(p.encoder)
+	}
+	w, p.writer, p.encoder = p.writer, nil, nil
+	return w
 }
 
 // finish returns nil if there were no packs. The next pack starts another table.
 func (p *packer) finish() (*table.Table, error) {
-	w := p.writer
-	if p.writer = nil; w == nil {
-		return nil, nil
+	if w := p.takeWriter(); w != nil {
+		return w.Finish()
 	}
-	return w.Finish()
+	return nil, nil
 }
 
 func (p *packer) abort() {
-	if p.writer != nil {
-		p.writer.Abort()
-		p.writer = nil
+	if w := p.takeWriter(); w != nil {
+		w.Abort()
 	}
 }

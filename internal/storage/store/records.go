@@ -59,7 +59,7 @@ type recordWriter struct {
 }
 
 func (s *Store) newRecordWriter() *recordWriter {
-	w := &recordWriter{packer: packer{store: s}, censusTaker: newCensusTaker()}
+	w := &recordWriter{packer: s.newPacker(recordsPack), censusTaker: newCensusTaker()}
 	w.options.Compress = s.compressesAll()
 	return w
 }

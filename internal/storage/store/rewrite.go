@@ -51,6 +51,7 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 func (r *rewrite) newRowWriter() *rowWriter {
 	w := r.store.newRowWriter(r.level)
 	w.heads.options.Category, w.events.options.Category = r.category(), r.category()
+	w.events.headsCarry = w.heads.kind != 0 && hasFewEvents(r.inputs)
 	if w.events.files = r.files; r.piece == 0 {
 		return w
 	}

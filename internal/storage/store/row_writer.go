@@ -27,8 +27,8 @@ type rowWriter struct {
 func (s *Store) compressesAll() bool { return s.compress != nil && s.compress() }
 
 func (s *Store) newRowWriter(level int) *rowWriter {
-	w := &rowWriter{store: s, level: level, heads: packer{store: s}, censusTaker: newCensusTaker()}
-	w.events.store, w.events.counted = s, &w.censusTaker
+	w := &rowWriter{store: s, level: level, heads: s.newPacker(headsPack), censusTaker: newCensusTaker()}
+	w.events.packer, w.events.counted = s.newPacker(eventsPack), &w.censusTaker
 	// What lies higher will soon be merged again.
 	compress := level == bottomLevel || s.compressesAll()
 	w.heads.options.Compress, w.events.options.Compress = compress, compress
@@ -38,12 +38,16 @@ func (s *Store) newRowWriter(level int) *rowWriter {
 }
 
 func (w *rowWriter) addHead(h *head, cuts cuts) {
-	w.events.endStretch()
+	w.endRow()
 	if w.borders != nil && w.borders.before(h.point, w.slot, w.weight()) {
 		w.endSegment()
 	}
 	p := &w.heads
-	if h.slot != w.slot || len(p.pack) >= w.store.sizes.headsPack() {
+	full := w.store.sizes.headsPack()
+	if p.shrank {
+		full *= 2
+	}
+	if h.slot != w.slot || len(p.pack) >= full {
 		w.endHeadsPack()
 		p.first = headsKey(p.first[:0], h.point)
 	}
@@ -70,6 +74,16 @@ func (w *rowWriter) addCuts(cuts cuts) {
 	w.events.addItem(&stretch{events: cuts.appendTo(nil)})
 }
 
+// endRow gives the present head the stretches that it is to carry.
+func (w *rowWriter) endRow() {
+	if w.events.endStretch(); len(w.events.held) > 0 {
+		before := len(w.heads.pack)
+		w.heads.pack, w.events.held = appendCarried(w.heads.pack, w.events.held), w.events.held[:0]
+		w.count(sample{slot: w.slot}, len(w.heads.pack)-before)
+		w.carries = true
+	}
+}
+
 func (w *rowWriter) endHeadsPack() {
 	if p := &w.heads; len(p.pack) > 0 {
 		p.last = headsKey(p.last[:0], point{w.slot, w.key})
@@ -78,7 +92,7 @@ func (w *rowWriter) endHeadsPack() {
 }
 
 func (w *rowWriter) endSegment() {
-	w.events.endStretch()
+	w.endRow()
 	w.endHeadsPack()
 	w.events.endEventsPack()
 	heads, headsErr := w.heads.finish()

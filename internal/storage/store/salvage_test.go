@@ -47,7 +47,11 @@ const headsTable, eventsTable, recordsTable, kindsOfTable = 0, 1, 2, 3
 // tableOf returns the name of a table in a store of one checkpoint.
 func tableOf(s *Store, kind int) string {
 	all := s.current().all()
-	return table.Name(append(all[0].tables(), all[1].main)[kind].Number)
+	events := all[0].events
+	if all[0].carries {
+		events = all[2].main // Its heads carry the pointers, and this is the event file.
+	}
+	return table.Name([]*table.Table{all[0].main, events, all[1].main}[kind].Number)
 }
 
 func suspectsOn(t *testing.T, disk vfs.FS) []string {
@@ -239,7 +243,9 @@ func TestMergesGoOnAroundALostShard(t *testing.T) {
 
 		s, checkpoint := mustOpen(t, quietConfig(disk))
 		for _, in := range s.view.all() {
-			in.vacated = 1
+			if in.vacated = 1; in.isEventFile() {
+				in.dead, in.taintedAt = 1, 1
+			}
 		}
 		tidyFully(t, s)
 		require.NotContains(t, files(t, disk), name)

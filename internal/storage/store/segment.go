@@ -57,12 +57,14 @@ type segment struct {
 
 // A census is what the tidier knows of a segment without reading it.
 type census struct {
-	// size is the bytes of the packs before compression, and mainSize those in the main table.
+	// size is the bytes of the packs before coding and compression. mainSize has those in the main table, less what heads carry.
 	size, mainSize int
 	// items are heads or completion records.
 	items, slots int
 	// cuts counts the records that have any, and erasures those that were erased.
 	cuts, erasures int
+	// carries is set if any head carries stretches.
+	carries bool
 	// onlyShort is set if it is known that no record fills a pack of events. It is not stored.
 	onlyShort bool
 	// lowest and highest bound the deadlines of heads, or the seqs of completion records.
@@ -260,6 +262,8 @@ func (s *segment) appendTo(buf []byte) []byte {
 	}
 	if s.old != nil {
 		buf = codec.AppendBytes(codec.AppendUints(buf, s.old.epoch, uint64(s.end.slot), uint64(s.start.slot)), s.start.key)
+	} else if s.carries {
+		buf = codec.AppendBool(codec.AppendUints(buf, uint64(s.hidden)), true)
 	} else if s.hidden != 0 {
 		buf = codec.AppendUints(buf, uint64(s.hidden))
 	}
@@ -293,5 +297,6 @@ func (s *Store) readSegment(id uint64, r *codec.Reader) *segment {
 	if r.More() {
 		read.hidden = table.Samples(r.Uint())
 	}
+	read.carries = r.More() && r.Bool()
 	return read
 }

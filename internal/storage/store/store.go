@@ -89,6 +89,8 @@ type Store struct {
 	// These are the limits of PurgeWithin in milliseconds, or 0 if there are none.
 	purgeRows, purgeRecords atomic.Int64
 	purgeLate               atomic.Uint64
+	// inFormat9 is set once a checkpoint was told of that format, now or before the store was opened.
+	inFormat9 atomic.Bool
 	// tight is set while the disk is filling.
 	tight atomic.Bool
 	// taped is the size of all the tapes that were ever frozen.
@@ -102,6 +104,8 @@ type Store struct {
 	old       oldStore
 	tidied    tidied
 	scrubbing scrubbing
+
+	carriedLately carriedLately
 
 	wake       chan struct{}
 	ctx        context.Context
@@ -214,6 +218,7 @@ func (s *Store) load() error {
 		loaded.vacated = live.vacatedShare(loaded)
 	}
 	s.marking.taintedAt = firstTainted(v.files)
+	s.inFormat9.Store(len(v.files) > 0)
 	return s.openOld()
 }
 

@@ -27,6 +27,9 @@ type stretchWriter struct {
 	tail pointer
 	// files, if set, lets pointers into the same run become one.
 	files eventFiles
+	// headsCarry is set if a record's stretches are held back for its head (carried.go). They are in held for as long as holds is set.
+	headsCarry, holds bool
+	held              []byte
 }
 
 // beginRecord must follow endStretch.
@@ -36,7 +39,7 @@ func (w *stretchWriter) beginRecord(record point) {
 	if record.slot != w.record.slot || size >= sizes.widePack || size >= sizes.pack && w.packRecords >= recordsPerPack {
 		w.endEventsPack()
 	}
-	w.record = record
+	w.record, w.holds = record, w.headsCarry
 	w.packRecords++
 }
 
@@ -55,8 +58,6 @@ func (w *stretchWriter) addStretch(s *stretch) {
 }
 
 func (w *stretchWriter) addPointer(field []byte, first uint64, next pointer) {
-	// Pointers are mostly keys and names of fields, which repeat.
-	w.options.Compress = true
 	w.extendTo(field, first, next.count, next.origin)
 	if w.tail.count > 0 && next.origin != w.tail.origin && !w.files.inOneRun(w.tail.origin, next.origin) {
 		w.open.events = w.tail.appendTo(w.open.events, next.origin)
@@ -87,6 +88,21 @@ func (w *stretchWriter) endStretch() {
 }
 
 func (w *stretchWriter) addItem(s *stretch) {
+	if w.holds && (s.isPointer() || len(s.field) == 0) && len(w.held)+len(s.events) < w.store.sizes.headsPack() {
+		w.held = s.appendTo(w.held, nil)
+		return
+	}
+	for r := codec.NewReader(w.held); r.More(); {
+		var earlier stretch
+		r.Bytes()
+		earlier.read(&r)
+		w.addToPack(&earlier)
+	}
+	w.holds, w.held = false, w.held[:0]
+	w.addToPack(s)
+}
+
+func (w *stretchWriter) addToPack(s *stretch) {
 	if len(w.pack) >= 2*w.store.sizes.widePack {
 		w.counted.onlyShort = false
 		w.endEventsPack()

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // cursorMemory serves one cursor after another.
@@ -43,6 +44,9 @@ func (c *Cursor) Last() []byte { return c.last }
 
 // Pack returns the present pack. It is good until the cursor moves, and must not be changed.
 func (c *Cursor) Pack() []byte { return c.pack }
+
+// Dictionary is that of the present pack, as in a Place.
+func (c *Cursor) Dictionary() *compact.Dictionary { return c.walk.index.dictionary }
 
 // Err tells a fault from the end, after a move has returned false.
 func (c *Cursor) Err() error { return c.err }
@@ -134,7 +138,7 @@ func (c *Cursor) reach(offset int64, size int) error {
 	err := c.present.finish()
 	if hasOthers && isDamage(err) {
 		// The damage may be in another pack.
-		c.present.moveTo(Place{c.table, offset, size})
+		c.present.moveTo(Place{table: c.table, offset: offset, size: size})
 		return c.present.finish()
 	}
 	return err
@@ -145,7 +149,7 @@ func (c *Cursor) startWindow(w *window, offset int64) {
 	if after := c.walk.index.walkFrom(max(min(offset+int64(c.windowSize), c.limit), offset+1)); after.next() {
 		end = after.offset
 	}
-	w.moveTo(Place{c.table, offset, int(end - offset)})
+	w.moveTo(Place{table: c.table, offset: offset, size: int(end - offset)})
 	w.start(c.throughCache)
 }
 

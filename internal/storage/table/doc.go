@@ -10,6 +10,7 @@
 //	file      pack ..., index, filter
 //	pack      its last key, whether it is compressed (S2) or padded, its bytes, checksum
 //	index     for each pack the lowest key that belongs to it, and its size (index.go); checksum
+//	          The index begins with the dictionary in which the caller has coded the packs, if there is one.
 //	filter    a binary fuse filter of the callers' hashes (filter.go); checksum. It may be absent.
 //
 // Every byte is under a CRC-32C. That starts from the table's number and the
@@ -22,6 +23,7 @@
 // coarse. Each is loaded at its first use. Large ones lie outside Go's heap. A Set
 // keeps them within a budget (budget.go): short of memory it gives up filters first, which
 // costs a read in vain for each table without one, and then indexes, which must be read again.
+// A dictionary has at most 72 KiB. It is loaded, counted, checked and patched as a part of the index, so it costs no read of its own.
 //
 // # Reading
 //

@@ -8,19 +8,26 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // An index gives each pack its low: the shortest key that is above the pack before,
 // and not above the pack's own first item. The first pack's is empty.
 //
-//	index   entry ..., mark ...
+//	index   a 1 and the dictionary, if the table has one; entry ..., mark ...
 //	entry   how much of the last low this one repeats, the rest of it, the pack's size
 //	mark    where an entry that repeats nothing starts (4 bytes), and where its pack does (8)
 type index struct {
 	entries, marks []byte
 	// memory must be kept alive for as long as those are read.
 	memory *memory
+	// dictionary is nil, or points at names. So whoever has the dictionary keeps the memory alive.
+	dictionary *compact.Dictionary
+	names      compact.Dictionary
 }
+
+// dictionaryMark cannot begin an entry that repeats nothing.
+const dictionaryMark = 1
 
 const (
 	packsPerMark = 32
@@ -34,38 +41,41 @@ type indexBuilder struct {
 	packs               int
 }
 
-func commonPrefix(a, b []byte) (n int) {
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
 // lowBetween returns the low of a pack that begins with first, and follows one that ends with last.
-func lowBetween(last, first []byte) []byte { return first[:commonPrefix(last, first)+1] }
+func lowBetween(last, first []byte) []byte { return first[:codec.CommonPrefix(last, first)+1] }
 
 func (b *indexBuilder) add(low []byte, offset int64, size int) {
 	if b.packs%packsPerMark == 0 {
 		b.marks = codec.AppendFixed(binary.LittleEndian.AppendUint32(b.marks, uint32(len(b.entries))), uint64(offset))
 		b.low = b.low[:0]
 	}
-	repeated := commonPrefix(b.low, low)
+	repeated := codec.CommonPrefix(b.low, low)
 	b.entries = codec.AppendUint(codec.AppendBytes(codec.AppendUint(b.entries, repeated), low[repeated:]), size)
 	b.low = append(b.low[:0], low...)
 	b.packs++
 }
 
-func (b *indexBuilder) appendTo(buf []byte) []byte {
+func (b *indexBuilder) appendTo(buf []byte, dictionary *compact.Dictionary) []byte {
+	if dictionary != nil {
+		buf = dictionary.AppendForView(append(buf, dictionaryMark))
+	}
 	return append(append(buf, b.entries...), b.marks...)
 }
 
 func (t *Table) parseIndex(m *memory) (*index, error) {
 	data, err := t.unseal(m.bytes, t.indexAt)
+	x := &index{memory: m}
+	if len(data) > 0 && data[0] == dictionaryMark {
+		r := codec.NewReader(data[1:])
+		x.names, x.dictionary = compact.View(&r), &x.names
+		data = data[len(data)-r.Len():]
+	}
 	split := len(data) - (t.Packs+packsPerMark-1)/packsPerMark*markSize
 	if err != nil || split <= 0 {
 		return nil, errSpoilt
 	}
-	return &index{data[:split], data[split:], m}, nil
+	x.entries, x.marks = data[:split], data[split:]
+	return x, nil
 }
 
 func (x *index) mark(i int) (entries codec.Reader, offset int64) {
@@ -117,7 +127,7 @@ func (x *index) locateRange(first, last []byte) (offset int64, size int, hasLast
 			if bytes.Compare(rest, first[repeated:]) > 0 {
 				return offset, size, bytes.HasPrefix(last, first[:repeated]) && bytes.Compare(rest, last[repeated:]) > 0
 			}
-			matched = repeated + commonPrefix(rest, first[repeated:])
+			matched = repeated + codec.CommonPrefix(rest, first[repeated:])
 		}
 		offset, size = offset+int64(size), int(entries.Uint())
 	}

@@ -6,14 +6,20 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
-// A Place is where a pack lies. Places of the same pack are equal.
+// A Place is where a pack lies.
 type Place struct {
 	table  *Table
 	offset int64
 	size   int
+	// Dictionary is the table's, if it has one. Its names are good only while the pointer is kept alive.
+	Dictionary *compact.Dictionary
 }
+
+// Equal reports whether two are of the same pack.
+func (p Place) Equal(other Place) bool { return p.table == other.table && p.offset == other.offset }
 
 // These are the flags of a stored pack. A padded one has the length of its bytes, and zeros behind them.
 const compressedPack, paddedPack = 1, 2

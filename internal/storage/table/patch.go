@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 // A patch takes a few items out of a large table, and copies none of the others. Each pack that loses items keeps its
@@ -61,6 +62,9 @@ func (p *Patcher) Next() (last, pack []byte, ok bool) {
 	return nil, nil, false
 }
 
+// Dictionary is that of the present pack, as in a Place.
+func (p *Patcher) Dictionary() *compact.Dictionary { return p.cursor.Dictionary() }
+
 // Err tells a fault from the end.
 func (p *Patcher) Err() error { return errors.Join(p.err, p.cursor.err) }
 
@@ -68,7 +72,7 @@ func (p *Patcher) Err() error { return errors.Join(p.err, p.cursor.err) }
 func (p *Patcher) Close() { p.cursor.Close() }
 
 func (p *Patcher) place() Place {
-	return Place{p.cursor.table, p.cursor.walk.offset, p.cursor.walk.size}
+	return Place{table: p.cursor.table, offset: p.cursor.walk.offset, size: p.cursor.walk.size}
 }
 
 // Keep leaves the present pack as it is. It needs the key of the pack's first item.
@@ -131,8 +135,8 @@ func (p *Patcher) overwrite(data []byte, offset int64) {
 }
 
 // Finish follows the last pack. It writes and syncs the patch under a new number, and opens the table as that leaves it.
-// The old table stays as it was, and the two share a file.
-func (p *Patcher) Finish(number uint64) (patched, patch *Table, _ error) {
+// The old table stays as it was, and the two share a file. The dictionary takes the place of the old table's, if that has one.
+func (p *Patcher) Finish(number uint64, dictionary *compact.Dictionary) (patched, patch *Table, _ error) {
 	old, info := p.cursor.table, p.info
 	if err := p.Err(); err != nil {
 		return nil, nil, err
@@ -141,7 +145,7 @@ func (p *Patcher) Finish(number uint64) (patched, patch *Table, _ error) {
 	}
 	info.Last = slices.Clip(info.Last)
 	p.addEmpty(append(info.Last, 0))
-	index := seal(p.index.appendTo(nil), 0, info.Number, info.indexAt)
+	index := seal(p.index.appendTo(nil, dictionary), 0, info.Number, info.indexAt)
 	info.Size = info.indexAt + int64(len(index))
 	info.filterAt = info.Size
 	if p.overwrite(append(index, make([]byte, max(old.Size-info.Size, 0))...), info.indexAt); p.err != nil {

@@ -131,7 +131,7 @@ func (t *Table) Locate(key []byte) (_ Place, ok bool, _ error) {
 		return Place{}, false, err
 	}
 	offset, size := x.locate(key)
-	return Place{t, offset, size}, true, nil
+	return Place{t, offset, size, x.dictionary}, true, nil
 }
 
 // Span appends the packs that can hold a key from first to last, in order. It stops after most of them, and reports whether there are more.
@@ -144,14 +144,14 @@ func (t *Table) Span(places []Place, first, last []byte, most int) (_ []Place, m
 		return places, false, err
 	}
 	from, size, hasLast := x.locateRange(first, last)
-	places = append(places, Place{t, from, size})
+	places = append(places, Place{t, from, size, x.dictionary})
 	if !hasLast {
 		to, _ := x.locate(last)
 		for w := x.walkFrom(from + 1); w.next() && w.offset <= to; {
 			if most--; most == 0 {
 				return places, true, nil
 			}
-			places = append(places, Place{t, w.offset, w.size})
+			places = append(places, Place{t, w.offset, w.size, x.dictionary})
 		}
 	}
 	return places, false, nil

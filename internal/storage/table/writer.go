@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
 const (
@@ -36,6 +37,9 @@ type Options struct {
 
 // A Writer makes one table. It keeps its first error for Finish to return.
 type Writer struct {
+	// Dictionary, if set, is stored with the index, as it is when Finish is called.
+	Dictionary *compact.Dictionary
+
 	set     *Set
 	options Options
 	info    Info
@@ -113,7 +117,7 @@ func (w *Writer) compress(pack []byte) (_ []byte, compressed bool) {
 		return w.compressed, true
 	}
 	// A short pack, such as a shard's last, says little of the next.
-	if len(pack) > 1<<10 {
+	if len(pack) > 1<<10 || w.Dictionary != nil && len(pack) > 1<<8 {
 		w.spared = sparedPacks
 	}
 	return pack, false
@@ -141,7 +145,7 @@ func (w *Writer) Finish() (*Table, error) {
 	}
 	info := &w.info
 	info.indexAt = w.Size()
-	indexMemory := w.addPart(w.index.appendTo(w.unwritten), nil)
+	indexMemory := w.addPart(w.index.appendTo(w.unwritten, w.Dictionary), nil)
 	info.filterAt, info.Keys = w.Size(), len(w.hashes)
 	var filterMemory *memory
 	switch {

@@ -1,0 +1,78 @@
+package compact
+
+import (
+	"encoding/binary"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// The store's tables keep the parts of a write in different places, so each part can be coded by itself too.
+
+// EncodeHead appends the coding of a record's head, for DecodePart. It is shortest if the head's deadline is near a time.
+func (e *Encoder) EncodeHead(buf, head []byte, time uint64) []byte {
+	e.beginPart(buf, head, time)
+	e.head(head, 0, e.deadline(head))
+	return e.endPart()
+}
+
+// EncodeAnswer is EncodeHead for the answer to a write, whose deadline lies whole days after about that time.
+func (e *Encoder) EncodeAnswer(buf, answer []byte, time uint64) []byte {
+	e.beginPart(buf, answer, time)
+	deadline := deadlineIn(answer)
+	if deadline != 0 {
+		e.noteDeadline(deadline)
+	}
+	e.results(answer, outcomeSize, deadline)
+	return e.endPart()
+}
+
+// deadlineIn returns the first deadline among an answer's results, or 0.
+func deadlineIn(answer []byte) uint64 {
+	for at := outcomeSize; at+2 < len(answer) && answer[at] == resultTag; at += 2 + int(answer[at+1]) {
+		if answer[at+2] == deadlineTag {
+			deadline, _ := varint(answer, at+3)
+			return deadline
+		}
+	}
+	return 0
+}
+
+func (e *Encoder) beginPart(buf, part []byte, time uint64) {
+	e.entry, e.done, e.out, e.time = part, 0, buf, time
+	e.beginShape()
+}
+
+func (e *Encoder) endPart() (buf []byte) {
+	e.endShape(len(e.entry))
+	buf, e.entry, e.out = e.out, nil, nil
+	return buf
+}
+
+// Names numbers the names of clients and fields. An Encoder does that, and so does a Subset.
+type Names interface {
+	// AppendClient appends what Dictionary.Client takes.
+	AppendClient(buf, client []byte) []byte
+	// AppendField appends what Dictionary.Field takes.
+	AppendField(buf, field []byte) []byte
+}
+
+// AppendClient implements Names.
+func (e *Encoder) AppendClient(buf, client []byte) []byte {
+	return appendName(buf, e.clients.number(&e.dictionary.clients, client), client)
+}
+
+// AppendField implements Names.
+func (e *Encoder) AppendField(buf, field []byte) []byte {
+	return appendName(buf, e.shapes.number(&e.dictionary.shapes, field), field)
+}
+
+// Client takes a client's name from r. The result lies in the dictionary or in r.
+func (d *Dictionary) Client(r *codec.Reader) []byte { return d.clients.read(r) }
+
+// Field is Client for the name of a field.
+func (d *Dictionary) Field(r *codec.Reader) []byte { return d.shapes.read(r) }
+
+// AppendDistance appends how far a number lies from another, in either direction.
+func AppendDistance(buf []byte, from, to uint64) []byte {
+	return binary.AppendVarint(buf, int64(to-from))
+}

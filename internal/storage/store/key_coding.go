@@ -1,0 +1,83 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+)
+
+// The keys of a pack are in order, so each repeats the start of the last. The rest is often part of a number.
+// If it has only hexadecimal digits of one case, two of them share a byte.
+
+// These say how the rest of a key is stored, and take the lowest bits of its length.
+const (
+	asItIs = iota
+	lowerDigits
+	upperDigits
+	alphabetBits = 2
+)
+
+var alphabets = [...]string{lowerDigits: "0123456789abcdef", upperDigits: "0123456789ABCDEF"}
+
+// digits has a byte's value as a digit in the low four bits. The high four have the alphabets that the byte is in.
+var digits = func() (digits [256]byte) {
+	for alphabet, all := range alphabets {
+		for value := range len(all) {
+			digits[all[value]] |= byte(alphabet<<4 | value)
+		}
+	}
+	return digits
+}()
+
+func appendKey(buf, last, key []byte) []byte {
+	repeated := codec.CommonPrefix(last, key)
+	rest, within := key[repeated:], byte(0xff)
+	for _, b := range rest {
+		within &= digits[b]
+	}
+	alphabet := int(min(within>>4, upperDigits))
+	buf = codec.AppendUint(codec.AppendUint(buf, repeated), len(rest)<<alphabetBits|alphabet)
+	if alphabet == asItIs {
+		return append(buf, rest...)
+	}
+	for ; len(rest) > 1; rest = rest[2:] {
+		buf = append(buf, digits[rest[0]]<<4|digits[rest[1]]&15)
+	}
+	if len(rest) > 0 {
+		buf = append(buf, digits[rest[0]]<<4)
+	}
+	return buf
+}
+
+// readKey changes the last key into the next.
+func readKey(key []byte, r *codec.Reader) []byte {
+	repeated, rest := r.Uint(), r.Uint()
+	size, alphabet := int(rest>>alphabetBits), rest&(1<<alphabetBits-1)
+	if repeated > uint64(len(key)) || alphabet > upperDigits {
+		r.Fail()
+		return key
+	}
+	if key = key[:repeated]; alphabet == asItIs {
+		return append(key, r.Take(size)...)
+	}
+	all := alphabets[alphabet]
+	for _, pair := range r.Take((size + 1) / 2) {
+		key = append(key, all[pair>>4], all[pair&15])
+	}
+	return key[:min(len(key), int(repeated)+size)]
+}
+
+// putSize puts the length of buf[start:] before it, where some bytes were left for that.
+func putSize(buf []byte, start, left int) []byte {
+	switch size := len(buf) - start; {
+	case left == 1 && size < 1<<7:
+		buf[start-1] = byte(size)
+	case left == 2 && 1<<7 <= size && size < 1<<14:
+		buf[start-2], buf[start-1] = byte(size)|0x80, byte(size>>7)
+	default:
+		var room [binary.MaxVarintLen64]byte
+		buf = slices.Replace(buf, start-left, start, codec.AppendUint(room[:0], size)...)
+	}
+	return buf
+}
