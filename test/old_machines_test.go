@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -56,6 +57,33 @@ func TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord(t *testing.T)
 	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
 	require.Zero(t, c.whereabouts().Shards[0].Generation)
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
+}
+
+// A copy of the cluster is rehearsed on spare machines, and those later take the place of n2 and n3.
+// They have seen as many runs of the lost disks as n1 has, but not the same ones.
+func TestRecoveryOnMachinesThatRanACopyNeedsTheOperatorsWord(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, memory := startWithMemory(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	others := c.Nodes()[1:]
+	c.collect(c.Node("n1"), parcel)
+	c.destroy()
+	for _, node := range c.Nodes() {
+		require.NoError(t, errors.Join(os.Rename(node.Disk(), node.Dir+".real"), os.CopyFS(node.Dir, os.DirFS(node.Dir+".real")), os.RemoveAll(memory(node))))
+	}
+	c.restart(c.Nodes()...)
+	c.destroy()
+	for _, node := range c.Nodes() {
+		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".real", node.Dir), os.Rename(memory(node), memory(node)+"-spare")))
+	}
+	c.restart(c.Nodes()...)
+	c.collect(c.Node("n1"), parcel)
+
+	c.destroy()
+	for _, node := range others {
+		require.NoError(t, errors.Join(os.RemoveAll(memory(node)), os.Rename(memory(node)+"-spare", memory(node))))
+	}
+	c.loseDisks(others)
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
 }
 
 func TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks(t *testing.T) {

@@ -18,14 +18,14 @@ import (
 )
 
 func (t *transfer) sendRemains() error {
-	held := feed.Held{MachineStarts: t.node.mark.Starts()}
+	held := feed.Held{EndedRuns: t.node.mark.EndedRuns()}
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)
 		held.FoundingDisk = self.FoundingDisk
 		held.Disk, held.Keepers = t.node.directory.Identity.Disk, c.Map().Keepers
 		held.Replicas, known = c.Remains()
-		held.PeerStarts = c.PeerStarts()
+		held.PeerRuns = c.PeerRuns()
 		held.Terms = c.WitnessedTerms()
 		return known
 	})

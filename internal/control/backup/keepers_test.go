@@ -17,7 +17,7 @@ func TestRecoveryNeedsLeaveUnlessHalfOfTheKeepersDisksAnswer(t *testing.T) {
 	for kept := range len(keepers.List) {
 		answers := map[cluster.NodeID]*feed.Held{}
 		for i, k := range keepers.List[:5] { // The last was removed.
-			answers[k.Node] = &feed.Held{Keepers: keepers, Disk: k.Disk, MachineStarts: map[cluster.DiskID]uint64{k.Disk: 1}}
+			answers[k.Node] = &feed.Held{Keepers: keepers, Disk: k.Disk, EndedRuns: []uint64{uint64(k.Disk)}}
 			if i >= kept {
 				answers[k.Node].Disk += 100
 			}

@@ -25,7 +25,7 @@ func CheckOldMachines(losses []Loss) error {
 
 // A machineCount says which nodes may also be running somewhere else.
 type machineCount struct {
-	// replaced names the nodes that had a disk which is not known to have run last on their present machines.
+	// replaced names the nodes that had a disk whose last run is not known to have ended.
 	replaced []string
 	// nodes counts those that are known to have had a disk. A joiner that never held a replica is not one of them.
 	nodes int
@@ -35,7 +35,7 @@ func (c machineCount) check() error {
 	if len(c.replaced) == 0 || 2*len(c.replaced) < c.nodes {
 		return nil
 	}
-	return fmt.Errorf("%s are on other machines than their lost disks were, or have rebooted. "+
+	return fmt.Errorf("%s are on other machines than their lost disks were, have rebooted, or can't show that those disks have stopped. "+
 		"If the old machines still run, they go on serving, and the writes that they acknowledge are lost. "+
 		"Switch them off, and then give --old-machines-off. Give it for a rehearsal on a copy too",
 		strings.Join(c.replaced, ", "))
@@ -73,7 +73,7 @@ func countMachines(names map[cluster.NodeID]string, held map[cluster.NodeID]*fee
 		switch h := held[node]; {
 		case h == nil:
 			count.replaced = append(count.replaced, fmt.Sprint("the removed node ", node))
-		case slices.ContainsFunc(former[node], func(disk cluster.DiskID) bool { return !ranLast(h, disk, held) }):
+		case slices.ContainsFunc(former[node], func(disk cluster.DiskID) bool { return mayRunElsewhere(h, disk, held) }):
 			count.replaced = append(count.replaced, names[node])
 		}
 	}
@@ -88,15 +88,24 @@ func addVoters(disks map[cluster.NodeID][]cluster.DiskID, replica shard.Remains)
 	}
 }
 
-// ranLast reports whether a node runs on a disk, or on the machine on which that disk ran last. If any node has met a
-// later start of the disk than the machine has, the disk has moved on. See journal/bugs/guard-forgets-a-moved-disk.md.
-func ranLast(h *feed.Held, disk cluster.DiskID, all map[cluster.NodeID]*feed.Held) bool {
-	start, last := h.MachineStarts[disk]
-	for _, witness := range all {
-		last = last && witness.PeerStarts[disk] <= start
-	}
-	return last || slices.ContainsFunc(h.Replicas, func(r shard.Remains) bool {
+// mayRunElsewhere reports whether a node's disk may still run. It does not if the node runs on that disk itself, or if the
+// node's machine has seen the end of the latest run that any node has met of it. See journal/bugs/guard-forgets-a-moved-disk.md.
+func mayRunElsewhere(h *feed.Held, disk cluster.DiskID, all map[cluster.NodeID]*feed.Held) bool {
+	runsOnIt := func(r shard.Remains) bool {
 		self, _ := r.Group.Member(r.Replica)
 		return self.Disk == disk
-	})
+	}
+	if h.Disk == disk || slices.ContainsFunc(h.Replicas, runsOnIt) {
+		return false
+	}
+	var latest uint64
+	for _, witness := range all {
+		latest = max(latest, witness.PeerRuns[disk].Count)
+	}
+	for _, witness := range all {
+		if run := witness.PeerRuns[disk]; run.Count == latest && !slices.Contains(h.EndedRuns, run.Nonce) {
+			return true
+		}
+	}
+	return latest == 0
 }

@@ -10,20 +10,23 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
 	// There is a letter for each node: it has (k)ept its disk, has a new disk on the (s)ame machine, is on an(o)ther
 	// machine, was (r)emoved, or has just (j)oined. The only shard was on the first three nodes.
-	// The first node has met the second start of each old disk. A new disk may also be on a machine that has seen only
-	// an (e)arlier start of the old one, or a (l)ater start.
-	type starts = map[cluster.DiskID]uint64
+	// The first node has met the second run of each old disk, unless it has (f)orgotten them. A new disk may also be on a machine that
+	// has seen only an (e)arlier run of the old one, a (l)ater one too, or the runs of a (c)opy that has been started more often.
+	nonce := func(disk cluster.DiskID, count uint64) uint64 { return 100*uint64(disk) + count }
 	for nodes, want := range map[string]string{
 		"kss":    "",
 		"kso":    "",
 		"koo":    "n2, n3 are on other machines",
 		"keo":    "n2, n3 are on other machines",
 		"kll":    "",
+		"kco":    "n2, n3 are on other machines",
+		"fss":    "n2, n3 are on other machines",
 		"kook":   "n2, n3 are on other machines",
 		"kookk":  "",
 		"kookko": "n2, n3, n6 are on other machines",
@@ -38,16 +41,20 @@ func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
 			layout.Nodes = append(layout.Nodes, cluster.Node{ID: node, FoundingDisk: old})
 			if state != 'r' {
 				names[node], held[node] = fmt.Sprint("n", node), map[rune]*feed.Held{
-					'k': {FoundingDisk: old, MachineStarts: starts{old: 2}},
-					's': {FoundingDisk: old, MachineStarts: starts{old: 2, fresh: 1}},
-					'o': {FoundingDisk: old, MachineStarts: starts{fresh: 1}},
-					'e': {FoundingDisk: old, MachineStarts: starts{old: 1, fresh: 1}},
-					'l': {FoundingDisk: old, MachineStarts: starts{old: 3, fresh: 1}},
-					'j': {MachineStarts: starts{fresh: 1}},
+					'k': {FoundingDisk: old, Disk: old},
+					'f': {FoundingDisk: old, Disk: old},
+					's': {FoundingDisk: old, Disk: fresh, EndedRuns: []uint64{nonce(old, 2)}},
+					'o': {FoundingDisk: old, Disk: fresh},
+					'e': {FoundingDisk: old, Disk: fresh, EndedRuns: []uint64{nonce(old, 1)}},
+					'l': {FoundingDisk: old, Disk: fresh, EndedRuns: []uint64{nonce(old, 2), nonce(old, 3)}},
+					'c': {FoundingDisk: old, Disk: fresh, EndedRuns: []uint64{^nonce(old, 2), ^nonce(old, 3)}},
+					'j': {Disk: fresh},
 				}[state]
 			}
 		}
-		held[1].PeerStarts = starts{11: 2, 12: 2}
+		if nodes[0] != 'f' {
+			held[1].PeerRuns = map[cluster.DiskID]identity.Boot{11: {Count: 2, Nonce: nonce(11, 2)}, 12: {Count: 2, Nonce: nonce(12, 2)}}
+		}
 		group := membership.Found(layout, 0)
 		remains := [][]shard.Remains{{{Replica: group.Members[0].ID, Group: group}}}
 

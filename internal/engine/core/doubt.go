@@ -276,8 +276,8 @@ func (c *Core) Refutes(other *identity.Identity) bool { return c.peers.Refutes(o
 // Vouches reports whether a disk is known to run in this cluster.
 func (c *Core) Vouches(other *identity.Identity) bool { return c.peers.Vouches(other) }
 
-// PeerStarts returns the number of the latest start that this node has met of each disk of its peers.
-func (c *Core) PeerStarts() map[cluster.DiskID]uint64 { return c.peers.Starts() }
+// PeerRuns returns the latest run that this node has met of each disk of its peers.
+func (c *Core) PeerRuns() map[cluster.DiskID]identity.Boot { return c.peers.LatestRuns() }
 
 // waits lists the nodes that are waited for, once they have had the time to answer.
 func (c *Core) waits() (waits []cluster.Wait) {

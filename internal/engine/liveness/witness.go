@@ -102,15 +102,17 @@ func (t *Table) Vouches(other *identity.Identity) bool {
 	})
 }
 
-// Starts returns the number of the latest start that we have met of each disk of our peers, former disks included.
-func (t *Table) Starts() map[cluster.DiskID]uint64 {
-	starts := map[cluster.DiskID]uint64{}
+// LatestRuns returns the latest run that we have met of each disk of our peers, former disks included.
+func (t *Table) LatestRuns() map[cluster.DiskID]identity.Boot {
+	runs := map[cluster.DiskID]identity.Boot{}
 	for _, p := range t.peers {
 		for _, s := range append(slices.Clip(p.former), p.witnessed) {
-			starts[s.Disk] = max(starts[s.Disk], s.Boot.Count)
+			if s.Boot.Count >= runs[s.Disk].Count {
+				runs[s.Disk] = s.Boot
+			}
 		}
 	}
-	return starts
+	return runs
 }
 
 // AppendMarks appends the marks that changed since the last call, or all of them.

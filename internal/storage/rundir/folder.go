@@ -42,6 +42,7 @@ func tidy(folder string) {
 			continue
 		}
 		if path := filepath.Join(folder, e.Name()); isOrphan(path) {
+			_ = os.Remove(runsPath(path))
 			_ = os.Remove(path)
 		}
 	}

@@ -67,6 +67,7 @@ func Open(folder, dir string, disk cluster.DiskID) (*Mark, error) {
 	}
 	tidy(folder)
 	m.words = (*words)(unsafe.Pointer(&memory[0]))
+	m.beginRun(file)
 	return m, nil
 }
 

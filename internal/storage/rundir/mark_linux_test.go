@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
@@ -78,6 +80,20 @@ func TestDirectoryDidNotRunLastIfItsCopyHas(t *testing.T) {
 	require.True(t, open(t, folder, dir).RanLast("cluster", "n1"))
 	require.NoError(t, open(t, folder, t.TempDir()).RunAs("cluster", "n1"))
 	require.False(t, open(t, folder, dir).RanLast("cluster", "n1"))
+}
+
+func TestMachineTellsOfARunOnlyOnceItsDirectoryHasStopped(t *testing.T) {
+	folder, dir := inMemory(t), t.TempDir()
+	asker := open(t, folder, t.TempDir())
+	var ended []uint64
+	for nonce := uint64(1); nonce <= 3; nonce++ {
+		mark := open(t, folder, dir)
+		mark.Keep(identity.Kept{Mark: identity.Mark{Disk: 7, Boot: identity.Boot{Count: nonce, Nonce: nonce}}})
+		require.Empty(t, asker.EndedRuns())
+		require.NoError(t, unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(mark.words)), markSize)), "the process ends")
+		ended = append(ended, nonce)
+		require.ElementsMatch(t, ended, asker.EndedRuns())
+	}
 }
 
 func TestFolderMustBeInMemory(t *testing.T) {

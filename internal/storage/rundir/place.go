@@ -2,15 +2,11 @@ package rundir
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"unsafe"
-
-	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // A mark shows that a disk has lost nothing, but not that the cluster still counts on it. If another disk has
@@ -43,26 +39,4 @@ func (m *Mark) RunAs(clusterID, node string) error {
 		return err
 	}
 	return os.Symlink(filepath.Base(m.path), place)
-}
-
-// Starts returns the disks that are known to have run on this machine since it was booted. For each it gives the number
-// of the disk's last start here. A disk counts its starts on all machines together.
-func (m *Mark) Starts() map[cluster.DiskID]uint64 {
-	own := m.Kept().Mark
-	starts := map[cluster.DiskID]uint64{own.Disk: own.Boot.Count}
-	if m.path == "" {
-		return starts
-	}
-	folder := filepath.Dir(m.path)
-	entries, _ := os.ReadDir(folder) // A disk too few only makes a recovery ask the operator.
-	for _, e := range entries {
-		var disk cluster.DiskID
-		if _, err := fmt.Sscanf(e.Name(), markPrefix+"%x-", &disk); err != nil {
-			continue
-		}
-		if content, _ := os.ReadFile(filepath.Join(folder, e.Name())); len(content) >= markSize {
-			starts[disk] = max(starts[disk], binary.NativeEndian.Uint64(content[unsafe.Offsetof(m.words.count):]))
-		}
-	}
-	return starts
 }

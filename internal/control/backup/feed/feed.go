@@ -8,6 +8,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
 // The paths under the operator's API. Their answers, and the request to Load, are streams.
@@ -52,10 +53,10 @@ type Held struct {
 	Replicas []shard.Remains `json:"replicas"`
 	// Terms are those that the node has witnessed, by shard. There are none before format 9.
 	Terms map[uint32]shard.TermStarts `json:"terms,omitempty"`
-	// MachineStarts has the disks that have run on the node's machine since it was booted, each with the number of its
-	// last start there. PeerStarts has the latest start that the node has met of each disk of its peers.
-	MachineStarts map[cluster.DiskID]uint64 `json:"machine_starts,omitempty"`
-	PeerStarts    map[cluster.DiskID]uint64 `json:"peer_starts,omitempty"`
+	// EndedRuns has the nonces of the runs that the node's machine has seen end since it was booted.
+	// PeerRuns has the latest run that the node has met of each disk of its peers.
+	EndedRuns []uint64                         `json:"ended_runs,omitempty"`
+	PeerRuns  map[cluster.DiskID]identity.Boot `json:"peer_runs,omitempty"`
 	// FoundingDisk is as in the map.
 	FoundingDisk cluster.DiskID `json:"founding_disk,omitempty"`
 	// Disk is the one that the node runs on, and Keepers are as in the map.
