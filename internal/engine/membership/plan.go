@@ -60,8 +60,8 @@ func (s *Situation) Plan() Step {
 		switch {
 		case m.Votes() && !s.Wanted(m):
 			surplus = append(surplus, m)
-		case !m.Votes() && !s.Wanted(m):
-			return s.change(func(g *Group) { g.remove(m.ID) })
+		case !m.Votes() && (!s.Wanted(m) || m.Disk == lostDisk):
+			return s.change(func(g *Group) { g.dropLearner(m) })
 		case !m.Votes():
 			learning = true
 		}
@@ -169,6 +169,17 @@ func (s *Situation) change(edit func(*Group)) Step {
 func (g *Group) addLearner(node cluster.NodeID, disk cluster.DiskID) {
 	g.LastSerial++
 	g.Members = append(g.Members, Member{ID: newReplicaID(g.LastSerial, node), Disk: disk, Role: Learner})
+}
+
+// dropLearner calls a refill off in three changes. A learner on no disk is added first and removed last, and keeps the voter replaced
+// meanwhile. Whoever acknowledges that last change has applied the removal of the real learner, and so no longer tells of a refill.
+func (g *Group) dropLearner(learner Member) {
+	node := learner.ID.Node()
+	if _, added := g.On(node, lostDisk); !added && slices.ContainsFunc(g.Members, learner.replaces) {
+		g.addLearner(node, lostDisk)
+		return
+	}
+	g.remove(learner.ID)
 }
 
 func (g *Group) remove(id ReplicaID) {

@@ -153,7 +153,8 @@ func (q inquiry) mayKnowOfAMove() []cluster.NodeID {
 
 // mayHaveMovedUnseen reports whether the shard could have gone to a new voter with no trace in the words of the others.
 // That takes two changes of members, each acknowledged by a majority of the voters that stay, and whoever has acknowledged
-// the second has applied the first. A lost voter has no part in a change that is later than the start of its node's refill.
+// the second has applied the first. A lost voter has no part in a change that is later than the start of its node's refill,
+// even if its disk runs again: see replaced.go.
 func (q inquiry) mayHaveMovedUnseen() bool {
 	lead := 0
 	for _, m := range q.group.Members {
