@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/admission"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
@@ -36,6 +37,8 @@ type slot struct {
 	behind bool
 	// witnessed is what an owner on another node has told this one, for a forced recovery.
 	witnessed shard.TermStarts
+	// tracing has the nodes whose questions wait for a read of old terms.
+	tracing []cluster.NodeID
 }
 
 // hasOwner reports whether the replica owns its shard, or follows another.

@@ -20,6 +20,8 @@ import (
 // comparisons is what a replica knows of the other members' lists of terms.
 type comparisons struct {
 	passed []comparison
+	// words has each node's last word.
+	words []comparedWord
 	// held has the latest requests from members that have yet to pass, oldest first.
 	held []heldRequest
 }
@@ -41,6 +43,13 @@ type heldRequest struct {
 type comparison struct {
 	replica membership.ReplicaID
 	run     uint64
+}
+
+// comparedWord has the last term that a word's replica had applied, and whether its list reached ours.
+type comparedWord struct {
+	comparison
+	term    uint64
+	reached bool
 }
 
 func (r *Replica) comparisonWith(id membership.ReplicaID) comparison {
@@ -117,17 +126,13 @@ func (r *Replica) askAgain() {
 	}
 }
 
-// noteComparison takes a word that has shown no fork. If its list does not reach back to this replica's log, that proves
-// nothing, and the member passes only if a disk that would have a mark against a copy has weighed ours.
+// noteComparison takes a word that has shown no fork.
 func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	if !w.Holds || w.Replica.Node() != from {
 		return
 	}
-	if w.Past.beginsAfter(r.doubt.past()) && r.readmitsAVoter() {
-		if r.strangers.untraced = true; r.LacksWitnesses() {
-			return
-		}
-	}
+	words := slices.DeleteFunc(r.comparisons.words, func(old comparedWord) bool { return old.replica.Node() == from })
+	r.comparisons.words = append(words, comparedWord{r.comparisonWith(w.Replica), w.Applied.Term, w.Past.goesBackTo(r.doubt.past())})
 	r.pass(w.Replica)
 	waiting := r.comparisons.held
 	r.comparisons.held = nil
@@ -141,16 +146,12 @@ func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	}
 }
 
-// beginsAfter is outruns for a list that was cut down for the other log, and so has no term left.
-func (p Past) beginsAfter(other Past) bool {
-	return p.generation == other.generation && len(p.terms) == 0 && p.through >= other.through && len(other.terms) > 0
-}
-
-// isReadmitted reports whether this disk went on without a member's, which therefore has no mark of what it did meanwhile.
-func (r *Replica) isReadmitted(m membership.Member) bool {
-	return slices.Contains(r.roster.env.Identity.Readmitted, m.Disk)
-}
-
-func (r *Replica) readmitsAVoter() bool {
-	return slices.ContainsFunc(r.state.Group.Members, r.isReadmitted)
+// comparedSince reports whether one of some nodes has shown no fork since it applied a term, and whether its list reached this replica's log.
+func (r *Replica) comparedSince(term uint64, nodes []cluster.NodeID) (compared, traced bool) {
+	for _, w := range r.comparisons.words {
+		if slices.Contains(nodes, w.replica.Node()) && w.term >= term && w.comparison == r.comparisonWith(w.replica) {
+			compared, traced = true, traced || w.reached
+		}
+	}
+	return compared, traced
 }

@@ -17,7 +17,7 @@ import (
 // from s's data. The caller has raised s.Times.Fence, as the data may lack decisions that clients have seen.
 func (s Summary) Refounded(generation uint64, node cluster.NodeID, disk cluster.DiskID, now uint64) Summary {
 	s.Group = membership.Refound(generation, node, disk)
-	s.Replica, s.terms = s.Group.Members[0].ID, nil
+	s.Replica, s.terms, s.archived = s.Group.Members[0].ID, nil, 0
 	s.Applied.Term = max(s.Applied.Term+1, membership.FirstTerm(generation))
 	// No cut by time may take the new generation for an earlier moment of the old.
 	once.Resume(&s.Times, now)

@@ -37,6 +37,8 @@ type ownership struct {
 	requests      int
 	load          float64
 	confirmations confirmations
+	// archived is set once no page of terms is due: see archive.go.
+	archived bool
 }
 
 func (o *ownership) owns() bool { return o.owner != nil && !o.suspended }
@@ -55,6 +57,7 @@ func (o *ownership) begin() {
 	start.Parent, start.Got, start.Locking = o.state.Parent, *o.got, o.state.Locking
 	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
 	o.countVoters()
+	o.archiveTerms()
 	o.env.Stats.Ownerships++
 }
 
@@ -82,7 +85,7 @@ func (o *ownership) resume() {
 
 func (o *ownership) endTerm() {
 	o.resign()
-	o.requests, o.load, o.confirmations = 0, 0, confirmations{}
+	o.requests, o.load, o.confirmations, o.archived = 0, 0, confirmations{}, false
 }
 
 func (o *ownership) submit(c *call.Call) bool {
@@ -144,6 +147,7 @@ func (o *ownership) tick() {
 		o.owner.Tick()
 		o.answerQuestions(true)
 		o.openIfRestored()
+		o.archiveTerms()
 		if !o.owner.Serves() {
 			o.countVoters() // The map may have come to want fewer.
 		}

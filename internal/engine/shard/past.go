@@ -14,7 +14,7 @@ import (
 // clients' ids. A summary lists the latest terms that it has applied, and what is applied is the same on all replicas of one history.
 
 const (
-	// keptTerms is how far a replica can look back. Each costs about 8 bytes in every summary.
+	// keptTerms is how far a replica can look back without its store (archive.go). Each costs about 8 bytes in every summary.
 	keptTerms = 32
 	// toldTerms is how many go with a question or a word, of which all shards exchange some after a loss of power.
 	toldTerms = 3
@@ -162,6 +162,11 @@ func (p Past) reaches(other Past) bool {
 // outruns reports whether all the listed terms come after another log, so that nothing shows whether the two are of one history.
 func (p Past) outruns(other Past) bool {
 	return p.generation == other.generation && len(p.terms) == keptTerms && p.terms[0].first > p.shared(other)
+}
+
+// goesBackTo reports whether the listed terms include some of what another log has applied.
+func (p Past) goesBackTo(other Past) bool {
+	return p.generation == other.generation && len(other.terms) > 0 && len(p.terms.upTo(p.shared(other))) > 0
 }
 
 func (p Past) append(buf []byte) []byte {

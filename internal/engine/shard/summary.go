@@ -38,6 +38,8 @@ type Summary struct {
 	Parent uint64
 	Group  membership.Group
 	terms  pastTerms
+	// archived is the last index of the latest page of terms, or 0. There is none before format 9.
+	archived uint64
 }
 
 // Founding returns the state that a founding member of a shard starts from.
@@ -64,6 +66,7 @@ func (s *Summary) Take(data []byte, w *entry.Write) error {
 		if entry.IsPrivate(w.Key) {
 			lockSlots := followup.LockSlotsKey()
 			s.Private, s.Locking = true, s.Locking || bytes.Equal(w.Key, lockSlots[:])
+			s.notePage(w.Key)
 		}
 	}
 	s.Times = reader.Times
@@ -80,6 +83,9 @@ func (s *Summary) Encode() state.Summary {
 		buf = codec.AppendBool(buf, s.Private)
 	}
 	buf = s.terms.append(s.Group.Append(entry.AppendTimes(buf, s.Times)))
+	if s.archived != 0 {
+		buf = codec.AppendUint(buf, s.archived)
+	}
 	return state.Summary{Shard: s.Shard, KeptFrom: s.Times.KeptFrom, Data: buf}
 }
 
@@ -105,6 +111,9 @@ func DecodeSummary(data []byte) (Summary, error) {
 	s.Group = membership.ReadGroup(&r)
 	if r.More() { // Format 5 has no terms.
 		s.terms = readTerms(&r)
+	}
+	if r.More() {
+		s.archived = r.Uint()
 	}
 	return s, r.Err()
 }

@@ -71,17 +71,27 @@ type Fork struct {
 // MeetsFork reports whether a node's replica is of another history, and if so has that node ignored.
 func (r *Replica) MeetsFork(node cluster.NodeID, theirs Past) bool {
 	forked := r.forksFrom(theirs)
-	if env := r.roster.env; forked {
-		env.Forks = append(env.Forks, Fork{node, env.Peers.Mark(node)})
+	if forked {
+		r.ignore(node)
 	}
 	return forked
 }
 
+func (r *Replica) ignore(node cluster.NodeID) {
+	env := r.roster.env
+	env.Forks = append(env.Forks, Fork{node, env.Peers.Mark(node)})
+}
+
 // Withstands reports whether a snapshot, or the news of the replica's removal, is or may be of another history. If it is, it asks
-// those who may have sent it for their words, so that both sides learn of the fork. So does one that their word may vouch for.
+// those who may have sent it for their words, so that both sides learn of the fork. So does one that their word may vouch for,
+// and one that their list of terms does not reach, as a word can go further back.
 func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 	forked := r.forksFrom(theirs)
-	if r.strangers.untraced = theirs.outruns(r.doubt.past()); !forked && r.doubt.isVouched() {
+	compared, traced := true, true
+	if theirs.outruns(r.doubt.past()) {
+		compared, traced = r.comparedSince(theirs.terms[len(theirs.terms)-1].number, senders)
+	}
+	if r.strangers.untraced = !traced; compared && !forked && r.doubt.isVouched() {
 		return r.LacksWitnesses()
 	}
 	for _, node := range senders {
@@ -89,7 +99,7 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 			r.doubt.askHowFar(node)
 		}
 	}
-	return forked
+	return forked || !compared
 }
 
 // lostWitnesses returns the replica's other voters, if none of their disks has weighed ours, and the ids of terms can't make up for that.
@@ -102,9 +112,7 @@ func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
 		switch {
 		case !m.Votes() || m.ID == r.state.Replica:
 		case r.doubt.agreesWith(m):
-			if !r.isReadmitted(m) {
-				return nil
-			}
+			return nil
 		case r.roster.mayReturn(m.ID.Node()) && !slices.Contains(r.strangers.excused, m.ID.Node()):
 			nodes = append(nodes, m.ID.Node())
 		}

@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
@@ -57,56 +56,4 @@ func TestMemberThatBothHistoriesAddedStaysApart(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The copy did without n1, the disk of n2 has been replaced since, and no list of terms reaches back to the copy's log.
-func TestOutrunCopyFollowsNoVoterThatItDidWithout(t *testing.T) {
-	shape := calmShape(4)
-	shape.format = newestFormat
-	tellForkOn(t, shape, stopN3, rehearseOn(2, 3), func(s script, copied *world) {
-		n3 := s.machine(3)
-		s.moveAndWipe(1, 4, 3)
-		s.outrun()
-		s.bringBack(n3, copied, true)
-		n3.start()
-		last := n3.process.core.Replica(0).Log().Last()
-		for range 2 {
-			s.runFor(2 * timeout.Longest)
-			s.serve()
-			if leader, _ := n3.process.core.Replica(0).Leader(); leader != 0 || n3.process.core.Replica(0).Log().Last() != last {
-				s.violate(SameEntries, "n3 follows the real owner with a copy's log")
-			}
-			s.Equal([]cluster.Wait{{For: 2, Shards: []uint32{0}}}, n3.process.core.Report().Waits)
-			n3.restart(killed, 0)
-		}
-		s.giveUp(n3)
-	})
-}
-
-// A sound replica looks the same, so an operator must be able to let it go on.
-func TestOutrunReplicaThatDidWithoutAVoterGoesOnWithLeave(t *testing.T) {
-	shape := calmShape(4)
-	shape.format = newestFormat
-	tellOn(t, shape, func(s script) {
-		s.place(0, 1, 2, 3)
-		s.rest()
-		n1, n2, n3 := s.machine(1), s.machine(2), s.machine(3)
-		n1.stop(killed)
-		n1.absent = true
-		s.cutPower()
-		n2.start()
-		n3.start()
-		s.serve()
-		n3.stop(killed)
-		n1.absent, n3.absent = false, true
-		n1.start()
-		s.machine(4).start()
-		s.moveAndWipe(1, 4, 3)
-		s.outrun()
-		n3.absent = false
-		n3.start()
-		s.runFor(4 * timeout.Longest)
-		s.True(s.doWithout(func(m *machine) bool { return m == n2 }))
-		s.until("it is ready", func() bool { return n3.process.core.Ready() == nil })
-	})
 }

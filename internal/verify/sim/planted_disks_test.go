@@ -275,8 +275,8 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "fork-vouched-for-by-a-skipped-voter", breaks: SameEntries, script: "TestOutrunCopyFollowsNoVoterThatItDidWithout",
-		file: "engine/shard/vouch.go",
-		old:  "!r.isReadmitted(m)", new: "true",
+		file: "engine/shard/archive.go",
+		old:  "r.state.archived == 0 ||", new: "true ||",
 	},
 	{
 		name: "fork-leaves-a-false-goal", breaks: Liveness, script: "TestLastRealReplicaWithstandsACopysNewMembers",
