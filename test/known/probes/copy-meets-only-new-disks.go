@@ -8,9 +8,7 @@ import (
 )
 
 func TestKnownCopyMeetsOnlyNewDisks(t *testing.T) {
-	shape := calmShape(6)
-	shape.format = newestFormat
-	tellForkOn(t, shape, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
+	tellFork(t, 6, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
 		n1, n2, n3 := s.cast()
 		s.moveAndWipe(4, 5, 3)
 		s.destroy(n1)
