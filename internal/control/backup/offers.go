@@ -57,8 +57,8 @@ func (t *taker) readOffers(ctx context.Context) error {
 		}
 		reading.Go(func() error {
 			image, err := t.series.Offered(ctx, name)
-			// What has lain there since an earlier run may have been damaged. One that follows reads all back later.
-			if err == nil && t.seenOffers == nil && !t.Follow {
+			// What has lain there since an earlier run may have been damaged.
+			if err == nil && t.seenOffers == nil {
 				err = t.series.CheckImage(ctx, image)
 			}
 			if err == nil && int(image.Shard) < len(t.shards) {
