@@ -76,13 +76,15 @@ func (c *Catalog) askWhereProved(ctx context.Context, node cluster.Node, witness
 }
 
 func (c *Catalog) checkNobodyAt(ctx context.Context, node cluster.Node) error {
-	conn, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, "tcp", node.PeerAddr)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return nil
-	} else if err != nil {
+	closed, err := isClosed(ctx, node.PeerAddr)
+	if closed { // A firewall's rule may be only for the ports that nodes use among themselves.
+		host, _, _ := net.SplitHostPort(node.PeerAddr)
+		_, port, _ := net.SplitHostPort(node.ClientAddr)
+		closed, err = isClosed(ctx, net.JoinHostPort(host, port))
+	}
+	if closed || err != nil {
 		return err
 	}
-	defer conn.Close()
 	switch _, err = c.Report(byname.Insist(ctx), node); {
 	case errors.Is(err, errStranger):
 		return nil
@@ -92,6 +94,21 @@ func (c *Catalog) checkNobodyAt(ctx context.Context, node cluster.Node) error {
 		return fmt.Errorf("it takes connections: %w", err)
 	}
 	return errors.New("it answers")
+}
+
+// isClosed reports whether the machine at an address says that nothing listens there. It fails if a dial shows neither that nor the opposite.
+func isClosed(ctx context.Context, address string) (bool, error) {
+	var watch icmpWatch
+	conn, err := (&net.Dialer{Timeout: callTimeout, Control: watch.control}).DialContext(ctx, "tcp", address)
+	switch rejected := watch.end(); {
+	case err == nil:
+		return false, conn.Close()
+	case !errors.Is(err, syscall.ECONNREFUSED):
+		return false, err
+	case rejected:
+		return false, fmt.Errorf("a firewall rejects connections to %s", address)
+	}
+	return true, nil
 }
 
 // DoWithout lets a node that waits for an absent one's word go on. It makes no edit, as the catalog may be down for the same reason.

@@ -40,6 +40,17 @@ func TestOnlyARefusalShowsThatASilentNodeIsGone(t *testing.T) {
 	require.Error(t, c.CheckGone(t.Context(), node), "a node whose certificate has expired hangs up too")
 }
 
+// A firewall that answers with resets looks so, if its rule spares the clients' port.
+func TestNodeThatListensForClientsIsNotGone(t *testing.T) {
+	t.Parallel()
+	c, node := recoveredAlone(t), cluster.Node{ClientAddr: deadAddr(t)}
+	node.PeerAddr = withPort(node.ClientAddr, peerPort)
+	l, err := net.Listen("tcp", node.ClientAddr)
+	require.NoError(t, err)
+	defer l.Close()
+	require.ErrorContains(t, c.CheckGone(t.Context(), node), "takes connections")
+}
+
 func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
@@ -64,16 +75,18 @@ func TestStrangerDoesNotAnswerForANode(t *testing.T) {
 	require.False(t, stranger.seat.suspended())
 }
 
-// deadAddr returns the address of a node whose port for peers refuses.
+// deadAddr returns the address of a node whose ports refuse.
 func deadAddr(t *testing.T) string {
 	addr := freeAddr(t)
 	// A child that another test has just forked may still hold the socket by which the port was found free.
 	eventually(t, func(c *assert.CollectT) {
-		conn, err := net.Dial("tcp", withPort(addr, peerPort))
-		if err == nil {
-			conn.Close()
+		for _, address := range []string{addr, withPort(addr, peerPort)} {
+			conn, err := net.Dial("tcp", address)
+			if err == nil {
+				conn.Close()
+			}
+			require.ErrorIs(c, err, syscall.ECONNREFUSED)
 		}
-		require.ErrorIs(c, err, syscall.ECONNREFUSED)
 	})
 	return addr
 }
