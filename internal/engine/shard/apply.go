@@ -33,8 +33,13 @@ func (h host) apply(e *raftlog.Entry) {
 		// Skipping it would make this replica differ from the others.
 		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", h.state.Shard, e.Index, err))
 	}
-	h.roster.env.LongLog.Append(h.state.Shard, e.Term, e.Type, e.Data)
-	h.roster.env.Stats.EntriesApplied++
+	env := h.roster.env
+	if coded, dictionary := env.Raft.Batch.Coded(e); dictionary != nil {
+		env.LongLog.AppendCoded(h.state.Shard, e.Term, coded, dictionary)
+	} else {
+		env.LongLog.Append(h.state.Shard, e.Term, e.Type, e.Data)
+	}
+	env.Stats.EntriesApplied++
 }
 
 // applyWrites stores the effects that the owner decided. A follower decides nothing.
