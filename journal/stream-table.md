@@ -53,12 +53,12 @@ A shard that has only plain clients logs its coverage once, and is never swept.
 The outbox's rules have hardly changed. A look-up gets `NEVER_ARRIVED`, and a search gets a `position` or a low `keptFrom`, which all four libraries knew how to read. They have two small additions:
 
 1. The tilde.
-2. The file keeps the latest cluster time that it has heard. A write that a later opening queues offline has no floor, and keeps that time for a second search.
+2. The file keeps the highest id that it knows a shard to have recorded. A write that has no [floor](outbox-floors.md) keeps that id, as a time for a second search.
 
 The second is needed because of folding. On a full table, a backup that is a week old belongs to a folded stream, and only a search from that time shows that it is older than the fold.
 The owner then gives a sign, whatever the device's clock says. The price is that a sound file's backlog ends as `EXPIRED`, if its claims' shard is recovered while it is offline
 for longer than outcomes are kept, and other outboxes of the same name push the fold past its floor. So give each device a name of its own.
-The saved time was at first the write's floor. If it was fast, [a search missed the write](bugs/fast-time-hides-a-sent-write.md).
+The file at first kept the latest time that it was told, and that was the write's floor. If it was fast, [a search missed the write](bugs/fast-time-hides-a-sent-write.md).
 
 SQLite's files keep the time in the random word of their head, and Go's in a new field of a record. The libraries of 1.3.0 pass both over, so no file has a new version.
 

@@ -12,7 +12,7 @@ import (
 type record struct {
 	// Last is the highest number given out so far.
 	Last counter `json:"last"`
-	// Heard, unless it is 0, is the latest cluster time that the outbox knows of.
+	// Heard, unless it is 0, is the highest id that the outbox knows a shard to have recorded.
 	Heard int64  `json:"heard,omitempty"`
 	Steps []step `json:"steps"`
 }

@@ -446,6 +446,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-crawls-after-a-new-token](outbox-crawls-after-a-new-token.md)
 - [outbox-drops-a-write-it-cancelled](outbox-drops-a-write-it-cancelled.md)
 - [outbox-gets-no-results-after-a-restore](outbox-gets-no-results-after-a-restore.md)
+- [outbox-gives-an-id-twice](outbox-gives-an-id-twice.md)
 - [outbox-gives-its-room-away](outbox-gives-its-room-away.md)
 - [outbox-lock-lost-by-a-read](outbox-lock-lost-by-a-read.md)
 - [outbox-locks-lost](outbox-locks-lost.md)

@@ -121,7 +121,7 @@ class Queue:
         self._path = os.path.realpath(os.fsdecode(path))
         self._room, self._connection = files.Room(self._path), contextlib.ExitStack()
         self._connected = False
-        # The latest cluster time that the outbox knows of. Each commit saves it.
+        # The highest id that the outbox knows a shard to have recorded. Each commit saves it.
         self.heard = 0
         # The head of a commit that failed, and may have been made all the same.
         self._doubted: _Head | None = None

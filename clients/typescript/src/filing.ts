@@ -115,7 +115,7 @@ export class Filing extends Dispatcher<FilePut> {
       }
     });
     const out = machine.step(now);
-    this.queue.heard = machine.lastHeard;
+    this.queue.heard = machine.recorded;
     try {
       for (const entry of batch.commit(out.saves)) {
         if (entry.outcome) {

@@ -79,7 +79,7 @@ export class Queue {
   /** The writes that have ids. The others are read from the file when they are needed. */
   readonly #atHand = new Map<number, Admitted>();
   #db!: Database.Database;
-  /** The latest cluster time that the outbox knows of. Each commit saves it. */
+  /** The highest id that the outbox knows a shard to have recorded. Each commit saves it. */
   heard = 0;
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */

@@ -18,6 +18,8 @@ type stream struct {
 	last   string
 	// stale says that the record must be read before it is relied on.
 	stale, busy bool
+	// floors has the floor of a new write, by shard. It is kept only while the stream takes new writes.
+	floors map[int64]int64
 
 	claimedAt, failures, retryAt int64
 	trouble                      *Answer
@@ -25,7 +27,7 @@ type stream struct {
 
 // newStream marks the name, so that shards remember the stream's highest id after they have dropped its outcomes.
 func (m *Machine) newStream() *stream {
-	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:]}
+	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:], floors: map[int64]int64{}}
 }
 
 func (s *stream) known() bool { return !s.stale && !s.busy }
@@ -104,7 +106,7 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 func (m *Machine) claimIDs(s *stream, writes []*entry, lineage string) {
 	seq, numbers := m.nextSeq(), make([]int64, len(writes))
 	for i, e := range writes {
-		seq, numbers[i] = m.above(m.above(seq, e.Floor), e.Seq), e.Number
+		seq, numbers[i] = m.above(m.aboveFloor(seq, e), e.Seq), e.Number
 	}
 	seq++ // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
 	m.high = seq + int64(len(writes)) - 1

@@ -61,8 +61,9 @@ type cluster struct {
 	tables bool
 	// folded is the seq up to which the tables have folded all streams.
 	folded int64
-	// missed has each stream, with a shard's number, in which a search has found no sign.
-	missed map[Item]bool
+	// missed has the scans whose stream was searched in their shard, with no sign, at a time when the shard did not have them.
+	missed map[*scan]bool
+	scans  []*scan
 }
 
 func (c *cluster) lineage() string { return fmt.Sprintf("c%dr%d", c.restores, c.recoveries) }
@@ -252,6 +253,14 @@ func (c *cluster) doubt(id Item, w *scan, a Answer) Answer {
 	return a
 }
 
+func (c *cluster) noteMissed(s *shard, stream string) {
+	for _, w := range c.scans {
+		if w.stream == stream && c.shardOf(w.key) == s && !slices.ContainsFunc(s.log, func(r record) bool { return r.scan == w }) {
+			c.missed[w] = true
+		}
+	}
+}
+
 // serve has the scan of each item.
 func (c *cluster) serve(call Call, scans []*scan) *Reply {
 	r := &Reply{Now: c.now, Lineage: c.lineage()}
@@ -312,7 +321,7 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 				a.KeptFrom, a.ClaimsLost = keptFrom, c.shardOf(api.ClaimKey(id.Client)).recoveredAt
 			}
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
-				c.missed[Item{Client: id.Client, Number: int64(slices.Index(c.shards, s))}] = true
+				c.noteMissed(s, id.Client)
 			}
 			r.Answers = append(r.Answers, a)
 		}

@@ -1,7 +1,5 @@
 package machine
 
-import "cmp"
-
 const (
 	// firstPatience is for how long an answer shows that the cluster is in reach, counted from its request:
 	// the device may have slept while the answer lay in a socket. It doubles on a link that is too slow for that.
@@ -26,6 +24,8 @@ type contact struct {
 	patience                      int64
 	// high is the highest seq that this opening has given or taken, or time that it was told.
 	high int64
+	// recorded is the highest id that the file knows a shard to have recorded. Cluster time has all but reached it.
+	recorded int64
 
 	// The token's last moments are from one cluster time to the other. Calls up to tokenCall had an earlier token.
 	tokenFades, tokenEnds, tokenCall int64
@@ -49,9 +49,6 @@ func (m *Machine) Token(issued, expires int64) {
 		l.retryAt, l.writes[0].stream.retryAt = 0, 0
 	}
 }
-
-// Heard returns the latest cluster time that the file knows of. The driver saves it with each commit.
-func (m *Machine) Heard() int64 { return cmp.Or(m.high, m.config.Heard) }
 
 func (m *Machine) inTouch() bool { return m.greeted && m.now-m.askedAt <= m.patience }
 
@@ -135,6 +132,7 @@ func (m *Machine) heard(f *flight, r *Reply) {
 		if f.sentAt >= m.askedAt {
 			m.clusterTime, m.askedAt, m.heardAt = r.Now, f.sentAt, m.now
 		}
+		m.noteStepBack()
 		m.raiseHigh(r.Now)
 	}
 }

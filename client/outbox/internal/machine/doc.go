@@ -20,6 +20,7 @@
 //     lineage, or none, is looked for before its claim. A sign of it ends it as EXPIRED, by a claim too (lookback.go).
 //     So does its age, if a sign would be forgotten by now, and its claims' shard has since been recovered.
 //     From format 9 on a shard keeps those signs for good, and the age matters only where its stream table can't speak.
+//     A search starts above the write's floor: the last id that its shard has recorded for its stream, and never a time (floor.go).
 //     For a write of 1.1.0, the owner also looks for its event (older.go).
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).

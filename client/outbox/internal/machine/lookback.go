@@ -1,6 +1,10 @@
 package machine
 
-import "github.com/parcelwise/waybill/api"
+import (
+	"cmp"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 // search is what a lane has learnt by a look-up above a floor, which any later record of the stream shows in.
 type search struct {
@@ -19,10 +23,15 @@ type search struct {
 // outOfSight reports whether e may have been sent with no claim to show for it, and too long ago for the search to find.
 func (m *Machine) outOfSight(s search, e *entry) bool {
 	since := e.Floor
+	if e.Lineage != "" {
+		since = max(since, e.Heard)
+	}
+	since = max(since-m.lead(), 0)
 	if e.Since != 0 {
 		// Only its age is taken from the device's clock.
 		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
 	}
+	since = cmp.Or(since, e.Seq) // Older libraries noted no age beside an id.
 	return since != 0 && since < s.keptFrom && since < s.claimsLost
 }
 

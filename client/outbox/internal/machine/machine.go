@@ -35,7 +35,7 @@ func New(config Config, writes []Write) *Machine {
 	m := &Machine{
 		config: config, limit: min(firstLimit, config.MaxInFlight),
 		entries: map[int64]*entry{}, lanes: map[int64]*lane{}, flights: map[int64]*flight{}, changed: map[int64]*entry{},
-		contact: contact{shards: 1, patience: firstPatience},
+		contact: contact{shards: 1, patience: firstPatience, recorded: config.Heard},
 	}
 	m.own = m.newStream()
 	streams := map[string]*stream{}

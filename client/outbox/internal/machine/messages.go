@@ -37,14 +37,14 @@ type Write struct {
 	Void bool  `json:"void,omitempty"`
 	// Lineage is that of its id. Without an id, it is the latest under which the write is known not to have been sent.
 	Lineage string `json:"lineage,omitempty"`
-	// Floor is at or above each record that the file can account for, of this stream in this shard.
+	// Floor is the last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here.
 	Floor int64 `json:"floor,omitempty"`
 	// Former is the seq of its first id that became void under another lineage. A restore can bring that id's write back.
 	Former int64 `json:"former,omitempty"`
-	// Since is for a write that was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
+	// Since is when it was queued, by the device's wall clock.
 	Since int64 `json:"since,omitempty"`
-	// Heard is for a write whose opening had heard from no node: the latest cluster time that the file knew of.
-	// That time may have been fast, so it is no floor, and says nothing of the write's age.
+	// Heard is an id that some shard had recorded before the write got its next id. It bounds the age of a write that has a
+	// lineage. Without one, the opening had heard from no node, and a restore may have set cluster time back unseen.
 	Heard int64 `json:"heard,omitempty"`
 	// Release is that of an older library which queued it, and may have sent it since.
 	Release string `json:"release,omitempty"`

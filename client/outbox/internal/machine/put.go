@@ -31,20 +31,18 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 	if m.own.claims >= maxClaims || m.own.trouble != nil && m.own.trouble.Stuck {
 		m.own = m.newStream()
 	}
-	e := &entry{Write: Write{Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage, Floor: m.high}, stream: m.own, isNew: true}
-	if m.high == 0 {
-		e.Heard = m.config.Heard
-	}
-	if shard := m.shardOf(key); m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
+	shard := m.shardOf(key)
+	e := &entry{stream: m.own, isNew: true, Write: Write{
+		Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage,
+		Floor: m.own.floors[shard], Since: m.config.Epoch + now, Heard: m.recorded,
+	}}
+	if m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
 		l := m.lanes[shard]
 		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {
 			e.Seq = m.nextSeq()
 			m.high = e.Seq
 			m.used += e.weight()
 		}
-	}
-	if e.Seq == 0 {
-		e.Since = m.config.Epoch + now
 	}
 	m.enqueue(e)
 	m.changed[number] = e

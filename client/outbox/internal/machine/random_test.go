@@ -28,6 +28,9 @@ var mixes = []string{
 	"copy late sleep undo",
 	"copy late sleep forget cancel tables",
 	"copy late sleep forget recover restore tables",
+	"copy late sleep recover fast",
+	"copy late sleep forget recover restore fast",
+	"copy late sleep forget recover restore tables fast",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -41,10 +44,14 @@ func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
 	}
 }
 
-// In these, one copy once gave a write up on a search's word alone, and another then sent it.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	// In these, one copy gave a write up on a search's word alone, and another then sent it.
 	play(t, 6316, "copy late sleep forget restore old")
 	play(t, 8227, "copy sleep old")
+	// In these, a fast time hid a write from a search, gave two writes one id, and made a write look young.
+	play(t, 493, "copy late sleep forget recover restore tables fast")
+	play(t, 4381, "copy late sleep recover fast")
+	play(t, 12486, "copy late sleep forget recover restore fast")
 }
 
 type seeded struct {
@@ -78,6 +85,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 	}
 	if has("forget") {
 		w.keep = pick[int64](w, hour, day)
+	}
+	if has("fast") {
+		w.fast = pick(w, 5, 30)
 	}
 	w.tables = has("tables")
 	first := w.newDevice(file{})
@@ -148,6 +158,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		}
 	}
 	w.offline, w.loss, w.garbling, w.diskErrors, w.refuses, w.readOnly = false, 0, 0, 0, 0, false
+	w.fast = 0
 	w.drain(hour)
 	for _, deliver := range w.late {
 		deliver()
@@ -155,7 +166,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 
 	// The price: a claim is lost, and a copy of the file looks for its write before that has applied.
 	for _, s := range w.scans {
-		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1 && w.missed[Item{Client: s.stream, Number: int64(slices.Index(w.shards, w.shardOf(s.key)))}]
+		s.mayDouble = s.mayDouble || w.lostClaims && len(w.devices) > 1 && w.missed[s]
 	}
 	w.check()
 	mayExpire := has("late") || slices.ContainsFunc(w.scans, func(s *scan) bool { return s.cancelled || s.old })

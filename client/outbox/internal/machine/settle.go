@@ -27,7 +27,8 @@ func (m *Machine) settle(l *lane) {
 		first := l.writes[0]
 		switch {
 		case first.result != nil:
-			m.dropFirst(l)
+			m.passFloor(l, 1)
+			l.writes = l.writes[1:]
 		case first.hasID() && first.answer != nil && isDecision(first.answer):
 			m.finish(first, first.answer)
 		case first.hasID():
@@ -55,30 +56,12 @@ func (m *Machine) finish(e *entry, result *Answer) {
 	m.changed[e.Number] = e
 }
 
-// dropFirst leaves the next write a floor above the first one's record. An id above that does as well.
-func (m *Machine) dropFirst(l *lane) {
-	first := l.writes[0]
-	if l.writes = l.writes[1:]; len(l.writes) == 0 || l.writes[0].stream != first.stream {
-		return
-	}
-	next, floor := l.writes[0], max(first.Seq, first.Floor)
-	if floor > next.Floor && (!next.hasID() || floor > next.Seq) {
-		next.Floor = floor
-		m.changed[next.Number] = next
-	}
-}
-
 // resolve is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit.
 func (m *Machine) resolve(l *lane) bool {
-	ids, floor := l.ids(), int64(0)
+	ids := l.ids()
 	for _, e := range ids {
 		if e.answer == nil || !e.stream.known() && (needsRecord(e) || e.answer.Outcome == "APPLIED" || e.answer.Cause == "CONDITION_FAILED") {
 			return false
-		}
-		if floor = max(floor, e.Floor); m.farAhead(e.Seq) {
-			floor = max(floor, m.earliest())
-		} else {
-			floor = max(floor, e.Seq)
 		}
 	}
 	fates := m.fatesOf(ids)
@@ -90,17 +73,13 @@ func (m *Machine) resolve(l *lane) bool {
 	if len(l.givingUp) > 0 {
 		return false // Another copy of the file may have heard that these never arrived.
 	}
+	floor := m.passFloor(l, len(ids))
 	for i, e := range ids {
 		if fates[i].result != nil {
 			m.finish(e, fates[i].result)
 		} else if m.void(e, floor); fates[i].search {
 			e.Lineage = ""
 		}
-	}
-	if len(l.writes) > len(ids) && l.writes[len(ids)].stream == ids[0].stream {
-		next := l.writes[len(ids)]
-		next.Floor = max(next.Floor, floor)
-		m.changed[next.Number] = next
 	}
 	l.writes = slices.DeleteFunc(l.writes, func(e *entry) bool { return e.result != nil })
 	l.search = search{}
@@ -165,6 +144,7 @@ func (m *Machine) takeListed(l *lane) {
 
 func (m *Machine) takeID(e *entry) {
 	e.Seq, e.Lineage, e.Void = e.listedSeq, e.listedLineage, false
+	e.Heard = e.Seq // A shard has recorded its claim, whose id is the first that it lists.
 	m.raiseHigh(e.Seq)
 	m.changed[e.Number] = e
 }

@@ -57,9 +57,8 @@ func withIDs(d *device, keys ...string) {
 	d.close()
 }
 
-// loseAClaimAfterHearing has d hear a time that is fast by so much, and queue a write offline in its next opening.
-// It returns a backup from then. The write is sent, and a recovery loses its claim.
-func loseAClaimAfterHearing(w *world, d *device, fast int64) (backup file) {
+// hear has d send a write, whose answer tells a time that is fast by so much.
+func hear(w *world, d *device, fast int64) {
 	w.intercept = func(call Call) (*Reply, bool) {
 		if call.Kind != Send {
 			return nil, false
@@ -71,13 +70,46 @@ func loseAClaimAfterHearing(w *world, d *device, fast int64) (backup file) {
 	d.scan(here)
 	w.drain(5 * second)
 	w.intercept = nil
+}
 
-	key, claims := d.open().keyApartFromClaims()
+// greetFast has greetings tell a time that is fast by so much.
+func (w *world) greetFast(fast int64) {
+	w.intercept = func(call Call) (*Reply, bool) {
+		r := w.serve(Call{Kind: Greet}, nil)
+		r.Now += fast
+		return r, call.Kind == Greet
+	}
+}
+
+// loseAClaim has d queue a write offline, and returns a backup from then. The write is sent, and a recovery loses its claim.
+func loseAClaim(w *world, d *device) (backup file) {
+	key, claims := d.keyApartFromClaims()
 	d.scanOffline(key)
 	backup = d.copy()
 	w.drain(5 * second)
 	w.recover(claims, 0)
 	return backup
+}
+
+// loseAClaimAfterHearing queues the write in the opening after the one that has heard the time.
+func loseAClaimAfterHearing(w *world, d *device, fast int64) (backup file) {
+	hear(w, d, fast)
+	return loseAClaim(w, d.open())
+}
+
+// runFast has the shards record a write under a time that is an hour fast. A restore then drops that write, and sets the time back.
+func runFast(w *world, d *device, key string) {
+	cut := w.now
+	w.intercept = func(call Call) (*Reply, bool) {
+		w.now += hour
+		defer func() { w.now -= hour }()
+		return w.serve(call, w.scans), true
+	}
+	d.scan(key)
+	w.drain(5 * second)
+	w.intercept = nil
+	w.sleep(minute)
+	w.restore(cut)
 }
 
 var stories = []story{
@@ -379,6 +411,75 @@ var stories = []story{
 		w.sleep(w.keep + 2*hour)
 		w.newDevice(backup).open()
 	}, "APPLIED APPLIED,EXPIRED"},
+	{"fast-time-in-the-opening", "The opening that has heard a fast time is backed up and sends a write, whose claim is lost. The backup finds the write.", func(w *world, d *device) {
+		hear(w, d, hour)
+		w.sleep(minute)
+		backup := loseAClaim(w, d)
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"fast-time-in-an-old-opening", "The same backup is opened once the outcome is gone. The fast time does not make its write look young.", func(w *world, d *device) {
+		hear(w, d, hour)
+		w.sleep(minute)
+		backup := loseAClaim(w, d)
+		w.sleep(w.keep + 2*hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"fast-id-in-a-backup", "A backup has an id from a fast time. The original replaces that id with a lower one, whose claim is lost. The backup finds the write.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		w.greetFast(hour)
+		d.scan(key)
+		w.run(100 * millisecond)
+		backup := d.copy()
+		w.intercept = nil
+		w.restore(w.now)
+		w.drain(minute)
+		w.recover(claims, 0)
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
+	{"time-passes-an-id-again", "A shard records an id from a fast time. A put at the very moment that this time comes does not get the same id.", func(w *world, d *device) {
+		again := w.now + 50*second
+		w.greetFast(50 * second)
+		d.scan(here)
+		w.drain(second)
+		w.intercept = nil
+		w.sleep(again - w.now)
+		d.scan(here)
+	}, "APPLIED APPLIED"},
+	{"fast-floors-dropped", "A restore sets the time back below a recorded id. Once the opening has heard of that, the id is no floor for its writes.", func(w *world, d *device) {
+		runFast(w, d, here)
+		d.scan(there)
+		w.drain(5 * second)
+		w.sleep(minute)
+		d.scanOffline(here)
+		if floor := d.rows[3].Floor; floor > w.now {
+			w.t.Fatalf("the floor is %d s ahead", (floor-w.now)/second)
+		}
+	}, "APPLIED APPLIED APPLIED"},
+	{"backlog-behind-its-own-writes", "An opening sends writes, and queues more offline. After a recovery, the records of the earlier ones are no sign.", func(w *world, d *device) {
+		d.scan(here, there)
+		w.drain(5 * second)
+		w.sleep(minute)
+		d.scanOffline(here, there)
+		for _, s := range w.shards {
+			w.recover(s, w.now)
+		}
+		d.open()
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"young-by-another-shard", "A write looks old by its clock, and its shard has nothing of its stream. An id that another shard has just recorded shows its age.", func(w *world, d *device) {
+		d.scan(there)
+		w.drain(5 * second)
+		w.sleep(minute)
+		d.scanOffline(here)
+		queued := d.rows[2]
+		queued.Since -= 30 * day
+		d.rows[2] = queued
+		for _, s := range w.shards {
+			w.recover(s, w.now)
+		}
+		d.open()
+	}, "APPLIED APPLIED"},
 	{"folded-stream-on-a-clock-set-back", "A backup's claim is lost, its stream is folded, and its clock makes its write look young. A second search has a sign.", func(w *world, d *device) {
 		backup := loseAClaimAfterHearing(w, d, 0)
 		queued := backup.rows[2]

@@ -22,7 +22,6 @@ type world struct {
 	// timers are sorted by their time.
 	timers  []timer
 	devices []*device
-	scans   []*scan
 	lives   []*transcript
 
 	// The link. Each chance is in hundredths. A message that is late may arrive at any later time, and again.
@@ -30,6 +29,8 @@ type world struct {
 	offline                              bool
 	loss, lateness, garbling, diskErrors int
 	late                                 []func()
+	// fast is the chance that a node tells a time which is ahead by up to ten minutes.
+	fast int
 	// refuses is what nodes say to the token, if anything. readOnly tokens may only ask.
 	refuses  api.Cause
 	readOnly bool
@@ -46,7 +47,7 @@ type timer struct {
 
 func newWorld(t testing.TB, seed uint64, shards int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), roundTrip: 30 * millisecond, maxInFlight: 1000, calls: map[string]int{}}
-	w.cluster = cluster{now: 1_800_000_000 * second, window: 15 * minute, keep: day, missed: map[Item]bool{}}
+	w.cluster = cluster{now: 1_800_000_000 * second, window: 15 * minute, keep: day, missed: map[*scan]bool{}}
 	for range shards {
 		w.shards = append(w.shards, &shard{latest: map[string]int64{}, byID: map[Item]int{}})
 	}
@@ -299,6 +300,9 @@ func (w *world) respond(call Call, scans []*scan) *Reply {
 	}
 	r := w.serve(call, scans)
 	r.Writable = r.Writable && !w.readOnly
+	if r.Now != 0 && w.fast > 0 && w.chance(w.fast) {
+		r.Now += pick[int64](w, 20*second, 50*second, 10*minute)
+	}
 	for i := range r.Answers {
 		if r.Answers[i].Outcome == "INVALID" {
 			r.Answers[i].Checksum, r.Checksum = checksum, "sent"

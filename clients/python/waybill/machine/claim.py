@@ -5,6 +5,7 @@ from itertools import islice
 from typing import Iterator
 
 from .event import NO_MORE_IDS, Claim, parse_claim
+from .floor import above_floor
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
@@ -61,7 +62,7 @@ def _claim_ids(m: State, record: Record, writes: list[Entry], lineage: str) -> N
     """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
     seq = m.next_seq()
     for e in writes:
-        seq = m.above(m.above(seq, e.floor), e.seq)
+        seq = m.above(above_floor(m, seq, e), e.seq)
     seq += 1  # A search must not ask for this very id: if its record says LOST, that would pass for no sign.
     m.high = seq + len(writes) - 1
     m.used += weight_of(writes)

@@ -1,5 +1,6 @@
 """Greetings, which tell the time, the shards and whether the token may write."""
 
+from .floor import note_step_back
 from .lanes import Flight
 from .messages import MILLISECOND, SECOND, Call, Reply
 from .state import FIRST_PATIENCE, State
@@ -46,4 +47,5 @@ def heard(m: State, flight: Flight, reply: Reply) -> None:
     elif reply.now:
         if flight.sent_at >= m.asked_at:
             m.cluster_time, m.asked_at, m.heard_at = reply.now, flight.sent_at, m.now
+        note_step_back(m)
         m.raise_high(reply.now)

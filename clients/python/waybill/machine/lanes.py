@@ -26,6 +26,8 @@ class Record:
     failures: int = 0
     retry_at: int = 0
     trouble: Answer | None = None
+    # The floor of a new write, by shard. It is kept only while the stream takes new writes.
+    floors: dict[int, int] = field(default_factory=dict)
 
     def known(self) -> bool:
         return not self.stale and not self.busy

@@ -1,5 +1,6 @@
 """A recovery or a restore may lose a claim, and older libraries made none. So a write of another lineage, or none, is looked for first."""
 
+from .floor import lead
 from .lanes import Entry, Lane, Search
 from .messages import Answer, Item
 from .state import State
@@ -10,9 +11,10 @@ _MIN_SEQ = 1_577_836_800_000_000
 
 def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
-    since = e.floor
+    since = max(max(e.floor, e.heard if e.lineage else 0) - lead(m), 0)
     if e.since:  # Only its age is taken from the device's clock.
         since = max(since, m.earliest() - (m.epoch + m.now - e.since))
+    since = since or e.seq  # Older libraries noted no age beside an id.
     return 0 < since < min(s.kept_from, s.claims_lost)
 
 

@@ -43,15 +43,15 @@ class Write:
     void: bool = False
     # That of its id. Without an id, the latest under which it is known not to have been sent.
     lineage: str = ""
-    # At or above each record that the file can account for, of this stream in this shard.
+    # The last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here.
     floor: int = 0
     # The seq of its first id that became void under another lineage. A restore can bring that id's write back.
     former: int = 0
-    # If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it.
+    # When it was queued, by the device's wall clock.
     since: int = 0
     # That of an older library which queued it, and may have sent it since.
     release: str = ""
-    # If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast.
+    # An id that some shard had recorded before the write got its next id. It bounds the age of a write that has a lineage.
     heard: int = 0
 
     def has_id(self) -> bool:

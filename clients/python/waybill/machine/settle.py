@@ -2,6 +2,7 @@
 
 from typing import Iterator
 
+from .floor import pass_floor
 from .lanes import Entry, Lane, Search
 from .lookback import was_found
 from .messages import Answer
@@ -16,7 +17,8 @@ def settle(m: State, lane: Lane) -> None:
     while lane.writes:
         first = lane.writes[0]
         if first.result:
-            _drop_first(m, lane)
+            pass_floor(m, lane, 1)
+            del lane.writes[0]
         elif first.has_id():
             if first.answer and first.answer.is_decision():
                 _finish(m, first, first.answer)
@@ -39,38 +41,24 @@ def _finish(m: State, e: Entry, result: Answer) -> None:
     m.changed[e.number] = e
 
 
-def _drop_first(m: State, lane: Lane) -> None:
-    """Leaves the next write a floor above the first one's record. An id above that does as well."""
-    first = lane.writes.pop(0)
-    if not lane.writes or (following := lane.writes[0]).record is not first.record:
-        return
-    floor = max(first.seq, first.floor)
-    if floor > following.floor and (not following.has_id() or floor > following.seq):
-        following.floor = floor
-        m.changed[following.number] = following
-
-
 def _resolve(m: State, lane: Lane) -> bool:
     """This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit."""
-    ids, floor = lane.ids(), 0
+    ids = lane.ids()
     answers = []
     for e in ids:
         if not (a := e.answer) or not e.record.known() and (e.needs_record(a) or a.outcome == "APPLIED" or a.cause == "CONDITION_FAILED"):
             return False
-        floor = max(floor, e.floor, m.earliest() if m.far_ahead(e.seq) else e.seq)
         answers.append((e, a))
     fates = list(_fates_of(answers, m.lineage))
     lane.giving_up = [e for e, result, _ in fates if result and result.outcome == "EXPIRED" and not e.given_up]
     if lane.giving_up:  # Another copy of the file may have heard that these never arrived.
         return False
+    floor = pass_floor(m, lane, len(ids))
     for e, result, search in fates:
         if result:
             _finish(m, e, result)
         else:
             _void(m, e, floor, search)
-    if len(lane.writes) > len(ids) and (following := lane.writes[len(ids)]).record is ids[0].record:
-        following.floor = max(following.floor, floor)
-        m.changed[following.number] = following
     lane.writes[: len(ids)] = [e for e in ids if not e.result]
     lane.search = Search()
     return True
@@ -122,5 +110,6 @@ def _take_listed(m: State, lane: Lane) -> None:
 
 def take_id(m: State, e: Entry) -> None:
     e.seq, e.lineage, e.void = e.listed_seq, e.listed_lineage, False
+    e.heard = e.seq  # A shard has recorded its claim, whose id is the first that it lists.
     m.raise_high(e.seq)
     m.changed[e.number] = e

@@ -42,6 +42,8 @@ class State:
         self.patience = FIRST_PATIENCE
         # The highest seq that this opening has given or taken, or time that it was told.
         self.high = 0
+        # The highest id that the file knows a shard to have recorded. Cluster time has all but reached it.
+        self.recorded = 0
         # The token's last moments are from one cluster time to the other. Calls up to token_call had an earlier token.
         self.token_fades = self.token_ends = self.token_call = 0
         # The greeting under way, and whether a put waits for one.

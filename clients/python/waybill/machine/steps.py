@@ -33,7 +33,7 @@ class Machine(State):
         epoch is what the device's wall clock read when `now` was 0, and heard what `last_heard` returned at the file's last commit.
         """
         super().__init__(name, max_in_flight, jitter, tag, epoch)
-        self._heard = heard
+        self.recorded = heard
         # The writes of the last step.
         self._saving: list[Entry] = []
         records: dict[str, Record] = {}
@@ -45,8 +45,8 @@ class Machine(State):
                 self.changed[e.number] = e
 
     def last_heard(self) -> int:
-        """The latest cluster time that the file knows of. The driver saves it with each commit."""
-        return self.high or self._heard
+        """The highest id that the file knows a shard to have recorded. The driver saves it with each commit."""
+        return self.recorded
 
     def token(self, issued: int, expires: int) -> None:
         """Calls now carry another token, with these times, or with 0 for none."""
@@ -74,14 +74,13 @@ class Machine(State):
         # If the record's shard is dead, only the writes that are queued already need wait for it.
         if self.own.claims >= _MAX_CLAIMS or self.own.trouble and self.own.trouble.stuck:
             self.own = self.new_stream()
-        e = Entry(Write(number, key, size, lineage=self.lineage, floor=self.high), self.own)
-        e.is_new, e.heard = True, 0 if self.high else self._heard
+        shard = self.shard_of(key)
+        e = Entry(Write(number, key, size, lineage=self.lineage, since=self.epoch + now, heard=self.recorded), self.own)
+        e.is_new, e.floor = True, self.own.floors.get(shard, 0)
         has_room = self.used - self._late_weight() < self.limit
-        if has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(self.shard_of(key)):
+        if has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(shard):
             self.high = e.seq = self.next_seq()
             self.used += e.weight
-        else:
-            e.since = self.epoch + now
         self.enqueue(e)
         self.changed[number] = e
 

@@ -2,6 +2,7 @@
 
 import { claimOf, eventOf } from "./event.js";
 import type { Flight } from "./flight.js";
+import { aboveFloor } from "./floor.js";
 import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.js";
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
@@ -82,7 +83,7 @@ function claimIDs(m: Machine, s: Stream, writes: Entry[], listed: string): void 
     return;
   }
   // One more, as a search must not ask for this very id: if its record says LOST, that would pass for no sign.
-  const seq = writes.reduce((least, { state }) => m.above(m.above(least, state.floor), state.seq), m.nextSeq()) + 1;
+  const seq = writes.reduce((least, { state }) => m.above(aboveFloor(m, least, state.floor), state.seq), m.nextSeq()) + 1;
   m.high = seq + writes.length - 1;
   m.used += weightOf(writes);
   s.claimedAt = m.now;

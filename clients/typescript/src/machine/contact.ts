@@ -10,7 +10,7 @@ const maxPatience = 80 * second;
 /** A token's last moments are so long, or a quarter of its life, and a second more. An id that is made then may find the token ended. */
 const lastMoments = 5 * second;
 
-export class Contact {
+export abstract class Contact {
   now = 0;
   /** A greeting was answered, and no silence, refused token or other lineage has come since. */
   greeted = false;
@@ -105,7 +105,10 @@ export class Contact {
       if (f.sentAt >= this.#askedAt) {
         [this.#clusterTime, this.#askedAt, this.#heardAt] = [r.now, f.sentAt, this.now];
       }
+      this.noteStepBack();
       this.raiseHigh(r.now);
     }
   }
+
+  protected abstract noteStepBack(): void;
 }

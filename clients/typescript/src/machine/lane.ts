@@ -17,6 +17,8 @@ export class Stream {
   failures = 0;
   retryAt = 0;
   trouble?: Answer;
+  /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
+  readonly floors = new Map<number, number>();
 
   constructor(readonly name: string) {}
 

@@ -1,5 +1,6 @@
 // A recovery or a restore may lose a claim, and older libraries made none. So a write from before is looked for before its claim.
 
+import { lead } from "./floor.js";
 import type { Entry, Lane, Search } from "./lane.js";
 import type { Machine } from "./machine.js";
 import type { Answer, Item } from "./messages.js";
@@ -9,8 +10,9 @@ const minSeq = 1_577_836_800_000_000;
 
 /** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
 function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
-  // Only its age is taken from the device's clock.
-  const since = Math.max(state.floor, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0);
+  const reached = Math.max(state.floor, state.lineage ? state.heard ?? 0 : 0) - lead(m);
+  // Only its age is taken from the device's clock. Older libraries noted no age beside an id.
+  const since = Math.max(0, reached, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0) || state.seq;
   return since !== 0 && since < keptFrom && since < claimsLost;
 }
 

@@ -37,9 +37,11 @@ export class Machine extends Contact {
   /** It bounds the weight of unanswered ids, and used is that weight. */
   limit: number;
   used = 0;
-
   /** The stream of new writes. */
-  #own: Stream;
+  own: Stream;
+  /** The highest id that the file knows a shard to have recorded. The driver saves it with each commit. */
+  recorded: number;
+
   #lastCall = 0;
   #out = noOutput();
   /** The writes of the last step. */
@@ -50,7 +52,8 @@ export class Machine extends Contact {
   constructor(readonly config: Config, writes: readonly Write[]) {
     super();
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
-    this.#own = this.#newStream();
+    this.own = this.#newStream();
+    this.recorded = config.heard ?? 0;
     const streams = new Map<string, Stream>();
     for (const write of writes) {
       const name = write.state.stream;
@@ -77,7 +80,7 @@ export class Machine extends Contact {
     this.now = now;
     const last = this.lanes.get(this.#shardOf(key))?.writes.at(-1);
     if (last && !last.hasID()) { // Without this wait, a busy key would need claims for ever once it had needed one.
-      return last.claimed && last.stream === this.#own && now - last.stream.claimedAt < putWait;
+      return last.claimed && last.stream === this.own && now - last.stream.claimedAt < putWait;
     }
     if (this.inTouch() || this.missed > 0) {
       return false;
@@ -86,33 +89,26 @@ export class Machine extends Contact {
     return !this.greeting || now - this.greeting.sentAt < putWait;
   }
 
-  /** The latest cluster time that the file knows of. The driver saves it with each commit. */
-  get lastHeard(): number {
-    return this.high || (this.config.heard ?? 0);
-  }
-
   /** Queues a write. The next step saves it. */
   put(now: number, number: number, key: string, size: number): void {
     this.now = now;
     // If the record's shard is dead, only the writes that are queued already need wait for it.
-    if (this.#own.claims >= maxClaims || this.#own.trouble?.stuck) {
-      this.#own = this.#newStream();
+    if (this.own.claims >= maxClaims || this.own.trouble?.stuck) {
+      this.own = this.#newStream();
     }
-    const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor: this.high } }, this.#own);
     const shard = this.#shardOf(key);
+    const [floor, since] = [this.own.floors.get(shard) ?? 0, this.config.epoch + now];
+    const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor, since } }, this.own);
     e.isNew = true;
-    if (!this.high && this.config.heard) {
-      e.state.heard = this.config.heard;
+    if (this.recorded) {
+      e.state.heard = this.recorded;
     }
     if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
       const l = this.lanes.get(shard);
-      if (!l || (l.writes[0].stream === this.#own && l.ids().length === l.writes.length && takesIDs(this, l))) {
+      if (!l || (l.writes[0].stream === this.own && l.ids().length === l.writes.length && takesIDs(this, l))) {
         this.high = e.state.seq = this.nextSeq();
         this.used += e.weight;
       }
-    }
-    if (!e.hasID()) {
-      e.state.since = this.config.epoch + now;
     }
     this.#enqueue(e);
     this.changed.add(e);
@@ -187,8 +183,8 @@ export class Machine extends Contact {
       if (l.writes.length === 0) {
         this.lanes.delete(l.shard);
       }
-      if (e.stream === this.#own) { // Its number is given out again, and a copy of the file may have it all the same.
-        this.#own = this.#newStream();
+      if (e.stream === this.own) { // Its number is given out again, and a copy of the file may have it all the same.
+        this.own = this.#newStream();
       }
     }
     [this.#saving, this.#out] = [[], noOutput()];
@@ -300,7 +296,7 @@ export class Machine extends Contact {
       this.due(this.now + 250 * millisecond);
     }
     if (wanted && !this.inTouch() && !this.greeting && this.due(this.greetAt)) {
-      this.greeting = this.launch({ kind: "greet", client: this.#own.name }, {});
+      this.greeting = this.launch({ kind: "greet", client: this.own.name }, {});
     }
   }
 
@@ -321,6 +317,16 @@ export class Machine extends Contact {
       this.#regroup(r.shards);
     }
     this.heard(f, r);
+  }
+
+  /** If the time is far behind the ids that were given, new writes start another stream, so that none gets an earlier write's id. */
+  protected noteStepBack(): void {
+    if (this.farAhead(this.high)) {
+      this.own = this.#newStream();
+    }
+    if (this.farAhead(this.recorded)) {
+      this.recorded = 0;
+    }
   }
 
   #loseTouch(): void {

@@ -13,7 +13,7 @@ export interface Config {
   jitter: number;
   /** What the device's wall clock read when `now` was 0. */
   epoch: number;
-  /** What the machine's `lastHeard` was at the file's last commit. */
+  /** What the machine's `recorded` was at the file's last commit. */
   heard?: number;
   /** Returns a new random text. */
   tag: () => string;
@@ -30,13 +30,13 @@ export interface State {
   void: boolean;
   /** That of its id. Without an id, the latest under which the write is known not to have been sent. */
   lineage: string;
-  /** At or above each record that the file can account for, of this stream in this shard. */
+  /** The last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here. */
   floor: number;
   /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
   former?: number;
-  /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
+  /** When it was queued, by the device's wall clock. */
   since?: number;
-  /** If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast. */
+  /** An id that some shard had recorded before the write got its next id. It bounds the age of a write that has a lineage. */
   heard?: number;
   /** That of an older library which queued it, and may have sent it since. */
   release?: string;

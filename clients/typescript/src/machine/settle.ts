@@ -1,5 +1,6 @@
 // An id is void once the cluster says that no copy arrived and none now can. Any other final answer is its write's result.
 
+import { passFloor } from "./floor.js";
 import type { Entry, Lane } from "./lane.js";
 import { wasFound } from "./lookback.js";
 import type { Machine } from "./machine.js";
@@ -31,7 +32,8 @@ export function settle(m: Machine, l: Lane): void {
   while (l.writes.length > 0) {
     const first = l.writes[0];
     if (first.result) {
-      dropFirst(m, l);
+      passFloor(m, l, 1);
+      l.writes.shift();
     } else if (first.hasID() && first.answer && isDecision(first.answer)) {
       finish(m, first, first.answer);
     } else if (first.hasID()) {
@@ -53,6 +55,7 @@ export function settle(m: Machine, l: Lane): void {
 
 export function takeID(m: Machine, e: Entry): void {
   Object.assign(e.state, { seq: e.listedSeq, lineage: e.listedLineage, void: false });
+  e.state.heard = e.listedSeq; // A shard has recorded its claim, whose id is the first that it lists.
   m.raiseHigh(e.state.seq);
   m.changed.add(e);
 }
@@ -63,43 +66,27 @@ function finish(m: Machine, e: Entry, result: Answer): void {
   m.changed.add(e);
 }
 
-/** The next write is left a floor above the first one's record. An id above that does as well. */
-function dropFirst(m: Machine, l: Lane): void {
-  const [first, next] = [l.writes.shift()!, l.writes.at(0)];
-  const floor = Math.max(first.state.seq, first.state.floor);
-  if (next?.stream === first.stream && floor > next.state.floor && (!next.hasID() || floor > next.state.seq)) {
-    next.state.floor = floor;
-    m.changed.add(next);
-  }
-}
-
 /** This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit. */
 function resolve(m: Machine, l: Lane): boolean {
   const ids = l.ids();
-  let floor = 0;
   for (const e of ids) {
     const a = e.answer;
     if (!a || (!e.stream.known() && (needsRecord(e, a) || a.outcome === "APPLIED" || a.cause === "CONDITION_FAILED"))) {
       return false;
     }
-    floor = Math.max(floor, e.state.floor, m.farAhead(e.state.seq) ? m.earliest() : e.state.seq);
   }
   const fates = fatesOf(ids, m.lineage);
   l.givingUp = fates.filter(({ e, result }) => result?.outcome === "EXPIRED" && !e.givenUp).map(({ e }) => e);
   if (l.givingUp.length > 0) {
     return false; // Another copy of the file may have heard that these never arrived.
   }
+  const floor = passFloor(m, l, ids.length);
   for (const { e, result, search } of fates) {
     if (result) {
       finish(m, e, result);
     } else {
       makeVoid(m, e, floor, search);
     }
-  }
-  const next = l.writes.at(ids.length);
-  if (next?.stream === ids[0].stream) {
-    next.state.floor = Math.max(next.state.floor, floor);
-    m.changed.add(next);
   }
   l.writes = l.writes.filter((e) => !e.result);
   l.search = {};

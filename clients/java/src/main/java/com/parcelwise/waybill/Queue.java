@@ -122,7 +122,7 @@ final class Queue {
         }
     }
 
-    /** The latest cluster time that the outbox knows of. Each commit saves it. */
+    /** The highest id that the outbox knows a shard to have recorded. Each commit saves it. */
     long heard;
 
     private final Storage storage;

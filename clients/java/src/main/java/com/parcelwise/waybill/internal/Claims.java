@@ -135,7 +135,7 @@ final class Claims {
         }
         long seq = contact.nextSeq();
         for (Pending write : writes) {
-            seq = contact.above(contact.above(seq, write.floor), write.seq);
+            seq = contact.above(contact.aboveFloor(seq, write.floor), write.seq);
         }
         seq++; // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
         contact.high = seq + writes.size() - 1;

@@ -84,6 +84,16 @@ final class Contact {
         return other < seq || farAhead(other) ? seq : other + 1;
     }
 
+    /** How far ahead of cluster time an id may be when a shard records it. */
+    long lead() {
+        return grace() + SECOND;
+    }
+
+    /** A floor that no shard would take now is from before a restore that has set the time back, and has dropped its record. */
+    long aboveFloor(long seq, long floor) {
+        return farAhead(floor - lead()) ? seq : Math.max(seq, floor + 1);
+    }
+
     long nextSeq() {
         return above(earliest(), high);
     }
@@ -162,6 +172,7 @@ final class Contact {
                 askedAt = flight.sentAt;
                 heardAt = machine.now;
             }
+            machine.noteStepBack();
             raiseHigh(reply.now);
         }
     }

@@ -38,7 +38,7 @@ public final class Machine {
     final Tags tags;
     final long maxInFlight, firstLimit, epoch;
     private final String name;
-    private final long jitter, heard;
+    private final long jitter;
 
     long now;
     /** The unsettled writes by number, and the same by shard. No lane is empty after a step. */
@@ -46,6 +46,8 @@ public final class Machine {
     final Map<Long, Lane> lanes = new HashMap<>();
     /** The stream of new writes. */
     Stream own;
+    /** The highest id that the file knows a shard to have recorded. Cluster time has all but reached it. */
+    long recorded;
     /** The first bounds the weight of unanswered ids, and the second is that weight. */
     long limit, used;
     final Map<Long, Flight> flights = new HashMap<>();
@@ -61,7 +63,7 @@ public final class Machine {
      * the device's wall clock read when "now" was 0, and heard is what heard() returned at the file's last commit.
      */
     public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long heard) {
-        this.heard = heard;
+        recorded = heard;
         this.epoch = epoch;
         this.name = name;
         this.maxInFlight = maxInFlight;
@@ -82,9 +84,9 @@ public final class Machine {
         }
     }
 
-    /** The latest cluster time that the file knows of. The driver saves it with each commit. */
+    /** The highest id that the file knows a shard to have recorded. The driver saves it with each commit. */
     public long heard() {
-        return contact.high != 0 ? contact.high : heard;
+        return recorded;
     }
 
     /** Says that calls now carry another token, with these times, or with 0 for none. */
@@ -118,10 +120,11 @@ public final class Machine {
         write.key = key;
         write.size = size;
         write.lineage = contact.lineage;
-        write.floor = contact.high;
-        write.heard = contact.high == 0 ? heard : 0;
-        write.isNew = true;
         long shard = shardOf(key);
+        write.floor = own.floorIn(shard);
+        write.since = epoch + now;
+        write.heard = recorded;
+        write.isNew = true;
         if (contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)) {
             Lane lane = lanes.get(shard);
             if (lane == null || lane.first().record == own && lane.ids().size() == lane.writes.size() && takesIds(lane)) {
@@ -129,7 +132,6 @@ public final class Machine {
                 used += write.weight();
             }
         }
-        write.since = write.hasId() ? 0 : epoch + now;
         enqueue(write);
         save(write);
     }
@@ -223,6 +225,16 @@ public final class Machine {
         }
         saving = new ArrayList<>();
         out = new Output();
+    }
+
+    /** If the time is far behind the ids that were given, new writes start another stream, so that none gets an earlier write's id. */
+    void noteStepBack() {
+        if (contact.farAhead(contact.high)) {
+            own = newStream();
+        }
+        if (contact.farAhead(recorded)) {
+            recorded = 0;
+        }
     }
 
     /** Has the next step save a write. */

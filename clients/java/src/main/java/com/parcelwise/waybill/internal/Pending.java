@@ -53,6 +53,11 @@ final class Pending extends Queued {
         return !answer.isDecision() && !neverArrived();
     }
 
+    /** The seq of its id if its shard has recorded that id, or has passed it. Otherwise 0. */
+    long recordedSeq() {
+        return answer == null || answer.because("NEVER_ARRIVED") || answer.is("INVALID") && !cancelled ? 0 : seq;
+    }
+
     Call.Item item(long after) {
         return new Call.Item(number, identity(), seq, lineage, after);
     }

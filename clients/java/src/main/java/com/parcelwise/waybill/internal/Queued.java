@@ -16,13 +16,13 @@ public class Queued {
     public boolean isVoid;
     /** That of its id. Without an id, it is the latest under which the write is known not to have been sent. */
     public String lineage = "";
-    /** At or above each record that the file can account for, of this stream in this shard. */
+    /** The last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here. */
     public long floor;
     /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
     public long former;
-    /** If it was queued without an id: a time, by the device's wall clock, before which no copy of the file can have sent it. */
+    /** When it was queued, by the device's wall clock. */
     public long since;
-    /** If its opening had heard from no node: the latest cluster time that the file knew of. That may have been fast. */
+    /** An id that some shard had recorded before the write got its next id. It bounds the age of a write that has a lineage. */
     public long heard;
     /** That of an older library which queued it, and may have sent it since. */
     public String release = "";

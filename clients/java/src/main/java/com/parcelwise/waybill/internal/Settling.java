@@ -19,7 +19,8 @@ final class Settling {
         while (!lane.writes.isEmpty()) {
             Pending first = lane.first();
             if (first.result != null) {
-                dropFirst(lane);
+                passFloor(lane, 1);
+                lane.writes.remove(0);
             } else if (first.hasId() && first.answer != null && first.answer.isDecision()) {
                 finish(first, first.answer);
             } else if (first.hasId()) {
@@ -41,6 +42,7 @@ final class Settling {
 
     void takeId(Pending write) {
         write.seq = write.listedSeq;
+        write.heard = write.seq; // A shard has recorded its claim, whose id is the first that it lists.
         write.lineage = write.listedLineage;
         write.isVoid = false;
         machine.contact.raiseHigh(write.seq);
@@ -53,38 +55,39 @@ final class Settling {
         machine.save(write);
     }
 
-    /** Leaves the next write a floor above the first one's record. An id above that does as well. */
-    private void dropFirst(Lane lane) {
-        Pending first = lane.writes.remove(0);
-        if (lane.writes.isEmpty() || lane.first().record != first.record) {
-            return;
+    /**
+     * Returns the floor that the lane's first writes leave to their stream's later ones, and gives that floor to the next.
+     * A floor is an id that its shard has recorded, and never a time. A node may tell a time that is fast.
+     */
+    private long passFloor(Lane lane, int count) {
+        Stream stream = lane.first().record;
+        long floor = stream.floorIn(lane.shard);
+        for (Pending write : lane.writes.subList(0, count)) {
+            floor = Math.max(Math.max(floor, write.floor), write.recordedSeq());
+            machine.recorded = Math.max(machine.recorded, write.recordedSeq());
         }
-        Pending next = lane.first();
-        long floor = Math.max(first.seq, first.floor);
-        if (floor > next.floor && (!next.hasId() || floor > next.seq)) {
+        if (stream == machine.own) {
+            stream.floors.put(lane.shard, floor);
+        }
+        Pending next = count < lane.writes.size() ? lane.writes.get(count) : null;
+        if (next != null && next.record == stream && floor > next.floor) {
             next.floor = floor;
             machine.save(next);
         }
+        return floor;
     }
 
     /** This is for a lane whose first id has failed. Once all its ids have answers, each is void or ends its write, in one commit. */
     private boolean resolve(Lane lane) {
         List<Pending> ids = lane.ids();
-        long floor = 0;
         for (Pending write : ids) {
             Answer answer = write.answer;
             if (answer == null || !write.record.isKnown() && (write.needsRecord() || answer.is("APPLIED") || answer.because("CONDITION_FAILED"))) {
                 return false;
             }
-            floor = Math.max(Math.max(floor, write.floor), machine.contact.farAhead(write.seq) ? machine.contact.earliest() : write.seq);
         }
-        if (!endOrVoid(lane, ids, floor)) {
+        if (!endOrVoid(lane, ids)) {
             return false;
-        }
-        if (lane.writes.size() > ids.size() && lane.writes.get(ids.size()).record == lane.first().record) {
-            Pending next = lane.writes.get(ids.size());
-            next.floor = Math.max(next.floor, floor);
-            machine.save(next);
         }
         List<Pending> voided = new ArrayList<>();
         for (Pending write : ids) {
@@ -98,7 +101,7 @@ final class Settling {
         return true;
     }
 
-    private boolean endOrVoid(Lane lane, List<Pending> ids, long floor) {
+    private boolean endOrVoid(Lane lane, List<Pending> ids) {
         // The first says that a later write was decided, and the second that one may have been.
         // The third says that the file knows of a later record which passes nothing: a refusal, or an earlier write's new id.
         boolean passed = false, doubted = false, explained = false;
@@ -139,6 +142,7 @@ final class Settling {
         if (!lane.givingUp.isEmpty()) {
             return false; // Another copy of the file may have heard that these never arrived.
         }
+        long floor = passFloor(lane, ids.size());
         for (int i = 0; i < ids.size(); i++) {
             if (results[i] != null) {
                 finish(ids.get(i), results[i]);

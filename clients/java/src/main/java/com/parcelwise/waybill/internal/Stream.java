@@ -1,5 +1,8 @@
 package com.parcelwise.waybill.internal;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** What the machine knows of one record of claims. It starts out empty: if that is wrong, the first claim fails. */
 final class Stream {
     final String name;
@@ -11,9 +14,16 @@ final class Stream {
     boolean stale, busy;
     long claimedAt, failures, retryAt;
     Answer trouble;
+    /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
+    final Map<Long, Long> floors = new HashMap<>();
 
     Stream(String name) {
         this.name = name;
+    }
+
+    long floorIn(long shard) {
+        Long floor = floors.get(shard);
+        return floor == null ? 0 : floor;
     }
 
     boolean isKnown() {

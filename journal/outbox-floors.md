@@ -1,0 +1,52 @@
+# An outbox's floor is a recorded id
+
+After a recovery, an outbox searches a write's shard for any id of its stream above the write's *floor*. The floor was a time, and [a fast time hid a sent write](bugs/fast-time-hides-a-sent-write.md).
+The floor is now the last id that this shard has recorded for the stream. In the model, 25 of 60,000 seeds with fast times gave a wrong answer before, and none does now.
+
+## The problem
+
+A floor has two duties. It must be at or above the file's own earlier records, or a recovery would expire a sound backlog. And it must be below any id that a copy of the file may give the write.
+A time meets the first duty by itself. It meets the second only while no node tells a wrong time. Each bug of this kind had got a patch: an earlier opening's time was kept apart, and an id that was far ahead was replaced by the present time.
+
+## The rule
+
+**The file keeps only ids that a shard has recorded.** The shard itself then enforces the second duty, because it refuses any lower id of that stream.
+
+- An opening has a floor for each shard that it has written to. A write that ends passes its id to the next write of its stream in that shard, unless the id never arrived.
+- The file's `heard` is the highest recorded id in any shard. It bounds a write's age, and starts [the second search](stream-table.md#what-the-libraries-do). A recorded id may be a minute ahead, so the age allows for that.
+- Every put notes the device's wall clock. A write that was saved with its id used to take its age from that id.
+
+Both patches are gone, and one function passes a floor on where two did. One distinction stays: an opening that has heard from no node does not take a write's age from `heard`, as a restore may have set the time back unseen.
+
+## The figures
+
+The random test now has nodes that tell a time which is 20 s, 50 s or 10 minutes fast. Its check was too lenient to see the bug: it excused a double if *any* search of that stream and shard had found nothing.
+It now excuses one only if the write was not in the shard at the time of the search. Each row has 20,000 seeds in each of three mixes, with about 1.1 million writes in all.
+
+| | Seeds with a wrong answer | Unsent writes that ended as `EXPIRED` |
+|---|--:|--:|
+| The floor is a time | 25 | 28,052 |
+| The floor is a recorded id | 9 | 26,627 |
+| Also a new stream when time steps back, and a minute's allowance in the age | 0 | 26,473 |
+
+The nine seeds that the rule alone left led to [a second bug](bugs/outbox-gives-an-id-twice.md), and to the allowance. Most expired writes are from the mixes that forget outcomes.
+In the six mixes without fast times, the rule changed their number by 2 in 13,673 (3,000 seeds each).
+
+## What it costs
+
+- A write that has an id is saved once more if an earlier write of its shard ends before it. That is at most one row for each shard in a commit.
+- A write can be saved from a slow device clock only by a recorded id, and no longer by a greeting. So it ends as `EXPIRED` if its clock makes it look older than all outcomes, its file has had no write recorded within that time, the claims' shard is recovered, and no stream table can speak.
+  The file can't tell that case from a right clock and a fast greeting.
+- A stream's first write to a shard has no floor. If that shard and the claims' shard are both recovered, an old follow-up of the same stream from another shard can pass for a sign of it. That takes an opening which has run for longer than outcomes are kept.
+
+## What could close the rest
+
+A restore can drop the floor's record and set the time back below it. We weighed these by reasoning, and built none.
+
+| Fix | Why not |
+|---|---|
+| Give no write an id below its floor. | After such a restore a sound backlog waits for as long as the time was fast, or ends as `EXPIRED`, with no backup and no recovery. |
+| Ask for the stream's highest id, and take any but the floor for a sign. | Every ordinary recovery drops some floors, and would then expire the writes behind them. |
+| The same, but only for an id that is later than the put by the device's clock. | A floor that an earlier write of the backlog has left is later than the put too. Each floor would need its own date. |
+| Move the write to a second stream, whose name follows from the first. | Each search takes two look-ups, and the claims need an event that 1.3.0 would misread. |
+| The owner sees that the floor has no record and is later than the cluster's restore, and then searches from the restore. | This is the one to try next. The outbox must then also lower a floor to the next recorded id. Nodes of 1.3.0 would keep the bug. |
