@@ -20,6 +20,9 @@ const (
 	gapTime = 2 * timeout.Heartbeat
 	// restTime is how long a rest outlasts the latest stall.
 	restTime = 2 * time.Second
+	// shortRest is how long a rest may last before the node is judged as an outlier too. That verdict stands for much
+	// longer than most spells of starvation, and would use up the cluster's share of rests.
+	shortRest = 5 * time.Second
 	// hotFactor times the peers' work is a hot shard's, which would only stall the next node.
 	hotFactor = 2
 )
@@ -32,9 +35,9 @@ type stalls struct {
 	length, lastAt time.Duration
 	// askedAt is set while the node waits for its peers' word on a stall.
 	askedAt time.Duration
-	// restUntil is set while the node rests, and repeated once it has stalled again meanwhile.
-	restUntil time.Duration
-	repeated  bool
+	// restUntil is set during the rest that began at restedAt, and repeated once the node has stalled again meanwhile.
+	restedAt, restUntil time.Duration
+	repeated            bool
 	// Until waryUntil the node rests only after two stalls in a row, because its last rest was for a lone one.
 	waryUntil time.Duration
 }
@@ -54,7 +57,7 @@ func (t *Table) JudgeStalls(now time.Duration, measured Pace, mayRest func() boo
 		t.oweWatched()
 	case s.askedAt != 0 && t.peersRanSmoothly():
 		if s.askedAt, rests = 0, mayRest(); rests {
-			s.restUntil, s.repeated = now+restTime, false
+			s.restedAt, s.restUntil, s.repeated = now, now+restTime, false
 		}
 	case now-s.askedAt > gapTime:
 		s.askedAt = 0
@@ -85,6 +88,10 @@ func (s *stalls) rest(now time.Duration, stalled, again bool) {
 	default:
 		s.restUntil, s.waryUntil = 0, now+timeout.Rest
 	}
+}
+
+func (s *stalls) inShortRest(now time.Duration) bool {
+	return s.restUntil != 0 && now-s.restedAt < shortRest
 }
 
 // standsOut reports whether a stall is long beside the peers' rounds and the trips of a transfer, and not the work of this node's own load.

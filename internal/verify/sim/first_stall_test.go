@@ -87,6 +87,17 @@ func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
 	})
 }
 
+func TestRestEndsWithAShortSpellButNotWithALongOne(t *testing.T) {
+	tellOfStalls(t, maxNodes, stallRate/2, func(s stallStory) {
+		victim := s.machines[0]
+		s.starve(4*time.Second, victim)
+		s.Zero(s.owned(victim))
+		s.False(victim.process.core.Slow())
+		s.starve(5*time.Second, victim)
+		s.True(victim.process.core.Slow())
+	})
+}
+
 func TestNodesThatStallTogetherKeepTheirShards(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
 		for _, length := range []time.Duration{35 * time.Millisecond, 45 * time.Millisecond, 55 * time.Millisecond} {
