@@ -29,6 +29,7 @@ var (
 	targetFormat     = flag.Int("target.format", int(cluster.NewestFormat), "the format of the checkpoints")
 	targetCheckpoint = flag.Float64("target.checkpoint", 0.75, "a checkpoint's weight in segments: 0.75 at 33,000 writes a second")
 	targetGrace      = flag.Int("target.grace", 24, "the days that a purge waits: 24 of 30 at the target's size, and 27 below half of it")
+	targetWidest     = flag.Int("target.widest", defaultSizes.widestMerge, "how many runs of event files one merge may take")
 	targetEarly      = flag.Int("target.early", 0, "erase one parcel in so many early, if this is not 0")
 	targetDays       = flag.Int("target.days", 45, "the days that are measured, after 155")
 )
@@ -53,6 +54,7 @@ func BenchmarkTarget(b *testing.B) {
 	l.disk.FS, l.costs, l.erased = vfs.NewMem(), map[string]traffic{}, map[int]bool{}
 	config := stepwise(Config{FS: &l.disk, Dir: "store", FilterMemory: 4 << 30, sizes: sizesFor(2 * int64(*agedSegment))})
 	config.sizes.glance, config.sizes.minSegment = 1<<40, min(*agedSegment>>10, defaultSizes.minSegment)
+	config.sizes.widestMerge = *targetWidest
 	l.store, _ = mustOpen(b, config)
 	defer l.store.Close()
 	for i := range 1500 + 30000 {

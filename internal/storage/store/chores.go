@@ -16,6 +16,10 @@ type chore struct {
 	piece int
 	// purges is set if the chore is done for the sake of an erasure.
 	purges bool
+	// lowest and highest are the origins of the run that a merge of runs makes.
+	lowest, highest uint64
+	// unfinished are the inputs that a step of such a merge leaves for the next.
+	unfinished []*segment
 	// patches says which of a sweep's inputs are to be patched, if they can be.
 	patches map[*segment]bool
 	// writesBack is set if the chore puts an event file's patch into the file.
@@ -48,6 +52,12 @@ type survey struct {
 	chores []*chore
 	// landings are where chores that run, or wait to, will add to the bottom level.
 	landings []span
+	// sweepable are the event files that no unfinished merge reads or has made.
+	sweepable eventFiles
+	// filtersFit is set if the memory holds all tables' filters.
+	filtersFit bool
+	// spareRoom is how much of the disk a merge of runs may fill before it frees any.
+	spareRoom int
 	// urgency says how far all chores are behind, and behind how far each kind is. The higher either is, the faster they go.
 	urgency int
 	behind  [kinds]int
@@ -222,19 +232,27 @@ func (v *survey) addJoin(cells level) {
 	}
 }
 
-// planRecords merges runs of segments of completion records, which keeps Find short.
+// planRecords merges runs of segments of completion records, which keeps Find short. Find reads few of the segments that
+// have filters, so those can wait until one merge does the work of two.
 func (v *survey) planRecords() {
-	fanIn, limit, due := v.sizes.fanIn, 4*v.sizes.fullCell(), 0
+	limit, due := 4*v.sizes.fullCell(), 0
 	for rest := v.records; len(rest) > 1; {
+		fanIn := v.sizes.fanIn
+		least, most := fanIn, fanIn
+		if rest[0].hasClientFilter() {
+			if most *= fanIn; v.filtersFit {
+				least = most
+			}
+		}
 		count, total, largest, capped := 0, 0, 0, false
-		for ; count < min(fanIn, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {
+		for ; count < min(most, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {
 			size := max(rest[count].size, v.sizes.minSegment)
 			if capped = total+size > limit; capped {
 				break
 			}
 			total, largest = total+size, max(largest, size)
 		}
-		if count == fanIn && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
+		if count >= least && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
 			v.add(rest[:count], recordsLevel, 0)
 			rest, due = rest[count:], due+1
 		} else {

@@ -44,6 +44,7 @@ func (s *Store) commit(e *edit) error {
 	next := s.view.with(e)
 	if e.replayFrom != nil {
 		s.inflow.add(s.taped.Load(), e.added)
+		s.marking.add(e.added)
 	}
 	for _, added := range e.added {
 		e.marked = append(e.marked, added.hides.commit(next)...)

@@ -77,6 +77,9 @@ func TestMergesWriteEvenlyAndKeepUp(t *testing.T) {
 				disk := &mergeMeter{FS: vfs.NewMem()}
 				config := slowConfig(disk, 1<<20)
 				config.sizes.segment, config.sizes.glance = 1<<20, 16<<10
+				if formats == format9 {
+					config.sizes.fanIn = 3 // Its square is then about the same number of segments.
+				}
 				s, _ := mustOpen(t, config)
 				defer s.Close()
 				var merged []int64

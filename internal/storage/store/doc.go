@@ -51,7 +51,7 @@
 // of many gigabytes makes merges of that size, each time that it has doubled.
 //
 // In format 9 a checkpoint also writes an event file (event_file.go), and the tree gets only pointers (pointer.go),
-// which the heads carry (carried.go). Runs of event files are merged with their neighbours in age (event_merge.go). Events that were
+// which the heads carry (carried.go). Runs of event files are merged with their neighbours in age, in steps (event_merge.go). Events that were
 // saved in format 8, or that came in a snapshot, stay in the tree until they are erased.
 //
 // A read takes the tapes and its segments in one step, and goes from new to old (view.go):
@@ -60,7 +60,8 @@
 //     It stops at the first whole head. Those before it were patches, which large records log.
 //   - Events reads a pack in each of those segments, all at once (events.go), and then those that its pointers lead to.
 //   - Find looks through the last few entries, then in the tapes' indexes, then in the segments of the
-//     id's own time, and last in all later ones, side by side (find.go).
+//     id's own time, and last in all later ones, side by side (find.go). In format 9 a checkpoint's own segment has a
+//     filter of its clients, so those can wait and be merged 256 at a time.
 //   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
 //   - List reads about one pack of each segment, for each of many shards, unless it knows that to be in vain (list.go, gap.go).
 //
@@ -98,6 +99,7 @@
 //  9. A completion record goes only when a durable summary has given it up.
 //  10. The first error ends the store (failure.go). No write follows a failed one.
 //  11. A pointer that no cut hides finds its events, in the one event file that covers its origin and its record.
+//     While a merge of runs is unfinished two may, and then the merged one counts.
 //     An event that has no such pointer never gets one again.
 //
 // The node takes no writes while a checkpoint is far behind, and all replicas do the same work. So a checkpoint

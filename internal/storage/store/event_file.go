@@ -11,10 +11,11 @@ import (
 //
 // An event file is a segment on eventsLevel. Its main table has stretches, its items count events, and its lowest
 // and highest are those of the origins that it covers. The files that cover the same origins make a run.
-// The files of a run have disjoint spans, and no two runs have an origin in common.
+// The files of a run have disjoint spans. No two runs have an origin in common, unless one is being merged into the other.
 // A file's mainSize is its size before any patch.
 
-// eventFiles are in order of origin, and within a run in order of key. They are never changed in place.
+// eventFiles are in order of origin, and within a run in order of key. The run that an unfinished merge has made so far
+// follows its inputs. They are never changed in place.
 type eventFiles []*segment
 
 func eventFilesAmong(segments []*segment) eventFiles {
@@ -22,6 +23,9 @@ func eventFilesAmong(segments []*segment) eventFiles {
 	slices.SortFunc(files, func(a, b *segment) int {
 		if a.highest != b.highest {
 			return cmp.Compare(a.highest, b.highest)
+		}
+		if a.lowest != b.lowest {
+			return cmp.Compare(b.lowest, a.lowest)
 		}
 		return a.start.compare(b.start)
 	})
@@ -33,12 +37,26 @@ func (s *segment) isEventFile() bool { return s.level == eventsLevel }
 // inTree reports whether the segment has heads.
 func (s *segment) inTree() bool { return s.level != recordsLevel && s.level != eventsLevel }
 
+func (s *segment) inRunOf(other *segment) bool {
+	return s.lowest == other.lowest && s.highest == other.highest
+}
+
+// with also tells the inputs of each unfinished merge which run that is making.
 func (f eventFiles) with(e *edit) eventFiles {
 	added, removed := eventFilesAmong(e.added), eventFilesAmong(e.removed)
 	if len(added)+len(removed) == 0 {
 		return f
 	}
-	return eventFilesAmong(append(without(f, removed), added...))
+	f = eventFilesAmong(append(without(f, removed), added...))
+	var wide *segment
+	for _, file := range slices.Backward(f) {
+		if wide == nil || file.highest < wide.lowest {
+			wide = file
+		} else if !file.inRunOf(wide) {
+			file.mergingTo.Store(wide.highest)
+		}
+	}
+	return f
 }
 
 // from leaves out the runs that end before an origin.
@@ -52,21 +70,40 @@ func (f eventFiles) inOneRun(older, newer uint64) bool {
 	return len(f) > 0 && f[0].lowest <= older && older <= newer
 }
 
-// find returns the only file that can have a record's events of some origin, or nil.
+// find returns the file that has a record's events of some origin, if any can. Where a merge has got to, that is the merged one.
 func (f eventFiles) find(origin uint64, record point) *segment {
-	f = f.from(origin)
-	at := sort.Search(len(f), func(i int) bool { return f[i].lowest > origin || record.compare(f[i].end) < 0 })
+	if f = f.from(origin); len(f) == 0 {
+		return nil
+	}
+	if to := f[0].mergingTo.Load(); to != 0 {
+		if file := f[:len(f)-len(f.from(to+1))].lastRun().findInRun(origin, record); file != nil {
+			return file
+		}
+	}
+	return f.firstRun().findInRun(origin, record)
+}
+
+func (f eventFiles) findInRun(origin uint64, record point) *segment {
+	at := sort.Search(len(f), func(i int) bool { return record.compare(f[i].end) < 0 })
 	if at == len(f) || f[at].lowest > origin || !f[at].has(record) {
 		return nil
 	}
 	return f[at]
 }
 
+func (f eventFiles) firstRun() eventFiles {
+	return f[:sort.Search(len(f), func(i int) bool { return !f[i].inRunOf(f[0]) })]
+}
+
+func (f eventFiles) lastRun() eventFiles {
+	return f[sort.Search(len(f), func(i int) bool { return f[i].inRunOf(f[len(f)-1]) }):]
+}
+
 // runs returns the files of each run, oldest first.
 func (f eventFiles) runs() (runs []eventFiles) {
 	for len(f) > 0 {
-		rest := f.from(f[0].highest + 1)
-		runs, f = append(runs, f[:len(f)-len(rest)]), rest
+		run := f.firstRun()
+		runs, f = append(runs, run), f[len(run):]
 	}
 	return runs
 }

@@ -42,6 +42,10 @@ func TestAgainInFormat9(t *testing.T) {
 		"shards leave":        TestSpaceComesBackWhenAQuarterOfTheShardsLeave,
 		"purge spares":        TestPurgeSparesWhatLives,
 		"long history":        TestALongHistoryGivesItsRoomBackSoon,
+		"no merge grows":      TestNoMergeGrowsWithTheStore,
+		"level disk":          TestTheDiskIsLevelIfParcelsExpireAsTheyArrive,
+		"cold look-ups":       TestColdLookUpsTakeFewReadsAndShareTheirWaits,
+		"beside a long merge": TestNewerSegmentsAreMergedBesideALongMerge,
 		"trims and restarts":  TestARestartForgetsNoneOfWhatTrimsHide,
 	} {
 		t.Run(name, test)

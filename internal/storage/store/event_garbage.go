@@ -16,18 +16,26 @@ import (
 //     By then most files that have begun to expire have nothing left to copy.
 
 const (
-	// markingRate is how much of the tree's weight may be walked each second, to mark sooner than a purge needs it.
-	markingRate = 4 << 20
 	// mostGarbage is the share of all events that may be dead before files are swept for their room alone.
 	mostGarbage = 1.0 / 8
+	// mostUnmarked is the share that may have died since the last marking.
+	mostUnmarked = 1.0 / 16
 )
 
 // marking says when the next marking is due. Store.writing guards it.
 type marking struct {
 	// taintedAt is the first taint that no marking has seen, or 0.
 	taintedAt uint64
-	// applied is what Store.applied was when the last marking began.
-	applied int64
+	// Since the last marking began, checkpoints have saved cuts of so many records, and so many bytes of events.
+	cuts, events int
+}
+
+func (m *marking) add(saved []*segment) {
+	for _, s := range saved {
+		if m.cuts += s.cuts; s.isEventFile() {
+			m.events += s.size
+		}
+	}
 }
 
 func (c *chore) marks() bool { return len(c.inputs) == 0 }
@@ -55,17 +63,17 @@ func (s *Store) taintMeanwhile() {
 
 // planEventGarbage adds a marking and a sweep, if they are due.
 func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
-	if v.planWriteBacks(); firstTainted(v.files) == 0 {
+	if v.planWriteBacks(); firstTainted(v.sweepable) == 0 {
 		return
 	}
-	enough := v.files.worthSweeping()
+	enough := v.sweepable.worthSweeping()
 	var due []*segment
-	mustMark := s.markingIsDue(all, purge)
-	for _, file := range v.files {
+	mustMark := s.markingIsDue(v, all, purge)
+	for _, file := range v.sweepable {
 		switch overdue := purge.overdue(file.taintedAt); {
 		case file.taken() || file.patch != nil:
 		case file.dead == 0:
-			mustMark = mustMark || overdue
+			mustMark = mustMark || overdue || file.vacated >= enoughVacated && s.marking.taintedAt != 0
 		case overdue || file.deadShare() >= enough || file.vacated >= enoughVacated:
 			due = append(due, file)
 		}
@@ -93,23 +101,40 @@ func (s *segment) deadShare() float64 { return float64(s.dead) / float64(s.items
 
 func (s *segment) liveSize() float64 { return (1 - s.deadShare()) * float64(s.size) }
 
-func (s *Store) markingIsDue(all []*segment, purge deadline) bool {
-	weight := totalWeight(those(all, (*segment).inTree))
+// markingIsDue reports whether enough events may have died to be worth a walk of the tree. If few have, the store still
+// marks now and then. That clears the taint of the files that have no garbage, so that their time begins when they get some.
+func (s *Store) markingIsDue(v *survey, all []*segment, purge deadline) bool {
+	weight, events := totalWeight(those(all, (*segment).inTree)), totalSize(v.files)
 	early := deadline{now: purge.now, grace: purge.grace / 4}
 	if s.simulation == nil {
-		early.grace = min(early.grace, uint64(weight)*1000/markingRate)
+		early.grace = min(early.grace, timeFor(weight, 2*s.tempo.earlyPurge(s.tight.Load())))
 	}
-	// A busy store can afford to read a byte of the tree for each that it has applied, and may gain garbage as fast.
-	busy := s.applied()-s.marking.applied > int64(weight)
-	return s.marking.taintedAt != 0 && (busy || early.overdue(s.marking.taintedAt))
+	erased := float64(s.marking.cuts) / float64(v.leastRecords()) * float64(events)
+	// A few cuts can hide any number of events, but in the long run no more than come.
+	replaced := s.marking.events > max(events/4, weight)
+	much := replaced || erased > mostUnmarked*float64(max(events, weight))
+	return s.marking.taintedAt != 0 && (much || early.overdue(s.marking.taintedAt))
+}
+
+// leastRecords estimates how many records the tree has, from segments that have none in common. It is never 0.
+func (v *view) leastRecords() int {
+	most := 1
+	for _, cells := range v.levels {
+		records := 0
+		for _, c := range cells {
+			records += c.segments[0].items
+		}
+		most = max(most, records)
+	}
+	return most
 }
 
 // addSweep takes as many of the files as one chore should. It takes neighbours in key, which share a walk of the tree.
 func (v *survey) addSweep(due []*segment) {
 	slices.SortStableFunc(due, func(a, b *segment) int { return a.start.compare(b.start) })
 	count := 0
-	for live := 0.0; count < min(len(due), v.sizes.runFanIn) && live < float64(v.sizes.fullCell()); count++ {
-		live += due[count].liveSize()
+	for weight := 0; count < min(len(due), v.sizes.runFanIn) && weight < 2*v.sizes.fullCell(); count++ {
+		weight += due[count].weight()
 	}
 	if count == 0 {
 		return
@@ -118,7 +143,7 @@ func (v *survey) addSweep(due []*segment) {
 	sweep := v.chores[len(v.chores)-1]
 	sweep.purges, sweep.patches = true, map[*segment]bool{}
 	for _, file := range sweep.inputs {
-		sweep.patches[file] = !file.isLent() && file.worthPatching()
+		sweep.patches[file] = !file.isLent() && file.worthPatching(v.sizes)
 	}
 }
 
@@ -185,7 +210,7 @@ func (s *Store) endMarking(c *chore) error {
 	var e edit
 	for _, file := range c.files {
 		// Pointers into a file that was merged meanwhile may have been joined to others.
-		if s.view.files.find(file.lowest, file.start) != file {
+		if file.mergingTo.Load() != 0 || s.view.files.find(file.lowest, file.start) != file {
 			continue
 		}
 		// If there are more pointers than events, a sweep will find out why.

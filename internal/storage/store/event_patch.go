@@ -19,11 +19,17 @@ import (
 // The three segments share a file. Each holds the next, so that only the last one deletes it.
 
 // patchShare bounds a patch, as a share of its file. It also bounds the room that patches may leave unused in the file.
-const patchShare = 8
+// A tiny file would hardly ever be patched within an eighth.
+func (s *sizes) patchShare() int {
+	if s.tiny {
+		return 2
+	}
+	return 8
+}
 
 // worthPatching reports whether an event file has so little garbage that a sweep should not copy all the rest.
-func (s *segment) worthPatching() bool {
-	return s.patch == nil && s.vacated < enoughVacated && patchShare*(float64(s.mainSize)-s.liveSize()) < float64(s.mainSize)
+func (s *segment) worthPatching(sizes *sizes) bool {
+	return s.patch == nil && s.vacated < enoughVacated && float64(sizes.patchShare())*(float64(s.mainSize)-s.liveSize()) < float64(s.mainSize)
 }
 
 // A filePatcher is told in order of the live events of one file, and takes the others out of their packs.
@@ -52,7 +58,7 @@ type filePatcher struct {
 
 func (s *Store) newFilePatcher(file *segment) *filePatcher {
 	p := &filePatcher{store: s, file: file, size: file.size, items: file.items}
-	p.patcher = file.main.Patch(int(file.main.Size / patchShare))
+	p.patcher = file.main.Patch(int(file.main.Size) / s.sizes.patchShare())
 	p.cursor.source = patcherPacks{p}
 	return p
 }
@@ -182,7 +188,7 @@ func (s *Store) leaveFile(successor *segment) {
 }
 
 func (v *survey) planWriteBacks() {
-	for _, file := range v.files {
+	for _, file := range v.sweepable {
 		if file.patch != nil && !file.taken() && !file.followsReaders.Load() {
 			v.add([]*segment{file}, eventsLevel, 0)
 			v.chores[len(v.chores)-1].writesBack = true

@@ -101,15 +101,35 @@ func (r *reading) latestInBuffers(client string) uint64 {
 
 // findOnDisk returns a client's record with a seq, or else any later one, or nil.
 //
-// These tables have no filters, as one would take two bytes for each write of many days. But seqs are times, so
-// only a few segments can have the record itself. The later ones are read only if those have nothing, and side by side.
+// Merged tables have no filters, as one would take a byte for each write of many days. But seqs are times, so
+// only a few segments can have the record itself. The later ones are read only if those have nothing.
 func (r *reading) findOnDisk(packs table.Reader, client string, seq uint64) (*record, error) {
 	from := &record{slot: r.slot, client: []byte(client), seq: seq}
 	around := those(r.segments, func(s *segment) bool { return s.highest >= seq && (s.lowest <= seq || s.old != nil) })
-	if found, err := r.firstIn(packs, around, from); found != nil || err != nil {
+	if found, err := r.firstByWaves(packs, around, from); found != nil || err != nil {
 		return found, err
 	}
-	return r.firstIn(packs, those(r.segments, func(s *segment) bool { return s.lowest > seq && s.old == nil }), from)
+	return r.firstByWaves(packs, those(r.segments, func(s *segment) bool { return s.lowest > seq && s.old == nil }), from)
+}
+
+// firstByWaves is firstIn, but asks the filters. A segment whose filter admits the client probably has the answer. So the
+// first wave of reads ends with one such segment, and each later wave has twice as many.
+func (r *reading) firstByWaves(packs table.Reader, segments []*segment, from *record) (first *record, err error) {
+	hash := from.clientHash()
+	for most := 1; len(segments) > 0 && first == nil && err == nil; most *= 2 {
+		var wave []*segment
+		for likely := 0; len(segments) > 0 && likely < most; segments = segments[1:] {
+			if in := segments[0]; !in.hasClientFilter() {
+				wave = append(wave, in)
+			} else if admits, err := in.main.Admits(hash); err != nil {
+				return nil, err
+			} else if admits {
+				wave, likely = append(wave, in), likely+1
+			}
+		}
+		first, err = r.firstIn(packs, wave, from)
+	}
+	return first, err
 }
 
 // firstIn returns the first record of the same client from an id on, in some segments that are in order of age.

@@ -27,7 +27,7 @@ func (p *parcels) checkpoint(t *testing.T, s *Store, writes int) {
 			Events: []entry.Event{{Field: []byte("field"), Position: p.lengths[i], Text: fmt.Append(nil, i, p.lengths[i])}},
 		}))
 	}
-	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+	require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: p.formats})())
 }
 
 func (p *parcels) check(t *testing.T, s *Store) {
@@ -83,6 +83,7 @@ func TestAbsentHeadsSeldomReachTheDisk(t *testing.T) {
 func TestNewerSegmentsAreMergedBesideALongMerge(t *testing.T) {
 	t.Parallel()
 	p := &parcels{writer: newWriter(3)}
+	p.formats = formatsOf(t)
 	s, _ := mustOpen(t, parcelConfig())
 	defer s.Close()
 	tidyFully(t, s)
@@ -95,8 +96,8 @@ func TestNewerSegmentsAreMergedBesideALongMerge(t *testing.T) {
 		p.checkpoint(t, s, 100)
 	}
 	tidyFully(t, s)
-	require.Len(t, s.view.all(), len(long.inputs)+1)
+	require.Len(t, without(s.view.all(), s.view.files), len(long.inputs)+1)
 	require.NoError(t, s.do(t.Context(), long))
-	require.Len(t, s.view.all(), 2)
+	require.Len(t, without(s.view.all(), s.view.files), 2)
 	p.check(t, s)
 }

@@ -97,28 +97,36 @@ func (h *histories) addOlder(c *eventCursor, record *point) error {
 // 1.0.0 could lose a write from a head (journal/bugs/upgraded-record-swallows-new-events.md).
 func (h *histories) eachStretch(visit func(*stretch) error) error {
 	for len(h.sources) > 0 {
-		at := h.lowest()
-		c := h.sources[at]
-		if overlap := h.overlapping(c); overlap > at {
-			// Where the older one has events beyond these, it comes up again.
-			at = overlap
-			h.sources[at].dropBefore(c.last() + 1)
-		} else if overlap >= 0 {
-			if err := visit(new(c.splitOff(h.sources[overlap].first))); err != nil {
-				return err
-			}
-		} else {
-			if err := visit(&c.stretch); err != nil {
-				return err
-			}
-			c.next()
+		if err := h.step(visit); err != nil {
+			return err
 		}
-		if moved := h.sources[at]; !moved.passHidden(h.record) {
-			if err := moved.err(); err != nil {
-				return err
-			}
-			h.sources = slices.Delete(h.sources, at, at+1)
+	}
+	return nil
+}
+
+// step moves one source on. It visits the lowest events, or passes over some that a newer source has too.
+func (h *histories) step(visit func(*stretch) error) error {
+	at := h.lowest()
+	c := h.sources[at]
+	if overlap := h.overlapping(c); overlap > at {
+		// Where the older one has events beyond these, it comes up again.
+		at = overlap
+		h.sources[at].dropBefore(c.last() + 1)
+	} else if overlap >= 0 {
+		if err := visit(new(c.splitOff(h.sources[overlap].first))); err != nil {
+			return err
 		}
+	} else {
+		if err := visit(&c.stretch); err != nil {
+			return err
+		}
+		c.next()
+	}
+	if moved := h.sources[at]; !moved.passHidden(h.record) {
+		if err := moved.err(); err != nil {
+			return err
+		}
+		h.sources = slices.Delete(h.sources, at, at+1)
 	}
 	return nil
 }

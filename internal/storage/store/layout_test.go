@@ -37,7 +37,9 @@ func newCarrier(t *testing.T, shards int, scattered bool) *carrier {
 	config.Simulation.FanIn = 1 << 30 // No purge falls due.
 	s, _ := mustOpen(t, config)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
-	return &carrier{writer: newWriter(1), Store: s, t: t, shards: shards, scattered: scattered}
+	c := &carrier{writer: newWriter(1), Store: s, t: t, shards: shards, scattered: scattered}
+	c.formats = formatsOf(t)
+	return c
 }
 
 func (c *carrier) place(parcel int) (shard uint32, key string) {
@@ -80,7 +82,7 @@ func (c *carrier) run(parcels, kept int) {
 func (c *carrier) deadline(parcel int) uint64 { return uint64(parcel/2) + 100*c.lengths[parcel] }
 
 func (c *carrier) save() {
-	require.NoError(c.t, c.BeginCheckpoint(state.Checkpoint{})())
+	require.NoError(c.t, c.BeginCheckpoint(state.Checkpoint{Formats: c.formats})())
 	c.heaviest = max(c.heaviest, doAllChores(c.t, c.Store))
 }
 
@@ -91,8 +93,12 @@ func doAllChores(t testing.TB, s *Store) (heaviest int) {
 		if require.NoError(t, err); chore == nil {
 			return heaviest
 		}
-		heaviest = max(heaviest, totalWeight(chore.inputs))
-		require.NoError(t, s.do(t.Context(), chore))
+		weight, before := totalWeight(chore.inputs), s.view.files
+		if require.NoError(t, s.do(t.Context(), chore)); chore.mergesRuns() {
+			// A step of such a merge reads only the part of its inputs that it writes.
+			weight = totalWeight(without(s.view.files, before))
+		}
+		heaviest = max(heaviest, weight)
 	}
 }
 

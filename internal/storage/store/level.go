@@ -56,7 +56,11 @@ func (l level) with(added, removed []*segment) level {
 }
 
 func without(segments, removed []*segment) []*segment {
-	return those(segments, func(s *segment) bool { return !slices.Contains(removed, s) })
+	gone := make(map[*segment]bool, len(removed))
+	for _, s := range removed {
+		gone[s] = true
+	}
+	return those(segments, func(s *segment) bool { return !gone[s] })
 }
 
 func those(segments []*segment, wanted func(*segment) bool) (found []*segment) {

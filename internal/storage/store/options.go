@@ -23,33 +23,39 @@ type sizes struct {
 	decoded int
 	// spread is how many segments fill a cell, and over how many cells they are then spread.
 	spread int
-	// fanIn is how many segments of completion records are merged at once.
+	// fanIn is how many segments of completion records are merged at once. Of those with filters it is the square of that.
 	fanIn int
-	// runFanIn is how many runs of event files are merged at once.
-	runFanIn int
+	// runFanIn is how many runs of event files are merged at once. A large store takes up to widestMerge.
+	runFanIn, widestMerge int
+	// tiny is set in a simulation, whose files have only a few packs.
+	tiny bool
 }
 
 const spread, fanIn = 12, 16
 
 var defaultSizes = sizes{
-	pack:       4 << 10,
-	widePack:   16 << 10,
-	segment:    64 << 20,
-	minSegment: 64 << 10,
-	lately:     32 << 10,
-	stagePiece: 4 << 20,
-	frame:      64 << 10,
-	glance:     32 << 10,
-	decoded:    2 << 10,
-	spread:     spread,
-	fanIn:      fanIn,
-	runFanIn:   64,
+	pack:        4 << 10,
+	widePack:    16 << 10,
+	segment:     64 << 20,
+	minSegment:  64 << 10,
+	lately:      32 << 10,
+	stagePiece:  4 << 20,
+	frame:       64 << 10,
+	glance:      32 << 10,
+	decoded:     2 << 10,
+	spread:      spread,
+	fanIn:       fanIn,
+	runFanIn:    64,
+	widestMerge: 4096,
 }
 
 // sizesFor makes segments about as heavy as a node's checkpoints. To build one's filter takes up to half of its weight in memory.
 func sizesFor(stageMemory int64) *sizes {
 	fitted := defaultSizes
 	fitted.segment = min(int(stageMemory/2), 2*defaultSizes.segment)
+	// Each input of a wide merge takes about this much memory.
+	const cursorSize = 64 << 10
+	fitted.widestMerge = min(int(stageMemory/cursorSize), fitted.widestMerge)
 	return &fitted
 }
 
@@ -61,6 +67,14 @@ func (s *sizes) bottomSegment() int { return max(s.fullCell()/3, s.segment) }
 
 // fullCell is the weight at which a cell is merged.
 func (s *sizes) fullCell() int { return s.spread * s.segment }
+
+// mergeStep is how many bytes of events one step of a merge of runs writes.
+func (s *sizes) mergeStep() int {
+	if s.tiny {
+		return s.segment
+	}
+	return s.fullCell()
+}
 
 // width is how many bottom cells a new cell of a level lies over, at most. The lowest have room to grow by a third.
 func (s *sizes) width(level int) int {

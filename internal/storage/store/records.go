@@ -26,6 +26,11 @@ func (r *record) compare(other *record) int {
 	return cmp.Compare(r.seq, other.seq)
 }
 
+func (r *record) clientHash() uint64 { return point{r.slot, r.client}.hash() }
+
+// hasClientFilter reports whether a segment of completion records can tell which clients it has, with no read.
+func (s *segment) hasClientFilter() bool { return s.old == nil && s.main.Keys > 0 }
+
 // appendAfter adds r, less its slot, to a pack, and gives last its id, which is good for as long as the pack.
 // It starts with its step in seq if it follows on from the same client's last, and else with 0, client and seq.
 func (r *record) appendAfter(pack []byte, last *record, follows bool) []byte {
@@ -56,11 +61,13 @@ type recordWriter struct {
 	censusTaker
 	// latest has the id of the last record added.
 	latest record
+	// filters is set if the table gets a filter of its slots' clients.
+	filters bool
 }
 
 func (s *Store) newRecordWriter() *recordWriter {
 	w := &recordWriter{packer: s.newPacker(recordsPack), censusTaker: newCensusTaker()}
-	w.options.Compress = s.compressesAll()
+	w.options.Compress, w.options.Coarse, w.filters = s.compressesAll(), true, s.inFormat9.Load()
 	return w
 }
 
@@ -73,6 +80,9 @@ func (w *recordWriter) add(r *record) {
 	if r.slot != w.latest.slot || len(w.pack) >= w.store.sizes.widePack {
 		w.flush()
 		w.first = recordsKey(w.first[:0], r.slot, r.client, r.seq)
+	}
+	if w.filters && !sameClient {
+		w.table().Note(r.clientHash())
 	}
 	before := len(w.pack)
 	w.pack = r.appendAfter(w.pack, &w.latest, sameClient && before > 0)

@@ -105,7 +105,7 @@ func (r *rewrite) mayHaveOlder(record point) bool {
 
 func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {
 	w := r.store.newRecordWriter()
-	w.options.Category = r.category()
+	w.options.Category, w.filters = r.category(), false
 	// A smaller one will soon be merged again.
 	w.options.Compress = w.options.Compress || totalWeight(inputs) >= r.sizes.fullCell()
 	err := r.store.eachRecord(inputs, r.start.slot, r.end.slot, func(record *record) error {

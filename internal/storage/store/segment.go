@@ -36,6 +36,8 @@ type segment struct {
 	successor  *segment
 	// followsReaders is set while the segment that this one has succeeded is still held.
 	followsReaders atomic.Bool
+	// mergingTo is set once part of an event file has been merged into another run. It is that run's highest origin.
+	mergingTo atomic.Uint64
 
 	// Store.writing guards the rest.
 

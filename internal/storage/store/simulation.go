@@ -18,18 +18,20 @@ type Simulation struct {
 
 func (sim *Simulation) sizes() *sizes {
 	return &sizes{
-		pack:       sim.Pack,
-		widePack:   2 * sim.Pack,
-		segment:    8*sim.Pack + 2*itemWeight,
-		minSegment: 4 * sim.Pack,
-		lately:     2 * sim.Pack,
-		stagePiece: 8 * sim.Pack,
-		frame:      2 * sim.Pack,
-		glance:     8 * sim.Pack,
-		decoded:    sim.Pack / 32,
-		spread:     max(sim.FanIn/2, 2),
-		fanIn:      sim.FanIn,
-		runFanIn:   sim.FanIn,
+		pack:        sim.Pack,
+		widePack:    2 * sim.Pack,
+		segment:     8*sim.Pack + 2*itemWeight,
+		minSegment:  4 * sim.Pack,
+		lately:      2 * sim.Pack,
+		stagePiece:  8 * sim.Pack,
+		frame:       2 * sim.Pack,
+		glance:      8 * sim.Pack,
+		decoded:     sim.Pack / 32,
+		spread:      max(sim.FanIn/2, 2),
+		fanIn:       sim.FanIn,
+		runFanIn:    sim.FanIn,
+		tiny:        true,
+		widestMerge: 2 * sim.FanIn,
 	}
 }
 

@@ -47,9 +47,11 @@ type Tidied struct {
 	// Runs counts the merges of event files, and Sweeps the chores that took dead events out of such files.
 	// Patches counts the files that a sweep has changed in place.
 	Runs, Sweeps, Patches uint64
+	// Unfinished counts the steps among Runs that have left more of their merge to do.
+	Unfinished uint64
 }
 
-type tidied struct{ heads, records, descents, purges, runs, sweeps, patches atomic.Uint64 }
+type tidied struct{ heads, records, descents, purges, runs, sweeps, patches, unfinished atomic.Uint64 }
 
 func (t *tidied) count(c *chore) {
 	switch {
@@ -66,6 +68,9 @@ func (t *tidied) count(c *chore) {
 	default:
 		t.descents.Add(1)
 	}
+	if len(c.unfinished) > 0 {
+		t.unfinished.Add(1)
+	}
 	if c.purges {
 		t.purges.Add(1)
 	}
@@ -74,7 +79,7 @@ func (t *tidied) count(c *chore) {
 // Tidied returns the counts so far.
 func (s *Store) Tidied() Tidied {
 	t := &s.tidied
-	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load(), t.runs.Load(), t.sweeps.Load(), t.patches.Load()}
+	return Tidied{t.heads.Load(), t.records.Load(), t.descents.Load(), t.purges.Load(), t.runs.Load(), t.sweeps.Load(), t.patches.Load(), t.unfinished.Load()}
 }
 
 // Memory tells whether the filters and indexes fit.

@@ -67,17 +67,21 @@ func (s *Store) takeChore() (taken *chore, err error) {
 		s.debt.Store(uint64(debt))
 		if at := slices.IndexFunc(v.chores, s.mayStart); at >= 0 {
 			taken, v.chores = v.chores[at], nil
-			s.running = append(s.running, taken)
-			if taken.marks() {
-				s.marking = marking{applied: s.applied()}
-			}
-			for _, in := range hold(taken.inputs) {
-				in.busy, in.vacatedMeanwhile = true, false
-			}
+			s.begin(taken)
 		}
 		return nil
 	})
 	return taken, err
+}
+
+// begin gives a chore its inputs. The caller holds s.writing.
+func (s *Store) begin(c *chore) {
+	if s.running = append(s.running, c); c.marks() {
+		s.marking = marking{}
+	}
+	for _, in := range hold(c.inputs) {
+		in.busy, in.vacatedMeanwhile = true, false
+	}
 }
 
 // mayStart gives each kind of chore its own places, since a merge lasts for most of the time until the next of its kind.
@@ -113,7 +117,12 @@ func (s *Store) survey() (*survey, error) {
 	if err := s.taint(all, vacated, live); err != nil {
 		return nil, err
 	}
-	v := &survey{view: s.view, sizes: s.sizes, live: live}
+	memory := s.tables.Memory()
+	v := &survey{view: s.view, sizes: s.sizes, live: live, filtersFit: memory.Needed <= memory.Limit}
+	if len(v.files) > 0 {
+		free, _ := s.space()
+		v.spareRoom = int(free / 4)
+	}
 	for _, c := range s.running {
 		if c.from() < bottomLevel && c.level == bottomLevel {
 			v.landings = append(v.landings, c.span)
@@ -177,5 +186,5 @@ func (s *Store) swap(c *chore, output []*segment) error {
 		}
 	}
 	s.tidied.count(c)
-	return s.commit(&edit{added: output, removed: c.inputs})
+	return s.commit(&edit{added: output, removed: without(c.inputs, c.unfinished)})
 }

@@ -59,13 +59,20 @@ func TestColdLookUpsTakeFewReadsAndShareTheirWaits(t *testing.T) {
 		for _, client := range []string{"a", "z"} {
 			apply(entry.Write{Client: []byte(client), Seq: 10 * n, Completion: entry.Completion{Answer: fmt.Append(nil, n)}})
 		}
-		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{})())
+		require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: formatsOf(t)})())
 	}
 	costs := func(reads, waits int, read func(i int, r state.Reader) error) {
 		t.Helper()
 		disk.reads, disk.waits = 0, 0
 		require.NoError(t, s.Together(together, read))
 		require.Equal(t, []int{together * reads, waits}, []int{disk.reads, disk.waits})
+	}
+
+	// In format 9 a history's pointers are read before its events, but for those of the head that was just read.
+	// Filters then know which clients a checkpoint has.
+	pageReads, pageWaits, absentReads, absentWaits := events, 1, checkpoints, 2
+	if formatsOf(t) == format9 {
+		pageReads, pageWaits, absentReads, absentWaits = 2*events-1, 2, 0, 0
 	}
 
 	costs(1, 1, func(i int, r state.Reader) error {
@@ -78,7 +85,7 @@ func TestColdLookUpsTakeFewReadsAndShareTheirWaits(t *testing.T) {
 		assert.Nil(t, head)
 		return err
 	})
-	costs(events, 1, func(i int, r state.Reader) error {
+	costs(pageReads, pageWaits, func(i int, r state.Reader) error {
 		page, err := r.Events(0, key(37*i), "history", 1, events)
 		assert.Len(t, page, events)
 		return err
@@ -88,7 +95,7 @@ func TestColdLookUpsTakeFewReadsAndShareTheirWaits(t *testing.T) {
 		assert.Equal(t, &entry.Completion{Answer: fmt.Append(nil, i+1)}, found.Record)
 		return err
 	})
-	costs(checkpoints, 2, func(_ int, r state.Reader) error {
+	costs(absentReads, absentWaits, func(_ int, r state.Reader) error {
 		found, err := r.Find(0, state.Query{Client: "m", Seq: 1, Since: 1})
 		assert.Zero(t, found)
 		return err

@@ -60,6 +60,7 @@ func (c *Cursor) Close() {
 		c.present.moveTo(Place{})
 		c.ahead.moveTo(Place{})
 		cursorMemories.Put(c.cursorMemory)
+		c.table.set.cursors.Add(-1)
 	}
 	*c = Cursor{err: c.err}
 }
@@ -87,6 +88,7 @@ func (c *Cursor) begin() bool {
 	}
 	t := c.table
 	c.cursorMemory = cursorMemories.Get().(*cursorMemory)
+	t.set.cursors.Add(1)
 	if bytes.Compare(c.start, t.Last) > 0 || c.end != nil && bytes.Compare(c.end, t.First) <= 0 {
 		return false
 	}

@@ -33,6 +33,8 @@ type Set struct {
 	watch  func(wait func())
 	asked  asked
 	crews  crews
+	// cursors counts those that have moved, and are not closed.
+	cursors atomic.Int64
 }
 
 // NewSet does not touch the disk.

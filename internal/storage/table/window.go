@@ -5,8 +5,12 @@ import "sync"
 // A cursor's reads grow from firstWindow, so that a short scan wastes little and a long one waits seldom.
 const firstWindow = 16 << 10
 
-// largestWindow follows the budget, as a merge has dozens of cursors, and each two windows.
-func (s *Set) largestWindow() int { return int(min(max(s.budget.limit/2048, 64<<10), 256<<10)) }
+// largestWindow follows the budget, as a merge has dozens of cursors, and each two windows. When there are hundreds, they share that memory.
+func (s *Set) largestWindow() int {
+	const usualCursors = 256
+	usual := min(max(s.budget.limit/2048, 64<<10), 256<<10)
+	return int(max(usual*usualCursors/max(s.cursors.Load(), usualCursors), firstWindow))
+}
 
 // A window is a run of whole packs.
 type window struct {

@@ -24,6 +24,7 @@ type storeShape struct {
 
 // Only RealStoreSeeds in format 9 reach these marks.
 const (
+	MergeTookSteps   Mark = "a merge of event files took several steps"
 	EventFilesMerged Mark = "event files were merged"
 	EventFilesSwept  Mark = "dead events were swept out of event files"
 	EventFilePatched Mark = "an event file was patched in place"
@@ -120,6 +121,7 @@ func (s *realStore) close() {
 	w.reached[CellDescended] += int(tidied.Descents)
 	w.reached[Purged] += int(tidied.Purges)
 	w.reached[EventFilesMerged] += int(tidied.Runs)
+	w.reached[MergeTookSteps] += int(tidied.Unfinished)
 	w.reached[EventFilesSwept] += int(tidied.Sweeps)
 	w.reached[EventFilePatched] += int(tidied.Patches)
 	_ = s.real.Close() // Nobody reads these files again.

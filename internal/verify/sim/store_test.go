@@ -17,7 +17,7 @@ func TestRealStoreSeeds(t *testing.T) {
 
 func TestRealStoreSeedsWithEventFiles(t *testing.T) {
 	seeds := defaultSeeds / 5
-	checkSeeds(t, RealStoreSeeds+InNewestFormat+1000, seeds).checkReached(t, seedsToReachAll/5, EventFilesMerged, EventFilesSwept, EventFilePatched, TextsLent)
+	checkSeeds(t, RealStoreSeeds+InNewestFormat+1000, seeds).checkReached(t, seedsToReachAll/5, EventFilesMerged, MergeTookSteps, EventFilesSwept, EventFilePatched, TextsLent)
 }
 
 func TestRealStoreSeedsReplayExactly(t *testing.T) {
