@@ -43,7 +43,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | The stream table's private records, a fingerprint in the note of a stream's follow-up, and `after` in a delivery that seeks one | `engine/once/streams.go` | [stream-table](stream-table.md) |
 | Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
 | Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
-| Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |
+| Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` and padding in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
 | A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 

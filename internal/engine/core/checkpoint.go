@@ -36,6 +36,7 @@ type storeJobs struct {
 func (c *Core) startStoreJob() {
 	if c.layout.Formats.Uses(cluster.Format9) {
 		c.long.UseCompactCoding()
+		c.log.PadBatches()
 	}
 	if c.round.beat {
 		c.age()

@@ -32,8 +32,8 @@
 //	file      | 508 bytes of content, CRC | 508 bytes of content, CRC | ...
 //
 // Writes bypass the page cache, in whole blocks, so each repeats the content of the
-// last block that was partly filled. Dropped segments come back as spares (spare.go),
-// because overwriting a file's blocks leaves a sync no metadata to write.
+// last block that was partly filled. In format 9 a large batch is padded, so that there is none.
+// Dropped segments come back as spares (spare.go), because overwriting a file's blocks leaves a sync no metadata to write.
 //
 // # What it assumes of a disk
 //

@@ -12,6 +12,8 @@ import (
 //	segment header   magic 4, version 4, number 8, salt 8, checksum 8
 //	batch header     salt 8, position 8, body length 8, body checksum 8, checksum 8
 //	batch body       for each record: length 8, payload
+//
+// A batch's last record may be padding, which has paddingFlag in its length and is never replayed.
 const (
 	magic         = "WBWL"
 	formatVersion = 2
@@ -20,6 +22,8 @@ const (
 	batchHeaderSize   = 40
 	recordHeaderSize  = 8
 	checksumSize      = 8
+
+	paddingFlag = 1 << 63
 )
 
 var order = binary.LittleEndian
@@ -89,6 +93,18 @@ func decodeBatchHeader(data []byte, salt uint64) (batchHeader, bool) {
 		bodyLength:   order.Uint64(data[16:]),
 		bodyChecksum: order.Uint64(data[24:]),
 	}, true
+}
+
+// firstRecord splits a batch's body. The payload is nil for padding, and size is 0 if the record overruns the body.
+func firstRecord(body []byte) (payload []byte, size int) {
+	if len(body) < recordHeaderSize || order.Uint64(body)&^paddingFlag > uint64(len(body)-recordHeaderSize) {
+		return nil, 0
+	}
+	size = recordHeaderSize + int(order.Uint64(body)&^paddingFlag)
+	if order.Uint64(body)&paddingFlag != 0 {
+		return nil, size
+	}
+	return body[recordHeaderSize:size:size], size
 }
 
 func (h batchHeader) matches(body []byte) bool {

@@ -18,8 +18,8 @@ func BatchesIn(content []byte) iter.Seq2[string, [][]byte] {
 			}
 			var records [][]byte
 			for body := rest[:header.bodyLength]; len(body) > 0; {
-				end := recordHeaderSize + order.Uint64(body)
-				records, body = append(records, body[recordHeaderSize:end]), body[end:]
+				payload, size := firstRecord(body)
+				records, body = append(records, payload), body[max(size, 1):]
 			}
 			if !yield(string(content[at:at+batchHeaderSize]), records) {
 				return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -42,7 +43,8 @@ type Config struct {
 
 // Log is an open log. Its locks are taken in the order of its fields.
 type Log struct {
-	dir *directory
+	dir  *directory
+	pads atomic.Bool
 
 	// syncing belongs to Sync.
 	syncing struct {
@@ -63,6 +65,7 @@ type Log struct {
 		sync.Mutex
 		batch    []byte // empty, or room for a header and then records
 		end      uint64
+		padding  uint64 // lies between end and the next batch
 		synced   uint64
 		segments []*segment // those with synced batches, oldest first
 		closed   bool
@@ -76,7 +79,7 @@ func (l *Log) Append(record []byte) (position uint64) {
 	defer l.mu.Unlock()
 	if len(l.mu.batch) == 0 {
 		l.mu.batch = append(l.mu.batch, make([]byte, batchHeaderSize)...)
-		l.mu.end += batchHeaderSize
+		l.mu.end, l.mu.padding = l.mu.end+l.mu.padding+batchHeaderSize, 0
 	}
 	l.mu.batch = order.AppendUint64(l.mu.batch, uint64(len(record)))
 	l.mu.batch = append(l.mu.batch, record...)
@@ -85,7 +88,10 @@ func (l *Log) Append(record []byte) (position uint64) {
 	return position
 }
 
-// End returns the position just past the last appended record.
+// PadBatches lets later batches end with a block of the file, which halves what a sync wastes. It needs format 9.
+func (l *Log) PadBatches() { l.pads.Store(true) }
+
+// End returns the position just past the last appended record. Just after Open, that may be past padding too.
 func (l *Log) End() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -104,6 +110,10 @@ func (l *Log) Sync() (synced uint64, err error) {
 
 	l.mu.Lock()
 	batch, start, end := l.mu.batch, l.mu.synced, l.mu.end
+	if size := len(batch); size > 0 && l.pads.Load() {
+		batch = s.writer.pad(batch)
+		l.mu.padding = uint64(len(batch) - size)
+	}
 	l.mu.batch, s.idle = s.idle[:0], nil
 	l.mu.Unlock()
 	if cap(batch) <= maxKeptBuffer {
@@ -124,7 +134,7 @@ func (l *Log) Sync() (synced uint64, err error) {
 	if begun != nil {
 		l.mu.segments = append(l.mu.segments, begun)
 	}
-	l.mu.synced = end
+	l.mu.synced = start + uint64(len(batch))
 	return end, nil
 }
 

@@ -207,12 +207,12 @@ func (r *recovery) scan(s *segment, position uint64) error {
 func (r *recovery) replayBatch(body []byte) error {
 	r.end += batchHeaderSize
 	for len(body) > 0 {
-		if len(body) < recordHeaderSize || order.Uint64(body) > uint64(len(body)-recordHeaderSize) {
+		payload, size := firstRecord(body)
+		if size == 0 {
 			return damaged("the record at position %d overruns its batch", r.end)
 		}
-		size := recordHeaderSize + int(order.Uint64(body))
-		if r.reached {
-			if err := r.replay(r.end+recordHeaderSize, body[recordHeaderSize:size:size]); err != nil {
+		if r.reached && payload != nil {
+			if err := r.replay(r.end+recordHeaderSize, payload); err != nil {
 				return err
 			}
 		}

@@ -108,6 +108,17 @@ func (w *writer) extend(batch []byte, position uint64) error {
 	return w.file.SyncData()
 }
 
+// pad makes a batch end with its last block, unless that would more than double it. The next write then repeats nothing.
+func (w *writer) pad(batch []byte) []byte {
+	block := int(contentIn(w.unit()))
+	rest := block - (len(w.partial)+len(batch))%block
+	if rest < recordHeaderSize || rest == block || rest > len(batch) {
+		return batch
+	}
+	rest -= recordHeaderSize
+	return append(order.AppendUint64(batch, uint64(rest)|paddingFlag), make([]byte, rest)...)
+}
+
 // unit returns the size that writes are a multiple of.
 func (w *writer) unit() int64 {
 	if w.segmentSize >= minBlockedSegment {
