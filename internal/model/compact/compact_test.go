@@ -162,3 +162,42 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// The encoder has just used the original's shape, and so tries that first for each changed copy.
+func TestAWrongGuessOfAShapeChangesNothing(t *testing.T) {
+	for e := range slices.Chunk(samples(t), 3) {
+		var w entry.Write
+		var entries, heads, answers [][]byte
+		r := entry.Read(e[0][1:])
+		if entries = changedCopies(e[0]); r.Next(&w) {
+			heads, answers = changedCopies(w.Head), changedCopies(w.Answer)
+		}
+		roundTrip(t, entries...)
+
+		var encoder compact.Encoder
+		encoder.Reset()
+		check := func(part, coded []byte) {
+			reader := codec.NewReader(coded)
+			if decoded := encoder.Dictionary().DecodePart(nil, &reader, r.Times.Time); !bytes.Equal(part, decoded) || reader.More() {
+				t.Fatalf("%q came back as %q", part, decoded)
+			}
+		}
+		for _, head := range heads {
+			check(head, encoder.EncodeHead(nil, head, r.Times.Time))
+		}
+		for _, answer := range answers {
+			check(answer, encoder.EncodeAnswer(nil, answer, r.Times.Time))
+		}
+	}
+}
+
+// changedCopies returns copies that are cut, longer or changed in one byte. The original comes before each.
+func changedCopies(original []byte) (all [][]byte) {
+	all = append(all, original, original, slices.Concat(original, []byte{0}))
+	for at := range original {
+		changed := slices.Clone(original)
+		changed[at] ^= 1
+		all = append(all, original, changed, original, original[:at:at])
+	}
+	return all
+}

@@ -38,6 +38,11 @@ func (t *table) name(number int) []byte {
 	return t.bytes[t.ends[number-2]:t.ends[number-1]]
 }
 
+// successor returns an empty table with room for as much as t has. To grow one step by step leaves four times its size in garbage.
+func (t *table) successor() table {
+	return table{make([]byte, 0, min(len(t.bytes)*9/8, maxTableBytes)), make([]uint16, 0, min(len(t.ends)*9/8, maxNames))}
+}
+
 func (t *table) add(name []byte) (fits bool) {
 	if len(t.ends) == maxNames || len(t.bytes)+len(name) > maxTableBytes {
 		return false

@@ -6,6 +6,8 @@
 // says how to fill the holes between them (shape.go). The values have what goes into those holes. Shapes, clients and
 // the prefixes of keys are then replaced by their numbers in a dictionary (dictionary.go).
 //
+// The encoder spares most of that work by trying the shapes that it has lately used (guess.go).
+//
 // Only the encoder knows the layout of an entry, and it uses that only to choose the holes (holes.go). Whatever it
 // does not recognize is kept as it is. So a change to that layout may cost room, but needs no change here.
 //

@@ -20,16 +20,19 @@ type Encoder struct {
 	repeatable [maxRepeatable]uint64
 	values     int
 	time       uint64
-	lastTimes  lastTimes
 
 	scratch         []byte
 	shapes, clients index
+	guesses         guesses
 }
 
 // Reset begins a new dictionary. The earlier one stays as it is.
 func (e *Encoder) Reset() {
-	e.dictionary, e.shapes, e.clients = new(Dictionary), index{}, index{}
-	e.lastTimes.number = 0
+	next := new(Dictionary)
+	if last := e.dictionary; last != nil {
+		next.shapes, next.clients = last.shapes.successor(), last.clients.successor()
+	}
+	e.dictionary, e.shapes, e.clients, e.guesses = next, index{}, index{}, guesses{}
 }
 
 // Dictionary returns the one that decodes all entries since the last Reset.
@@ -42,14 +45,16 @@ func (e *Encoder) AppendNames(buf []byte) []byte {
 
 // Encode appends the coding of an entry, which is a byte for its type and then its data.
 func (e *Encoder) Encode(buf, entry []byte) []byte {
-	e.entry, e.done, e.out = entry, 0, buf
-	if !e.repeatTimes() {
+	e.entry, e.done, e.out, e.time = entry, 0, buf, 0
+	if !e.guess(ofTimes, 0) {
 		e.beginShape()
-		e.rememberTimes(e.endShape(e.times()))
+		e.learn(ofTimes, e.endShape(e.times()))
 	}
 	for e.done < len(entry) {
-		e.beginShape()
-		e.endShape(e.write())
+		if s, deadline := writeSignature(entry, e.done); !e.guess(s, deadline) {
+			e.beginShape()
+			e.learn(s, e.endShape(e.write()))
+		}
 	}
 	buf, e.entry, e.out = e.out, nil, nil
 	return buf

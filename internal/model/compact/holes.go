@@ -88,13 +88,14 @@ func (e *Encoder) write() int {
 		e.step(e.done, seq, opClient, 0)
 		e.out = e.AppendClient(e.out, in[client:seq])
 		e.step(seq, seq+seqSize, opSeq, 0)
-		e.out = binary.AppendVarint(e.out, int64((binary.LittleEndian.Uint64(in[seq:])-e.time)<<8)>>8)
+		e.out = appendSeq(e.out, in[seq:], e.time)
 	}
 	e.change(in[:fingerprint], change)
 	if binary.LittleEndian.Uint64(in[fingerprint:]) != 0 {
 		e.value(fingerprint, fingerprint+fixedSize, 0)
 	}
-	deadline := e.deadline(in[head:events])
+	deadline := deadlineOf(in[head:events])
+	e.noteDeadline(deadline)
 	if entry.IsPrivate(in[client:seq]) { // The answer of a note is no answer, and may have times.
 		e.text(fingerprint+fixedSize, keyAt)
 	} else {
@@ -111,6 +112,11 @@ func (e *Encoder) write() int {
 		at = e.event(at)
 	}
 	return at
+}
+
+// appendSeq appends the value of an opSeq.
+func appendSeq(buf, seq []byte, time uint64) []byte {
+	return binary.AppendVarint(buf, int64((binary.LittleEndian.Uint64(seq)-time)<<8)>>8)
 }
 
 // change makes holes of the amounts that are added. Like the functions below, it takes the entry up to its part's end.
@@ -135,25 +141,32 @@ func (e *Encoder) change(in []byte, at int) {
 	}
 }
 
-// deadline notes that of a head and returns it, or 0 if there is none.
-func (e *Encoder) deadline(head []byte) uint64 {
+// deadlineOf returns that of a head, or 0 if there is none.
+func deadlineOf(head []byte) uint64 {
 	if len(head) <= fixedSize || head[0] != deadlineKind {
 		return 0
 	}
-	deadline := binary.LittleEndian.Uint64(head[1:])
-	e.noteDeadline(deadline)
-	return deadline
+	return binary.LittleEndian.Uint64(head[1:])
 }
 
+// noteDeadline does nothing for a deadline of 0.
 func (e *Encoder) noteDeadline(deadline uint64) {
+	if deadline != 0 {
+		days := daysTo(deadline, e.time)
+		e.step(e.done, e.done, opDeadline, byte(days))
+		e.out = AppendDistance(e.out, e.time+days*day, deadline)
+	}
+}
+
+// daysTo returns the argument of an opDeadline.
+func daysTo(deadline, time uint64) uint64 {
 	// A write that sets a deadline usually asks for whole days. One that keeps an old deadline would make a shape for each day.
 	const near = 1 << 27
-	days := (deadline - e.time + near) / day
-	if days > maxByte || (deadline-e.time+near)%day > 2*near {
-		days = 0
+	days := (deadline - time + near) / day
+	if days > maxByte || (deadline-time+near)%day > 2*near {
+		return 0
 	}
-	e.step(e.done, e.done, opDeadline, byte(days))
-	e.out = AppendDistance(e.out, e.time+days*day, deadline)
+	return days
 }
 
 // results makes holes of an answer's numbers, and of its digest.
@@ -176,17 +189,26 @@ func (e *Encoder) results(in []byte, at int, deadline uint64) {
 
 // key takes the offsets of a key's length, of its first byte and of its end.
 func (e *Encoder) key(at, from, to int) {
-	in := e.entry
-	if from == to {
-		return
+	if from < to {
+		e.step(at, to, opKey, 0)
+		e.out = e.appendKey(e.out, e.entry[from:], to-from, &place{})
 	}
-	e.step(at, to, opKey, 0)
-	cut := to
-	for cut > from && in[cut-1] != '/' && in[cut-1] != ':' {
-		cut--
+}
+
+// appendKey appends the values of an opKey for in[:size]. It tries a known prefix first, and notes the one that it has used.
+func (e *Encoder) appendKey(buf, in []byte, size int, prefix *place) []byte {
+	names := &e.dictionary.shapes
+	cut := int(prefix.to - prefix.from)
+	if 0 < cut && cut <= size && string(in[:cut]) == string(names.bytes[prefix.from:prefix.to]) {
+		buf = codec.AppendUint(buf, prefix.number)
+	} else {
+		for cut = size; cut > 0 && in[cut-1] != '/' && in[cut-1] != ':'; {
+			cut--
+		}
+		number := e.shapes.number(names, in[:cut])
+		buf, *prefix = appendName(buf, number, in[:cut]), names.place(number)
 	}
-	e.out = appendName(e.out, e.shapes.number(&e.dictionary.shapes, in[from:cut]), in[from:cut])
-	e.out = codec.AppendBytes(e.out, in[cut:to])
+	return appendShort(codec.AppendUint(buf, size-cut), in[cut:], size-cut)
 }
 
 // head makes holes of a head's deadline, its totals, and the lengths of its histories.

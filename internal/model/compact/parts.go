@@ -10,20 +10,14 @@ import (
 
 // EncodeHead appends the coding of a record's head, for DecodePart. It is shortest if the head's deadline is near a time.
 func (e *Encoder) EncodeHead(buf, head []byte, time uint64) []byte {
-	e.beginPart(buf, head, time)
-	e.head(head, 0, e.deadline(head))
-	return e.endPart()
+	deadline := deadlineOf(head)
+	return e.encodePart(buf, head, ofHead, time, deadline, func() { e.head(head, 0, deadline) })
 }
 
 // EncodeAnswer is EncodeHead for the answer to a write, whose deadline lies whole days after about that time.
 func (e *Encoder) EncodeAnswer(buf, answer []byte, time uint64) []byte {
-	e.beginPart(buf, answer, time)
 	deadline := deadlineIn(answer)
-	if deadline != 0 {
-		e.noteDeadline(deadline)
-	}
-	e.results(answer, outcomeSize, deadline)
-	return e.endPart()
+	return e.encodePart(buf, answer, ofAnswer, time, deadline, func() { e.results(answer, outcomeSize, deadline) })
 }
 
 // deadlineIn returns the first deadline among an answer's results, or 0.
@@ -37,13 +31,16 @@ func deadlineIn(answer []byte) uint64 {
 	return 0
 }
 
-func (e *Encoder) beginPart(buf, part []byte, time uint64) {
+func (e *Encoder) encodePart(buf, part []byte, kind signature, time, deadline uint64, makeHoles func()) []byte {
 	e.entry, e.done, e.out, e.time = part, 0, buf, time
-	e.beginShape()
-}
-
-func (e *Encoder) endPart() (buf []byte) {
-	e.endShape(len(e.entry))
+	// Signatures may collide, and the shape of a write may leave bytes for another.
+	if s := kind.with(len(part)); !e.guess(s, deadline) || e.done < len(part) {
+		e.done, e.out, e.time = 0, buf, time
+		e.beginShape()
+		e.noteDeadline(deadline)
+		makeHoles()
+		e.learn(s, e.endShape(len(part)))
+	}
 	buf, e.entry, e.out = e.out, nil, nil
 	return buf
 }

@@ -26,33 +26,6 @@ func (e *Encoder) times() int {
 	}
 	e.value(at, at+changingBytes, 0)
 	e.step(at+fixedSize, at+fixedSize, opTime, 0)
-	e.time, e.lastTimes.timeAt = binary.LittleEndian.Uint64(e.entry[at:]), at
+	e.time = binary.LittleEndian.Uint64(e.entry[at:])
 	return end
-}
-
-// lastTimes is the start of an earlier entry, up to its first write. Most entries differ from it only in the hole.
-type lastTimes struct {
-	bytes []byte
-	// timeAt is the offset of the hole. number is that of the shape, or 0 if there is none to repeat.
-	timeAt, number int
-}
-
-// rememberTimes takes the number of the entry's first shape, which has just ended.
-func (e *Encoder) rememberTimes(number int) {
-	if e.lastTimes.number = 0; e.done < len(e.entry) {
-		e.lastTimes.bytes, e.lastTimes.number = append(e.lastTimes.bytes[:0], e.entry[:e.done]...), number
-	}
-}
-
-// repeatTimes codes the entry's times if they have the shape of the last, and reports whether it has.
-func (e *Encoder) repeatTimes() bool {
-	last := &e.lastTimes
-	from, to, end := last.timeAt, last.timeAt+changingBytes, len(last.bytes)
-	if last.number == 0 || len(e.entry) <= end ||
-		string(e.entry[:from]) != string(last.bytes[:from]) || string(e.entry[to:end]) != string(last.bytes[to:]) {
-		return false
-	}
-	e.out = appendShort(codec.AppendUint(e.out, last.number), e.entry[from:], changingBytes)
-	e.time, e.done = binary.LittleEndian.Uint64(e.entry[from:]), end
-	return true
 }
