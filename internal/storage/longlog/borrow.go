@@ -29,8 +29,8 @@ import (
 const (
 	// A shorter text takes hardly more than its offset would.
 	minBorrowed = 8
-	// A file with fewer bytes of texts is not worth its inode and its last block.
-	minLent = 64 << 10
+	// A smaller checkpoint borrows nothing, as the file would not be worth its inode and its last block.
+	minBorrowing = 64 << 10
 )
 
 // offer sums up the loans of a checkpoint.
@@ -46,7 +46,7 @@ func (o *offer) add(loan *state.Loan) {
 }
 
 // worthTaking weighs the bytes that need not be written against the room of the whole file.
-func (o *offer) worthTaking() bool { return o.texts >= minLent && 2*o.texts >= o.fileSize }
+func (o *offer) worthTaking() bool { return 2*o.texts >= o.fileSize }
 
 // A hole is where a body has a text, from its length on.
 type hole struct {

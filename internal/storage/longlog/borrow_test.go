@@ -105,17 +105,18 @@ func TestTextsLeaveWithTheirVolume(t *testing.T) {
 
 func TestAFileThatSparesLittleIsNotKept(t *testing.T) {
 	r := newCompactRig(t, 1)
-	for _, textSize := range []int{10, 10, 100, 100} {
-		r.fillWithLoans(1000, textSize)
+	for _, each := range []struct{ count, textSize int }{{10, 100}, {5000, 100}, {5000, 4}, {5000, 100}, {5000, 100}} {
+		r.fillWithLoans(each.count, each.textSize)
 	}
 	kept := slices.DeleteFunc(r.paths(), func(path string) bool { return !strings.HasSuffix(path, ".texts") })
-	r.Equal([]string{"/log/0-1.texts", "/log/0-4.texts"}, kept, "each checkpoint goes by the loans of the one before")
+	r.Equal([]string{"/log/0-2.texts", "/log/0-5.texts"}, kept, "the fourth goes by the loans of the third")
 	r.restart(false)
 	r.Empty(r.missing(0, 2, 1))
 }
 
 func TestTextsAreCopiedWhereThereAreNoHardLinks(t *testing.T) {
 	r := newCompactRig(t, 1)
+	r.config.BorrowAlways = true
 	r.fault = func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLink {
 			return syscall.EPERM
@@ -164,6 +165,7 @@ func TestDamageToBorrowedTextsIsAGapAndIsMended(t *testing.T) {
 func TestAnErrorInTextsThatPassesIsNoGap(t *testing.T) {
 	for errno, kind := range map[syscall.Errno]errorfs.OpKind{syscall.EMFILE: errorfs.OpOpen, syscall.EIO: errorfs.OpFileReadAt} {
 		r := newCompactRig(t, 1)
+		r.config.BorrowAlways = true
 		r.fillWithLoans(3, 100)
 		r.restart(false)
 		r.fault = func(op errorfs.Op) error {

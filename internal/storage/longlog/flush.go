@@ -15,7 +15,7 @@ var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
 type flush struct {
 	log  *Log
 	made time.Duration
-	// borrows is set if the last checkpoint's loans were worth taking. Those of this one come too late to tell.
+	// borrows is set if the loans are taken, and offer sums them up in any case.
 	borrows bool
 	offer   offer
 	// lent is the file of the loans.
@@ -42,7 +42,7 @@ func (l *Log) BeginCheckpoint() (finish func(pause func(done float64)) error) {
 	for i := range l.tracks {
 		l.tracks[i].freeze()
 	}
-	l.flush = &flush{log: l, made: l.present(), borrows: l.flush == nil || l.flush.offer.worthTaking() || l.config.BorrowAlways}
+	l.flush = &flush{log: l, made: l.present()}
 	l.frozenAt.Store(int64(l.flush.made))
 	return l.flush.finish
 }
@@ -65,11 +65,11 @@ func (l *Log) Borrow(loan state.Loan) {
 	l.job.Lock()
 	defer l.job.Unlock()
 	f := l.flush
-	if f.offer.add(&loan); !f.borrows {
-		loan.Texts = nil
-	}
-	if f.lent = loan.Path; f.begin() {
+	f.offer.add(&loan)
+	if f.lent = loan.Path; f.begin() && f.borrows {
 		f.writeShard(loan.Shard, loan.Texts)
+	} else if f.writer != nil {
+		f.writeShard(loan.Shard, nil)
 	}
 }
 
@@ -81,7 +81,8 @@ func (f *flush) begin() bool {
 			f.size += l.tracks[i].frozen.size()
 		}
 		room, fits := uint64(f.size), false
-		if f.borrows && f.lent != "" {
+		// This checkpoint's loans come too late to tell whether they are worth taking.
+		if f.borrows = f.lent != "" && (f.size >= minBorrowing && l.lastOffer.worthTaking() || l.config.BorrowAlways); f.borrows {
 			room *= 2 // See worthTaking.
 		}
 		// If the tape does not fit, all before it has gone. So it leaves no gap.
@@ -114,6 +115,9 @@ func (f *flush) finish(pause func(done float64)) error {
 	defer l.job.Unlock()
 	if f.begin() {
 		f.err = f.endVolume(pause)
+	}
+	if f.size >= minBorrowing {
+		l.lastOffer = f.offer
 	}
 	if f.writer = nil; f.err != nil {
 		return f.err

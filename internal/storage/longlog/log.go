@@ -49,6 +49,8 @@ type Log struct {
 	job sync.Mutex
 	// flush is that of the latest checkpoint.
 	flush *flush
+	// lastOffer is that of the latest checkpoint that was large enough to borrow.
+	lastOffer offer
 	// pinned is shared by those who read a tape, so that its chunks are not used again meanwhile.
 	pinned sync.RWMutex
 
