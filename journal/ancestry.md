@@ -84,7 +84,7 @@ We had meant the code for trust to shrink. It has grown, as the guesses had no r
 
 ## What is left
 
-- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) has no mark against them. An id for each term now shows that fork, but only for 32 terms.
+- [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) has no mark against them. An id for each term now shows that fork, but before format 9 only for 32 terms.
 - [An old disk passes for a fork](bugs/old-disk-forks-from-a-fellow.md) if only a node outside its shards remembers a lost run that took part.
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300

@@ -26,7 +26,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 
 1. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
 2. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
-3. Remove the expected failures that show only in format 8: `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
+3. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
 4. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
 5. Write the manual for each addition below. Most of their pages have a section with the text. The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
 6. Rewrite `docs/operators/upgrade.md`, and take the note about the draft out of the changelog.
@@ -36,7 +36,8 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Addition | Where it is | Page |
 |---|---|---|
 | `Predecessors` in the map and in a backup's manifest, and `replaced` in a restore's requests | `base/cluster/predecessors.go` | [stranger-refuses-for-good](bugs/stranger-refuses-for-good.md) |
-| `Readmitted` in a disk's identity, which lists the voters that it did without and has heeded again | `storage/identity/judge.go` | [copy-meets-only-new-disks](bugs/copy-meets-only-new-disks.md) |
+| `Readmitted` in a disk's identity, which lists the voters that it did without and has heeded again | `storage/identity/judge.go` | [statements](statements.md) |
+| Pages of old terms among the private records, and the end of the latest page in a shard's summary | `engine/shard/archive.go` | [copy-meets-only-new-disks](bugs/copy-meets-only-new-disks.md) |
 | Writes with parts: `with` in a request and an answer, prepares, questions and a second line in deliveries, locks among the private records, a flag for those in a shard's summary, and one for parts in a logged change | `engine/lock` | [atomic-writes](atomic-writes.md) |
 | The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
 | The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |

@@ -15,7 +15,7 @@ One proof fell, and its fix is built. Two others had gaps. The entries on strang
 | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) | **Fixed in format 9, if a node outside the shard stayed up.** Otherwise two histories. | The proof had only three nodes. In a larger cluster the others can be told where the next term began. The page was also wrong to say that a kept write doubles nothing. |
 | [rolling-upgrade-loses-writes](bugs/rolling-upgrade-loses-writes.md) | Two histories | Only 1.0.0 runs until the write is lost. |
 | [upgraded-record-fails-every-node](bugs/upgraded-record-fails-every-node.md) | Fixed before | |
-| [upgraded-record-loses-sound-events](bugs/upgraded-record-loses-sound-events.md) | Two histories, **from a day after the damage on** | Until then an outcome's fingerprint can confirm a guess of whose a text is. That salvage was not built. |
+| [upgraded-record-loses-sound-events](bugs/upgraded-record-loses-sound-events.md) | Two histories, **from a day after the damage on** | Until then an outcome's fingerprint can confirm a guess of whose a text is. That salvage was tried later, and brought no history back whole. |
 | [old-cluster-serves-after-restore](bugs/old-cluster-serves-after-restore.md) | Two histories | The old nodes get no packet in either. |
 | [two-bad-disks-lose-a-write](bugs/two-bad-disks-lose-a-write.md) | Two histories | Every disk that heard of the write has gone back. |
 | [old-disk-and-reused-former-member](bugs/old-disk-and-reused-former-member.md) | Two histories, and a failed attempt | Every node that heard of the move is put back, lost or down. |
@@ -51,9 +51,9 @@ These are the ones about a loss or a wrong answer.
 
 | Page | What is left | Now |
 |---|---|---|
-| [catalog-forgets-an-edit](bugs/catalog-forgets-an-edit.md) | An operator does without the only node that has an edit of the catalog. | Listed |
-| [long-paused-node-passes-for-dead](bugs/long-paused-node-passes-for-dead.md) | A firewall that rejects connections makes a running node look dead to `do-without`. | Listed |
-| [saved-onto-what-is-cut-short](bugs/saved-onto-what-is-cut-short.md) | Damage at the destination that keeps an object's size shows only when that is read. | Listed |
+| [catalog-forgets-an-edit](bugs/catalog-forgets-an-edit.md) | An operator does without the only node that has an edit of the catalog. | Two histories, with a script |
+| [long-paused-node-passes-for-dead](bugs/long-paused-node-passes-for-dead.md) | A firewall that rejects connections makes a running node look dead to `do-without`. | Fixed, unless it answers every port with a reset. That is two histories, with a script. |
+| [saved-onto-what-is-cut-short](bugs/saved-onto-what-is-cut-short.md) | Damage at the destination that keeps an object's size shows only when that is read. | One more case was found and fixed. The rest is two histories, with a script. |
 | [clients-leave-a-cluster-that-answers](bugs/clients-leave-a-cluster-that-answers.md) | Another cluster answers at most of a client's addresses while the rest are down. | Listed |
 | [old-machines-serve-beside-a-survivor](bugs/old-machines-serve-beside-a-survivor.md) | Old machines acknowledge a write in the first round trips after they meet the survivor. | A case of old-disks-serve-after-recovery |
 | [upgrade-after-a-recovery](bugs/upgrade-after-a-recovery.md) | A follow-up that format 5 did leaves no sign. | A case of lost-claim-doubles-a-follow-up |

@@ -7,7 +7,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
-- [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
@@ -20,7 +19,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
-- [replaced-disk-runs-again](replaced-disk-runs-again.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
@@ -45,8 +43,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [accepted-loss-cuts-off-nodes](accepted-loss-cuts-off-nodes.md)
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
+- [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
+- [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
@@ -57,6 +57,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
+- [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
@@ -72,9 +73,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [replaced-disk-runs-again](replaced-disk-runs-again.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
+- [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [second-node-undoes-a-retired-keys-roll](second-node-undoes-a-retired-keys-roll.md)
 - [second-revocation-undoes-a-roll](second-revocation-undoes-a-roll.md)
 - [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
@@ -119,7 +122,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [carried-time-swaps-a-cut](carried-time-swaps-a-cut.md)
-- [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [changes-print-terminal-controls](changes-print-terminal-controls.md)
@@ -350,7 +352,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
-- [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
@@ -623,7 +624,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
 - [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
-- [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)

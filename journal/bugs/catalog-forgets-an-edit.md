@@ -1,6 +1,6 @@
 # catalog-forgets-an-edit
 
-**State.** Fixed. 1.0.0 has it.
+**State.** Fixed, but for two histories that nobody can tell apart. 1.0.0 has it.
 
 **Found by** reading the code after [old-catalog-member-votes](old-catalog-member-votes.md), and then shown in one run of four.
 
@@ -39,5 +39,13 @@ That left [a map that is over 64 edits ahead](stray-map-far-ahead.md), and [a co
 The rebuild has since become [an operator's step](../operator-moves-catalogs.md#forgotten-edits).
 
 **Left.** The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
+
+No format can change that. In both of these histories n3 has been down since before a snapshot of n2, and in the end n2 and n3 boot, and the operator does without n1:
+
+1. n1 and n2 confirm an edit. n1 dies, and n2 is put back to the snapshot.
+2. The power fails at the moment of the snapshot, and destroys n1.
+
+Only n1 and n2 ever hear of the edit, so n2 and n3 have the same disks in both. The command exists for the second, so the catalog goes on in the first.
+An edit could wait for a third node, but then one dead node would stop the catalog of three, and with it the repair of that node. `test/known/catalog-forgets-an-edit` plays the first history, and is expected to fail.
 
 **Test.** `TestMembersThatAreBehindDoNotElectEachOther`, `TestTurnsDoNotPassWhileTheMemberWithTheEditHasYetToStart` and those of `forgotten_test.go` and `trail_test.go` in `internal/control/catalog`.

@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Open in part. A copy's disk is now kept apart whenever the two lists of terms overlap. What is left needs a copy that was not [detached](../operator-moves-catalogs.md#a-new-id-for-a-copy), and either over 32 elections since the copy or a copy from before format 6.
+**State.** Fixed in format 9, at any number of elections. What is left needs a copy that was not [detached](../operator-moves-catalogs.md#a-new-id-for-a-copy), and terms from before format 9 that no list has kept.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -49,19 +49,32 @@ Those seeds no longer replay, so a story plays both cases: the member from the c
 A start costs each replica one exchange with each voter, in both directions. A replica asks at its next tick, so that a later election need not wait, and holds the last four requests that come sooner. Our first try held one, without its entries, and asked only once: a move could then take 1.6 s in place of under 0.5 s. A write pays nothing, as the fast path is not checked.
 We did not measure the cost on real nodes. The simulator's default tests keep their limits on failover and load.
 
-**Fifth fix, in format 9.** A voter that the copy did without has no mark against it, and yet it counted as a witness once the lists no longer overlapped. The disk now notes such a voter when it heeds it again (`Identity.Readmitted`), until its doubt has ended.
-An outrun replica then neither follows that voter nor takes its snapshot, and waits for its other old voters or for `do-without`. Unlike "every old peer" below, that costs nothing unless the disk has done without a node.
+**Fifth fix, in format 9: all terms are kept.** Once 16 terms have ended, the owner logs them as one private record, a *page* (`shard/archive.go`). Snapshots carry the pages like any record.
+A replica that is asked for its word by one far behind it reads back through the pages, and tells the three terms at which the asker's log ends. The comparison is then the usual one.
+A replica that a snapshot or the news of its removal has outrun takes neither until it has had such a word.
 
-**Left.** In each case a real disk has not seen the original since the copy, and the disks that ran in both histories are gone.
+That finds the fork whichever side is ahead, and whatever has become of the old voters. It also ends the third fix's wait for a sound replica, which now needs no operator.
+It replaces an earlier rule of the draft, by which a voter that the disk had done without was no witness.
+
+| Option | Verdict |
+|---|---|
+| A hash chain with exponentially spaced checkpoints | Not built. Two replicas can then compare only up to the last checkpoint that both have, and a copy that has run for a few terms forked after that. |
+| Any other structure of a fixed size | None can work. The replica that is ahead must recognise each of its earlier states and reject any other, which is a test of membership, and takes some bits for each term. |
+| A longer list in the summary | Not built. Each checkpoint writes every summary, so 1,024 terms on 2,000 shards would cost about 16 MB each time, and there would still be a limit. |
+| **Pages in the store** | Chosen. An election costs about 8 bytes for good, and a checkpoint about 3 bytes a shard. A word costs one read for each 16 terms that the asker has missed. These figures are counted from the encoding, and not measured. |
+
+A snapshot that comes before the word is declined and sent again. The owner's first heartbeat asks for the word, so that seldom happens.
+
+**Left.** In each case a real disk has not seen the original since the copy, the disks that ran in both histories are gone, and no page reaches back to the copy.
+That is so until format 9 is finalized, and afterwards for a copy that was already over 32 terms behind. It would also be so if 16 terms in a row ended before their owners could log a page that was due.
 
 | Besides | Then |
 |---|---|
-| The replica's other voters were all removed, or drained and switched off. The history that did so has had over 32 terms since. | The snapshot replaces the replica's history unasked. |
-| The copy last served before format 6, and the original has had under 32 terms since its upgrade. | The copy has no ids, and a snapshot replaces its history unasked. |
-| The copy did without a real voter, and it is the copy that has had over 32 terms since. | The real voter has no note of that, so the copy's snapshot may replace its history. We found this by reasoning, and have not played it. |
-| The copy did without a voter that stays, the original has had over 32 terms since, and the cluster has not finalized format 9. | The copy follows that voter. |
+| The replica's other voters were all removed, or drained and switched off. | The snapshot replaces the replica's history unasked. |
+| The copy last served before format 6. | The copy has no ids, and a snapshot replaces its history unasked. |
+| The copy did without a real voter, and one side has had over 32 terms since. | The side that is behind may follow the other, or take its snapshot. |
 
-This is not a proof that nothing more can be done. A list of all terms would tell these histories apart, except in the second row. It would need a home outside the summary, which each checkpoint writes, and we did not build it.
+No later format can mend those. The terms are on no disk any more, so the replica that is ahead has the same bytes whether the other is a copy's or its own, left behind.
 
 **Tried.** Such a replica could ask for a snapshot at once. That heals sooner, but overwrites sooner too.
 
@@ -70,7 +83,6 @@ That mends the story of the fifth fix, and the simulator's other default tests p
 One dead node must not stop a shard, so it is not in.
 
 **Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
-To look back further, a list could hold only the terms that began after an unproven start. But only the leader knows that, so it would take a new kind of entry.
 To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine, and not only after 32 elections.
 
 **Way out.** Run `waybill detach` on a copy before it starts.
@@ -78,4 +90,5 @@ To wait for every former voter would be small, but a sound replica that has miss
 **Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
 For the ids, `past_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-of-new-disks-*` and `fork-leaves-a-false-goal`.
 For the comparison, `compare_test.go` in the simulator, and the planted bugs `fork-of-a-common-member-unseen` and `fork-vouched-for-by-a-skipped-voter`.
-`test/known/copy-meets-only-new-disks` plays the first and the last row of what is left, and is expected to fail.
+For the pages, `archive_test.go` there and in `internal/engine/shard`, and the planted bug `fork-far-back-is-not-asked-for`.
+`test/known/copy-meets-only-new-disks` plays the first and the last row of what is left in format 8, and is expected to fail.

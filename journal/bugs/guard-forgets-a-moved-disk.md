@@ -1,6 +1,6 @@
 # guard-forgets-a-moved-disk
 
-**State.** Fixed in part: see the limits below. It needed an operator who skips the first step of a forced recovery, which is to switch the old machines off.
+**State.** Fixed, but for two histories that nobody can tell apart. It needed an operator who skips the first step of a forced recovery, which is to switch the old machines off.
 
 **Found by** [an independent test](../runs/strangers-and-recoveries.md) of the third fix in [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md).
 
@@ -11,18 +11,30 @@ The recovered side then acknowledges a total of 4,040, and a strong read at an o
 **Cause.** A node counted as being on its old machine if its lost disk had run there at any time since the boot. That does not show that the disk ran there last.
 So the command counted one replaced node of three, where there were two.
 
-**Fix.** A disk numbers its starts. The machine's mark has the number of the disk's last start there, and each node remembers the latest marks of its peers.
-The nodes now report both to the command. A machine vouches for a disk only if no node has met a later start of that disk (`ranLast` in `backup/old_machines.go`).
-A disk that has moved waits for its peers before it takes part, so they have met its new start. Nothing new is stored or sent between nodes, so the fix works in format 8.
+**First fix.** A machine vouched for a disk unless some node had met a start of that disk with a higher number. That took the lack of evidence for evidence, and missed two cases.
+In one, no survivor remembered the disk at all. In the other, a copy of the disk had been started as often on the spare machine, as in a rehearsal.
 
-**Other ways.** Always asking for the flag would be simpler, but a recovery on the same machines must work without it.
-Requiring a node that remembers the disk would ask needlessly in a cluster whose disks have been replaced often, because a node remembers only four former disks of each peer.
+**Fix.** A lost disk counts as stopped only on positive evidence: the node's machine has seen the end of the very run that the survivors met last (`mayRunElsewhere` in `backup/old_machines.go`).
 
-**Cost.** A disk that was put back from a copy lowers the number in its machine's mark. If a recovery then gives that disk up, the node may count as replaced although its machine is the same.
+- Runs are compared by their random nonces, so a copy's run never passes for the original's.
+- The machine keeps the nonces of a directory's last 1,024 runs beside its mark (`rundir/runs.go`). A failing disk may restart its node many times before any peer meets it again.
+- A running node holds a lock on its mark, and the machine reports no run of a locked mark. So the command also asks if the old process still runs on the same machine.
+- If no survivor remembers the disk, the command asks.
 
-**Limits.** The check is a second line of defence, and the first step of a forced recovery is still to switch the old machines off. By reasoning, and not by a test, it misses these cases:
+Nothing new is stored on a disk or sent between nodes, so the fix works in format 8.
 
-- No survivor reports the later start. Nodes of 1.3.0 report none, and a node forgets a disk after its peer has run on five newer ones.
-- A copy of the disk has run on the spare machine since its boot, as in a rehearsal, and has reached as many starts as the original.
+A wrong guess: the first lock was `flock`, which a node can test only by taking it. Two nodes of one machine then took each other's tests for running processes. The lock is now one that can be queried.
 
-**Test.** `TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord` in `test`, and the case `keo` of `TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes` in `internal/control/backup`.
+**Other ways.** To ask always would be simpler, and would also cover what is left. But a recovery on the same machines must work without the flag, as the manual of 1.3.0 gives it.
+
+**Cost.** The command asks needlessly if each survivor has met five newer disks of the node since, or runs 1.3.0. A process of 1.3.0 holds no lock, and nor does one on another system than Linux.
+
+**What can't be fixed.** The survivors and the answering machines have the same disks and the same memory in these two histories. In both, n1 is cut off, and then n2 is stopped on machine A.
+
+1. The disk of n2 has failed. An empty n2 starts on A, and an empty n3 on a new machine.
+2. The disk of n2 is moved to machine B, and runs there with the old n3, after an operator has done without n1. Then the same empty nodes start.
+
+The first is an ordinary recovery, in which one old machine of three can serve nothing. So the first step of a forced recovery is still to switch the old machines off.
+
+**Test.** `TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord` and `TestRecoveryOnMachinesThatRanACopyNeedsTheOperatorsWord` in `test`, the cases `keo`, `kco` and `fss` of
+`TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes` in `internal/control/backup`, and `TestMachineTellsOfARunOnlyOnceItsDirectoryHasStopped` in `internal/storage/rundir`.

@@ -27,7 +27,7 @@ two disks went back to before a move, and the former member was empty. `TestTwoO
 
 **Cost.** The wait had also, by luck, covered some histories in which all three of a shard's disks were harmed: two put back, and the third lost.
 [Two disks that are put back](two-bad-disks-lose-a-write.md) lose writes with or without it.
-Step 1 also assumes that the replaced disk never runs again, and [a write can be lost if it does](replaced-disk-runs-again.md).
+Step 1 needs the replaced disk to have no part in anything even if it runs again, so [nobody hears it until the refill is called off](replaced-disk-runs-again.md).
 
 **Left.** If the machine reboots before the refill has begun, as when one loss of power destroys a disk, the replica still waits for the dead node.
 All that runs is then the same as in the history of [time-out-excuses-the-holder](time-out-excuses-the-holder.md), where that node holds the only copy of a write.

@@ -1,6 +1,6 @@
 # long-paused-node-passes-for-dead
 
-**State.** Fixed.
+**State.** Fixed, but for a firewall that answers with resets on all of a node's ports.
 
 **Found by** an independent test of the fix of [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md), which left it.
 
@@ -13,6 +13,15 @@ That was shown with a queue of 16. With Linux's 4,096 it should take an hour or 
 
 **Cost.** A machine that is down, or whose name is gone, looks the same, so it takes `--accept-loss --anyway`. The refusal says so. `status` does not, so that the first try can tell of an accusation, which `--anyway` passes over too.
 
-**Left.** A firewall that rejects connections makes a running node look dead.
+**Second fix.** A firewall that rejects connections also made a running node look dead, since the dial fails with the same error. Two more signs now tell most firewalls from a machine on which nothing listens.
 
-**Test.** `TestOnlyARefusalShowsThatASilentNodeIsGone` in `internal/control/catalog`.
+- Such a machine answers with a reset, while `reject` in iptables and nftables sends an ICMP message unless it is told otherwise. On Linux the socket's queue of errors shows which came (`catalog/refusal_linux.go`).
+- The clients' port must refuse too, as a rule may be only for the ports between nodes.
+
+A dead node behind such a firewall now takes `--down`.
+
+**What can't be fixed.** A firewall that answers every port with a reset sends the very packets that the machine sends once its node is dead, and lets none of the node's own through.
+So no node can tell a paused node behind it from a dead one. To require `--down` always would only have every operator type it, and would break the command that 1.3.0 documents.
+
+**Test.** `TestOnlyARefusalShowsThatASilentNodeIsGone`, `TestRejectionByAFirewallDoesNotShowThatANodeIsGone` and `TestNodeThatListensForClientsIsNotGone` in `internal/control/catalog`.
+`test/known/long-paused-node-passes-for-dead` shows what is left, and is expected to fail.

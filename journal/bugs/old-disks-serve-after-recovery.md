@@ -20,12 +20,12 @@ The old disk's start is then unproven, and its replicas take no part until all t
 We had rejected the latter, as an outage lasts longer than a recovery. We now pay that price: a long stop of all nodes counts as a loss of power.
 So does a long pause of all, if their clocks have counted it (`core/woken.go`).
 
-**Third fix: the recovery refuses.** Each node that answers a recovery now says which disks have run on its machine since it was booted (`rundir/place.go`). A node counts as replaced if a lost shard lists a disk for it that its machine has not seen.
+**Third fix: the recovery refuses.** Each node that answers a recovery now says which runs have ended on its machine since it was booted (`rundir/runs.go`). A node counts as replaced if a lost shard lists a disk for it whose last run is not among those.
 If half of the nodes are replaced, `shard recover --accept-loss` fails until it is given `--old-machines-off` (`backup/old_machines.go`). The listing without `--accept-loss` says so too.
 
 - The address is no evidence, because a new machine often gets the old one's name. A machine that has rebooted looks like another one, so it needs the flag too.
 - A node that is in no lost shard may have been refilled already, so it also goes by the disk that it founded the cluster with. A node that joined later, is in no lost shard and has been refilled is not noticed.
-- A machine where the disk ran earlier, but not last, counts as another one if a survivor has met the later start: see [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md).
+- A machine where the disk ran earlier, but not last, or where only a copy of it ran, counts as another one: see [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md).
 - The check is in the verb, so the program of 1.3.0 does not make it.
 
 **Fourth fix: requests name their lineage.** Each library remembers the lineage that it was last served under, and sends it in the header `Waybill-Lineage`. A node that lacks that recovery answers `NOT_SERVING` (`server/meant.go`).

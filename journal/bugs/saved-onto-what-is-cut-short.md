@@ -1,6 +1,6 @@
 # saved-onto-what-is-cut-short
 
-**State.** Fixed. No release had it.
+**State.** Fixed, but for damage that comes after an object was last written or read.
 
 **Found by** [an independent test of backups](../runs/backups.md), after 1.1.0.
 
@@ -14,6 +14,14 @@
 
 **Fix.** An object's name has its stored size, and each look for the name compares it, at no further request. The minute counts only within one reading, so a failure begins it anew.
 
-**What is left.** Damage that keeps the size shows only when it is read. `--job` reads nothing back, like any single backup. Objects of 1.1.0 and before have no size in their names.
+**Second fix.** A restarted `--job` reads the images that it inherits, and a restarted `--follow` [reads its last cut back](saved-before-it-is-read-back.md). That left out the images that an earlier `--follow` had taken for a cut which it never made.
+If it was killed before its first cut, and a bit of such an image flipped, the next run called a cut saved on that image. 1.3.0 has this case. Every run now reads the images that it inherits before it adopts them (`readOffers` in `backup/offers.go`).
+It makes no cut meanwhile, which matters only if many images were waiting for one.
 
-**Tests.** `TestAListShowsWhatIsCutShort` and `TestNoCutIsCommittedOntoWhatIsCutShort` in `control/backup/archive`, and `TestNoCutIsCalledSavedWhileReadingBackFails` in `control/backup`.
+So a cut is called saved only if this run, or a worker beside it, has written or read all that the cut needs.
+
+**What can't be fixed.** Take two destinations that hold the same bytes when an object is read, and let one of them flip a bit of it a moment later. Both give the same answer to every request until the object is read again.
+To read everything before each cut would only shorten that time. A continuous backup finds such damage at its next reading, and `waybill backup verify` at once.
+
+**Tests.** `TestAListShowsWhatIsCutShort` and `TestNoCutIsCommittedOntoWhatIsCutShort` in `control/backup/archive`, and `TestNoCutIsCalledSavedWhileReadingBackFails` and `TestAContinuousBackupGoesOnOnlyFromImagesThatAreWhole` in `control/backup`.
+`test/known/saved-onto-what-is-cut-short` shows what is left, and is expected to fail.

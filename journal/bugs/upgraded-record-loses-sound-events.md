@@ -5,7 +5,20 @@
 **Verdict** of [the independent check](../proofs.md). The two histories hold once the outcomes of the lost events' writes have gone, which in 1.0.0 is after a day.
 Before that the proof has a gap. A completion record has no key, but its fingerprint is a hash of the key and all the operations, and its answer has the positions.
 So a tool could prove whose a loose text is, if it can guess the rest of that write. It can guess a write that only appends, but in general not one that also sets other fields.
-That tool was not built. It would help only a cluster that leaves 1.0.0 within a day of the damage, and would bring back only some of the events.
+
+**That salvage was tried,** with [this patch](../runs/salvage-by-fingerprint.patch), which applies to 322975a8. Real nodes of 1.0.0 damaged four histories, and the trial then searched one node's store.
+For each loose text it guessed that the write only appended, or first added up to 10,000 to a counter whose name it was told.
+
+| The writes whose events were lost | Missing events | Proved |
+|---|--:|--:|
+| Only appended | 11 | 10 |
+| Added to a counter, and appended | 11 | 10 |
+| Added with a bound, and appended | 11 | 0 |
+| Set a field to free text, and appended | 5 | 0 |
+
+The eleventh event's write had also set two fields, so no history came back whole. The trial only counts, and puts nothing back.
+It was not made part of the conversion. The search has to be told the shapes of an application's writes, and here took about 400,000 guesses for each gap among 42 loose texts.
+And it helps only a cluster that leaves 1.0.0 within a day of the damage. Whoever has such a store can start from the patch.
 
 **Found by** an independent test of the fix of [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md).
 
