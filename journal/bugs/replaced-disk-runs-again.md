@@ -1,6 +1,6 @@
 # replaced-disk-runs-again
 
-**State.** Fixed. Version 1.3.0 does not have it: it came with the fix for [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md).
+**State.** Fixed, but for the cases under Left. Version 1.3.0 does not have it: it came with the fix for [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md).
 
 **Found by** [an independent review](../runs/changed-tests-and-doubt.md) of that fix, in the simulator.
 
