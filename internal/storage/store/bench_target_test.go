@@ -31,6 +31,7 @@ var (
 	targetGrace      = flag.Int("target.grace", 24, "the days that a purge waits: 24 of 30 at the target's size, and 27 below half of it")
 	targetWidest     = flag.Int("target.widest", defaultSizes.widestMerge, "how many runs of event files one merge may take")
 	targetEarly      = flag.Int("target.early", 0, "erase one parcel in so many early, if this is not 0")
+	targetRefill     = flag.Bool("target.refill", false, "replace each shard by its own snapshot just before the measured days")
 	targetDays       = flag.Int("target.days", 45, "the days that are measured, after 155")
 )
 
@@ -57,11 +58,15 @@ func BenchmarkTarget(b *testing.B) {
 	config.sizes.widestMerge = *targetWidest
 	l.store, _ = mustOpen(b, config)
 	defer l.store.Close()
+	l.disk.tables = l.store.tables
 	for i := range 1500 + 30000 {
 		l.clients = append(l.clients, fmt.Appendf(nil, "hub-%d/%012X", i%1000, l.random.Uint64()>>16))
 	}
 	for day := range 155 + *targetDays {
 		if day == 155 {
+			if *targetRefill {
+				l.refill()
+			}
 			l.writes, l.costs = 0, map[string]traffic{}
 		}
 		l.runDay(day)
@@ -91,6 +96,14 @@ type targetLoad struct {
 	sizes           []uint64
 	// costs are by the kind of work.
 	costs map[string]traffic
+}
+
+func (l *targetLoad) refill() {
+	l.store.sizes.stagePiece = *agedSegment / 32
+	for shard := range uint32(*agedShards) {
+		require.NoError(l.b, copyShard(l.store, shard, state.Summary{Shard: shard, KeptFrom: l.now() - 7*targetDay}))
+	}
+	doAllChores(l.b, l.store)
 }
 
 func (l *targetLoad) now() uint64 {
@@ -215,7 +228,7 @@ func (l *targetLoad) measure(kind string, work func() error) {
 	require.NoError(l.b, work())
 	after := l.disk.traffic()
 	l.costs[kind] = traffic{sum.times + 1, sum.written + after.written - before.written,
-		sum.read + after.read - before.read, sum.reads + after.reads - before.reads}
+		sum.read + after.read - before.read, sum.reads + after.reads - before.reads, sum.waves + after.waves - before.waves}
 }
 
 // sample reads some heads and whole histories, and a snapshot. The reader's kinds begin with "a".
@@ -231,7 +244,7 @@ func (l *targetLoad) sample() {
 			}
 			l.measure("a head "+kind, func() error { _, err := s.Head(shard, string(key)); return err })
 			l.measure("a history "+kind, func() error {
-				_, err := s.Events(shard, string(key), "history", 1, uint64(l.lengths[parcel]))
+				_, err := reader{s, &l.disk}.Events(shard, string(key), "history", 1, uint64(l.lengths[parcel]))
 				return err
 			})
 		}
@@ -243,7 +256,11 @@ func (l *targetLoad) report() {
 	writes, parcels, written, kept := float64(l.writes), float64(l.b.N), 0.0, 0.0
 	for _, kind := range slices.Sorted(maps.Keys(l.costs)) {
 		if c := l.costs[kind]; strings.HasPrefix(kind, "a ") {
-			fmt.Printf("%-24s %9.2f reads, of %d bytes in all\n", kind, float64(c.reads)/float64(c.times), c.read/c.times)
+			fmt.Printf("%-24s %9.2f reads, of %d bytes in all", kind, float64(c.reads)/float64(c.times), c.read/c.times)
+			if c.waves > 0 {
+				fmt.Printf(", in %.2f waves", float64(c.waves)/float64(c.times))
+			}
+			fmt.Println()
 		} else {
 			written += float64(c.written) / writes
 			fmt.Printf("%-24s %9.1f bytes written a write, %6.1f read\n", kind, float64(c.written)/writes, float64(c.read)/writes)
@@ -259,16 +276,23 @@ func (l *targetLoad) report() {
 	l.b.ReportMetric(float64(len(l.store.view.files.runs())), "runs")
 }
 
-type traffic struct{ times, written, read, reads int64 }
+type traffic struct{ times, written, read, reads, waves int64 }
 
 // A tableMeter counts the traffic of tables. It leaves the manifest out, which small segments would exaggerate.
 type tableMeter struct {
 	vfs.FS
-	written, read, reads atomic.Int64
+	written, read, reads, waves atomic.Int64
+	tables                      *table.Set
+}
+
+// Read implements table.Reader. The packs of one call are fetched side by side, and so make one wave.
+func (m *tableMeter) Read(places []table.Place, visit func(i int, last, pack []byte) error) error {
+	m.waves.Add(1)
+	return m.tables.Read(places, visit)
 }
 
 func (m *tableMeter) traffic() traffic {
-	return traffic{written: m.written.Load(), read: m.read.Load(), reads: m.reads.Load()}
+	return traffic{written: m.written.Load(), read: m.read.Load(), reads: m.reads.Load(), waves: m.waves.Load()}
 }
 
 type meteredTable struct {

@@ -255,6 +255,12 @@ func TestASettledParcelTakesOneReadForItsHeadAndOneForItsHistory(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, reads.Load())
 	}
+	// Many of these heads push another's pointers out of memory.
+	for parcel, key := range d.keys {
+		_, err := d.Head(uint32(parcel%testShards), key)
+		require.NoError(t, err)
+	}
+	d.check(d.Store)
 }
 
 func TestFormat8HasNoCodedTables(t *testing.T) {

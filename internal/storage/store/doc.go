@@ -52,7 +52,8 @@
 //
 // In format 9 a checkpoint also writes an event file (event_file.go), and the tree gets only pointers (pointer.go),
 // which the heads carry (carried.go). Runs of event files are merged with their neighbours in age, in steps (event_merge.go). Events that were
-// saved in format 8, or that came in a snapshot, stay in the tree until they are erased.
+// saved in format 8, or that came in a small snapshot, stay in the tree until they are erased.
+// Those of a large snapshot go to event files by the deadlines of their records (event_stage.go).
 //
 // A read takes the tapes and its segments in one step, and goes from new to old (view.go):
 //

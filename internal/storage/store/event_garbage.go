@@ -195,7 +195,7 @@ func (s *Store) holdFirstPart(all span) (_ *view, part span, segments []*segment
 // mark counts the live events of the survey's event files.
 func (r *rewrite) mark() error {
 	// Some files may lack events of a lost shard. To count those could hide as many dead events of other shards.
-	sound := r.soundSlots()
+	sound := slices.Sorted(slices.Values(append(r.soundSlots(), r.live.staged...)))
 	r.marked = make(map[*segment]int, len(r.files))
 	return r.eachLivePointer(r.files, func(record *point, s *stretch, file *segment) error {
 		if anyBetween(sound, record.slot, record.slot) {

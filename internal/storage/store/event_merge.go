@@ -23,7 +23,8 @@ const runsKept = 16
 // planEventMerges goes on with the merges that have begun, and then looks for new ones between those.
 func (v *survey) planEventMerges() {
 	var others [][]eventFiles
-	runs := v.files.runs()
+	saved, staged := v.files.splitOffStaged()
+	runs := saved.runs()
 	for i := len(runs) - 1; i > 0; i-- {
 		merged := runs[i]
 		if first, _ := slices.BinarySearchFunc(runs[:i], merged[0].lowest, func(run eventFiles, origin uint64) int {
@@ -38,6 +39,7 @@ func (v *survey) planEventMerges() {
 		v.sweepable = append(v.sweepable, slices.Concat(runs...)...)
 		due += v.planNewMerges(runs)
 	}
+	v.sweepable = append(v.sweepable, staged...)
 	v.fallBehind(onEventFiles, 2*(due-1))
 }
 

@@ -31,9 +31,11 @@ type pieces struct {
 	// turn is full while one of the waiting snapshots commits for the others.
 	turn chan struct{}
 
-	// held is the bytes in all pieces. Once that is memory, each snapshot commits what it has before it takes another frame.
+	// held is the bytes in all pieces and staged runs. Once that is memory, each snapshot commits what it has before it takes another frame.
 	held   atomic.Int64
 	memory int64
+	// runs counts the staged runs that are being written (event_stage.go).
+	runs atomic.Int64
 
 	mu      sync.Mutex
 	waiting []*piece
@@ -102,7 +104,14 @@ func (s *Store) commitStaged(added []*segment, err error) error {
 	if err != nil || len(added) == 0 {
 		return err
 	}
-	return s.exclusively(func() error { return s.commit(&edit{added: s.asNewest(added)}) })
+	return s.exclusively(func() error {
+		e := &edit{added: s.asNewest(added)}
+		// A snapshot's last writes may erase events that it has just put in event files.
+		if slices.ContainsFunc(added, func(in *segment) bool { return in.cuts > 0 }) {
+			e.marked = s.taintEventFiles()
+		}
+		return s.commit(e)
+	})
 }
 
 // addPiece writes frames that an inspector has passed. Slots must come in rising order.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/storage/legacy"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -39,6 +40,9 @@ func (s *Store) stage(shard uint32, r io.Reader, newcomer bool) (state.Staged, e
 	if !result.fits(0) {
 		return nil, fmt.Errorf("staging shard %d: %w", shard, ErrNoRoom)
 	}
+	if s.askFormats != nil && s.askFormats().Uses(cluster.Format9) {
+		s.inFormat9.Store(true)
+	}
 	result.slot = s.slots.stage()
 	in := &intake{staged: result, piece: result.newPiece()}
 	defer in.close()
@@ -62,7 +66,7 @@ type intake struct {
 	inspector
 	piece *piece
 	// rows is set for a large shard, whose records go straight to segments of their own on the bottom level.
-	rows *rowWriter
+	rows *straightWriter
 	// unmeasured bytes have gone there since the last look at the disk's room.
 	unmeasured int
 	// spool is set while an old snapshot's records arrive.
@@ -103,8 +107,7 @@ func (in *intake) goStraight() error {
 	}
 	in.piece.frames = frames[:first]
 	err := in.commit()
-	in.rows = in.store.newRowWriter(bottomLevel)
-	in.rows.borders = &borders{weight: in.store.sizes.bottomSegment()}
+	in.rows = in.store.newStraightWriter(in.slot)
 	for _, f := range frames[first:] {
 		if err == nil {
 			err = in.addStraight(f)
@@ -117,8 +120,7 @@ func (in *intake) addStraight(f frame) error {
 	if err := in.claimRoom(len(f.items)); err != nil {
 		return err
 	}
-	in.rows.addFrame(in.slot, f.items)
-	return in.rows.err
+	return in.rows.addFrame(f.items)
 }
 
 // claimRoom comes before bytes are written other than by a piece.
@@ -136,7 +138,7 @@ func (in *intake) claimRoom(size int) error {
 func (in *intake) commit() error {
 	s, p, rows := in.store, in.piece, in.rows
 	if in.rows = nil; rows != nil {
-		return s.commitStaged(rows.end())
+		return s.commitStaged(rows.endUnless(nil))
 	}
 	in.piece = in.newPiece()
 	defer s.pieces.held.Add(-int64(p.size))
@@ -146,7 +148,7 @@ func (in *intake) commit() error {
 func (in *intake) close() {
 	in.store.pieces.held.Add(-int64(in.piece.size))
 	if in.rows != nil {
-		in.rows.abort()
+		_, _ = in.rows.endUnless(errCorruptSnapshot) // The snapshot has failed with its own error.
 	}
 	if in.spool != nil {
 		in.spool.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/table"
@@ -37,6 +38,8 @@ type Config struct {
 	Usage func() (vfs.DiskUsage, error)
 	// Compress, if set, says whether even tables that will soon be merged are worth the processor time for that.
 	Compress func() bool
+	// Formats, if set, returns the cluster's. A snapshot asks, as an empty store may get many before its first checkpoint.
+	Formats func() cluster.Formats
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
@@ -65,6 +68,7 @@ type Store struct {
 	pace       func(context.Context, time.Duration) error
 	usage      func() (vfs.DiskUsage, error)
 	compress   func() bool
+	askFormats func() cluster.Formats
 
 	// writing is held by whoever commits or chooses a chore. It is taken before mu.
 	writing  sync.Mutex
@@ -89,7 +93,7 @@ type Store struct {
 	// These are the limits of PurgeWithin in milliseconds, or 0 if there are none.
 	purgeRows, purgeRecords atomic.Int64
 	purgeLate               atomic.Uint64
-	// inFormat9 is set once a checkpoint was told of that format, now or before the store was opened.
+	// inFormat9 is set once the store has been told of that format, or if it was opened with event files.
 	inFormat9 atomic.Bool
 	// tight is set while the disk is filling.
 	tight atomic.Bool
@@ -133,18 +137,19 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 func newStore(config Config) *Store {
 	stageMemory := cmp.Or(config.StageMemory, defaultStageMemory)
 	s := &Store{
-		fs:       cmp.Or(config.FS, vfs.Default),
-		dir:      config.Dir,
-		sizes:    cmp.Or(config.sizes, sizesFor(stageMemory)),
-		tempo:    cmp.Or(config.tempo, defaultTempo),
-		log:      cmp.Or(config.Logger, slog.Default()),
-		failure:  &failure{notify: config.OnFailure},
-		pace:     config.Pace,
-		usage:    config.Usage,
-		compress: config.Compress,
-		view:     &view{},
-		frozen:   newTape(),
-		wake:     make(chan struct{}, 1),
+		fs:         cmp.Or(config.FS, vfs.Default),
+		dir:        config.Dir,
+		sizes:      cmp.Or(config.sizes, sizesFor(stageMemory)),
+		tempo:      cmp.Or(config.tempo, defaultTempo),
+		log:        cmp.Or(config.Logger, slog.Default()),
+		failure:    &failure{notify: config.OnFailure},
+		pace:       config.Pace,
+		usage:      config.Usage,
+		compress:   config.Compress,
+		askFormats: config.Formats,
+		view:       &view{},
+		frozen:     newTape(),
+		wake:       make(chan struct{}, 1),
 	}
 	if s.simulation = config.Simulation; s.simulation != nil && config.sizes == nil {
 		s.sizes = s.simulation.sizes()
