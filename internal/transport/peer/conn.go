@@ -29,8 +29,23 @@ func (c *idleConn) Write(p []byte) (written int, err error) {
 			n, err = c.Conn.Write(p[written:min(len(p), written+largeBuffer)])
 			written += n
 		}
+		if err == nil {
+			err = c.drain()
+		}
 	}
 	return written, err
+}
+
+// drain waits until the kernel has all that was written.
+func (c *idleConn) drain() error {
+	under, ok := socket(c.Conn).(*tcpSocket)
+	if !ok || under.overflow.isEmpty() {
+		return nil
+	}
+	if err := c.SetWriteDeadline(time.Now().Add(c.limit)); err != nil {
+		return err
+	}
+	return under.drain()
 }
 
 // socket returns the connection under TLS, if there is any.

@@ -146,7 +146,7 @@ func (l *Links) Send(to cluster.NodeID, packet []byte) {
 		l.warn("dropped a packet that is too large", "peer", to, "bytes", len(packet))
 		return
 	}
-	l.outboundTo(to).enqueue(packet)
+	l.outboundTo(to).send(packet)
 }
 
 // Close breaks all links and streams, and waits for the Handler's calls to

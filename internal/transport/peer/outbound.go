@@ -38,10 +38,14 @@ type outbound struct {
 		offered *link
 		// giveUp ends the latest dial, if that is still under way. It may be nil.
 		giveUp func()
+		// idle is the link in use, while the goroutine has nothing to send on it. It may be nil.
+		idle *braid
 	}
 
+	// lastUsed belongs to whoever may write: the goroutine, or the holder of mu while the link is idle.
+	lastUsed time.Time
+
 	// These belong to the goroutine.
-	lastUsed   time.Time
 	complained time.Time
 	firstDial  time.Time
 	reached    bool
@@ -49,9 +53,12 @@ type outbound struct {
 	slow bool
 }
 
-func (o *outbound) enqueue(packet []byte) {
+func (o *outbound) send(packet []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.sendDirectly(packet) {
+		return
+	}
 	if !o.mu.queue.push(packet, time.Now()) {
 		o.links.counters.droppedFull.Add(1)
 		return

@@ -12,6 +12,9 @@ import (
 
 // serve sends packets until the link breaks or falls out of use, and returns why it ended.
 func (o *outbound) serve(k *link) error {
+	if under, ok := socket(k.conn.Conn).(*tcpSocket); ok {
+		under.overflow.inUse.Store(true)
+	}
 	out := o.links.newBraid(k, k.end)
 	err := o.pump(k, out)
 	out.stop()
@@ -27,6 +30,9 @@ func (o *outbound) pump(k *link, conn *braid) error {
 	defer unused.Stop()
 	var packets []queued
 	for k.ctx.Err() == nil {
+		if err := k.conn.drain(); err != nil {
+			return err
+		}
 		o.mu.Lock()
 		if o.mustGiveWay() {
 			o.mu.Unlock()
@@ -41,10 +47,7 @@ func (o *outbound) pump(k *link, conn *braid) error {
 			}
 		}
 
-		select {
-		case <-o.wake:
-		case <-k.ctx.Done():
-		case <-unused.C:
+		if timedOut := o.rest(k, conn, unused); timedOut {
 			if k.heard.Swap(false) {
 				o.lastUsed = time.Now()
 			}
@@ -57,6 +60,19 @@ func (o *outbound) pump(k *link, conn *braid) error {
 		}
 	}
 	return context.Cause(k.ctx)
+}
+
+// rest leaves the link to Send, until the goroutine is needed again or the timer ends.
+func (o *outbound) rest(k *link, conn *braid, timer *time.Timer) (timedOut bool) {
+	o.setIdle(conn)
+	defer o.setIdle(nil)
+	select {
+	case <-o.wake:
+	case <-k.ctx.Done():
+	case <-timer.C:
+		return true
+	}
+	return false
 }
 
 // flush writes packets with as few system calls as their size allows.
@@ -79,14 +95,16 @@ func (o *outbound) flush(conn *braid, packets []queued) error {
 	err = cmp.Or(unprepared, err)
 	clear(packets)
 	o.lastUsed = time.Now()
+	o.links.counters.noteFlush(len(packets), size, err)
+	return err
+}
 
-	c := &o.links.counters
+func (c *counters) noteFlush(packets, size int, err error) {
 	if err != nil {
-		c.droppedUnreachable.Add(uint64(len(packets)))
-		return err
+		c.droppedUnreachable.Add(uint64(packets))
+		return
 	}
 	c.flushes.Add(1)
-	c.packetsSent.Add(uint64(len(packets)))
+	c.packetsSent.Add(uint64(packets))
 	c.bytesSent.Add(uint64(size))
-	return nil
 }

@@ -19,6 +19,7 @@ type tcpSocket struct {
 	raw syscall.RawConn
 	// These belong to whoever reads. A short read sets drained, which saves the call that would find nothing.
 	muted, drained bool
+	overflow       overflow
 }
 
 // Listener prepares the peer port's connections to be borrowed.
@@ -42,7 +43,7 @@ func (s *tcpSocket) Read(p []byte) (n int, err error) {
 	if s.drained {
 		return 0, errWouldBlock
 	}
-	if closed := s.raw.Control(func(fd uintptr) { n, err = unix.Read(int(fd), p) }); closed != nil {
+	if closed := s.raw.Control(func(fd uintptr) { n, err = readNow(fd, p) }); closed != nil {
 		return 0, closed
 	}
 	s.drained = n < len(p)
