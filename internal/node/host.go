@@ -29,6 +29,10 @@ type host struct {
 	workers *workers
 	cold    coldSpells
 
+	outgoing []outgoing
+	// senders are the workers' goroutines again, with their own memory of how long a run takes.
+	senders workers
+
 	snapshots snapshotLimits
 	copies    copies
 }
@@ -39,6 +43,7 @@ func (h *host) init(n *Node) {
 	h.snapshots = newSnapshotLimits(n.config.Memory)
 	h.initCopies()
 	h.loads, h.workers = make(chan func()), newWorkers(min(cores.Count(), h.lanes)-1)
+	h.senders.jobs = h.workers.jobs
 	for range loaders {
 		go runAll(h.loads)
 	}
@@ -57,7 +62,22 @@ func (h *host) close() {
 	h.workers.close()
 }
 
-func (h *host) Send(to cluster.NodeID, packet []byte) { h.node.links.Send(to, packet) }
+type outgoing struct {
+	to     cluster.NodeID
+	packet []byte
+}
+
+// Send keeps the packet until the round ends. A round has at most one for each node.
+func (h *host) Send(to cluster.NodeID, packet []byte) {
+	h.outgoing = append(h.outgoing, outgoing{to, packet})
+}
+
+// sendPackets writes the round's packets to their sockets. A node with very many peers gets help.
+func (h *host) sendPackets() {
+	h.senders.run(len(h.outgoing), pace.MinRound/2, func(i int) { h.node.links.Send(h.outgoing[i].to, h.outgoing[i].packet) })
+	clear(h.outgoing)
+	h.outgoing = h.outgoing[:0]
+}
 
 func (h *host) Sync() {
 	select {

@@ -24,6 +24,7 @@ func (n *Node) newLinks(layout *cluster.Map, self cluster.Node) *peer.Links {
 		TLS:        n.peerTLS(),
 		Vouch:      n.vouch,
 		Handler:    peerHandler{n},
+		Lent:       n.inbox.signal,
 		Logger:     n.config.Logger,
 	})
 }

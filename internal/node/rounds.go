@@ -32,7 +32,7 @@ type status struct {
 	rebooted            bool
 }
 
-// smallMachine is the most cores at which the rounds read from peers. With more, other threads do that beside a round.
+// smallMachine is the most cores of a machine that has none to spare for bursts of other work.
 const smallMachine = 2
 
 // runRounds is the one goroutine that drives the core.
@@ -40,7 +40,6 @@ func (n *Node) runRounds() {
 	var in core.Input
 	var took, noteAliveAt time.Duration
 	timer, count := time.NewTimer(0), cores.Count()
-	small := count <= smallMachine
 	for {
 		select {
 		case <-n.inbox.wake:
@@ -49,12 +48,12 @@ func (n *Node) runRounds() {
 			return
 		}
 		began, pacing := n.mono(), n.pacer.Pacing()
-		// On a small, busy machine the rounds also read and write the clients' sockets, and read the peers', which saves wake-ups.
+		// A busy node's rounds read the peers' sockets, which saves wake-ups. On a small machine they serve the clients' too.
 		busy := pacing.Round > 0
 		if busy {
 			n.front.Receive()
 		}
-		n.links.Collect(n.inbox.addCollected)
+		n.links.Collect(n.inbox.maxPacketBytes, n.inbox.addCollected)
 		n.inbox.swap(&in)
 		in.Mono, in.Wall = n.clocks.read()
 		in.Boot = rundir.SinceBoot()
@@ -65,6 +64,7 @@ func (n *Node) runRounds() {
 			n.fail(err)
 			return
 		}
+		n.host.sendPackets()
 		n.publishStatus()
 		if in.Mono >= noteAliveAt && n.core.TakesPart() {
 			n.mark.NoteAlive(rundir.SinceBoot())
@@ -82,8 +82,7 @@ func (n *Node) runRounds() {
 			// The packets and the sync would wait for the clients' replies, and for all further rounds that are overdue.
 			runtime.Gosched()
 		}
-		n.links.Borrow(busy && small)
-		if busy && (n.front.Send() || small) {
+		if lent := n.links.Borrow(busy); busy && (n.front.Send() || lent) {
 			n.inbox.signal()
 		}
 		// Input gathers until the pace allows another round. If none comes, the core's timers bring one.

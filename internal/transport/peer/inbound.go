@@ -84,7 +84,7 @@ func (l *Links) deliver(k *link) error {
 			l.config.Handler.Received(k.node, packet)
 			before := heardAt
 			if heardAt = time.Now(); heardAt.Sub(before) < l.busyGap && len(packet) < worthWaking/2 && frames.in == source && len(source.unread) == 0 {
-				err = l.loans.lend(k, &frames)
+				err = l.lend(k, &frames)
 			}
 		}
 		if err == errBraided && l.beginWeaving(k, &frames) {

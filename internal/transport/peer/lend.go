@@ -11,13 +11,14 @@ import (
 )
 
 // A packet that comes between two paced rounds wakes a thread or two, only to wait for the next round. That costs more than
-// all else that is done with it, and grows with the number of peers. So the rounds may borrow the busy links, and read them
+// all else that is done with it, and grows with the number of peers. And while all processors have work, Go looks at the
+// network only every 10 ms. So the rounds may borrow the busy links, and read them
 // as each begins. A lent link's goroutine sleeps until the link ends, falls quiet or brings much. See journal/many-nodes.md.
 const (
 	// A link is lent at a packet that comes within busyGap of the last, and goes back after quietGap without one.
 	busyGap, quietGap = 20 * time.Millisecond, 60 * time.Millisecond
-	// worthWaking is so much that a wake-up costs little beside it. It also bounds what a round reads from a link.
-	worthWaking = 48 << 10
+	// worthWaking is more than a busy link brings during a long round. It also bounds what a round reads from a link.
+	worthWaking = 1 << 20
 )
 
 // loans has the links that are lent. Whoever reads one holds mu.
@@ -37,32 +38,36 @@ type loan struct {
 	err error
 }
 
-// Borrow says whether the caller will call Collect every few milliseconds from now on.
-func (l *Links) Borrow(borrow bool) {
+// Borrow says whether links may be lent from now on, and reports whether any is. While one is, the
+// caller must call Collect every few milliseconds. Config.Lent tells of each later loan.
+func (l *Links) Borrow(borrow bool) (lent bool) {
 	ls := &l.loans
-	if ls.open.Load() == borrow {
-		return
+	if !borrow && !ls.open.Load() {
+		return false
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	ls.open.Store(borrow)
-	for _, n := range ls.all {
-		n.socket.interrupt()
+	if ls.open.Store(borrow); !borrow {
+		for _, n := range ls.all {
+			n.socket.interrupt()
+		}
+		ls.all = nil
 	}
-	ls.all = nil
+	return len(ls.all) > 0
 }
 
 // Collect passes on the packets that have come on borrowed links, in the Handler's stead. It never waits for the network.
-func (l *Links) Collect(received func(from cluster.NodeID, packet []byte)) {
+// The links share the room, in bytes. One that brings its share or more goes back to its goroutine, which the Handler can hold up.
+func (l *Links) Collect(room int, received func(from cluster.NodeID, packet []byte)) {
 	ls := &l.loans
 	if !ls.open.Load() {
 		return
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	now := time.Now()
+	now, share := time.Now(), min(room/max(len(ls.all), 1), worthWaking)
 	ls.all = slices.DeleteFunc(ls.all, func(n *loan) bool {
-		keep := l.collect(n, now, received)
+		keep := l.collect(n, now, share, received)
 		if !keep {
 			n.socket.interrupt()
 		}
@@ -70,9 +75,9 @@ func (l *Links) Collect(received func(from cluster.NodeID, packet []byte)) {
 	})
 }
 
-func (l *Links) collect(n *loan, now time.Time, received func(cluster.NodeID, []byte)) (keep bool) {
+func (l *Links) collect(n *loan, now time.Time, share int, received func(cluster.NodeID, []byte)) (keep bool) {
 	n.socket.drained = false
-	for size := 0; size < worthWaking; {
+	for size := 0; size < share; {
 		packet, err := n.frames.next()
 		if errors.Is(err, errWouldBlock) {
 			return now.Sub(n.heardAt) < l.quietGap
@@ -87,7 +92,8 @@ func (l *Links) collect(n *loan, now time.Time, received func(cluster.NodeID, []
 }
 
 // lend returns once the link is its goroutine's again, with any error that the borrower met.
-func (ls *loans) lend(k *link, frames *frameReader) error {
+func (l *Links) lend(k *link, frames *frameReader) error {
+	ls := &l.loans
 	if !ls.open.Load() {
 		return nil
 	}
@@ -103,6 +109,9 @@ func (ls *loans) lend(k *link, frames *frameReader) error {
 	if ls.open.Load() {
 		ls.all = append(ls.all, n)
 		ls.mu.Unlock()
+		if l.config.Lent != nil {
+			l.config.Lent()
+		}
 		under.await()
 		ls.mu.Lock()
 		ls.all = slices.DeleteFunc(ls.all, func(other *loan) bool { return other == n })

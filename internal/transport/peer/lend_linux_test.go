@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func (n *node) take(count int) (packets [][]byte) {
 		case packet := <-n.packets:
 			packets = append(packets, packet)
 		case <-time.After(100 * time.Microsecond):
-			n.Collect(func(_ cluster.NodeID, packet []byte) { packets = append(packets, packet) })
+			n.Collect(worthWaking, func(_ cluster.NodeID, packet []byte) { packets = append(packets, packet) })
 		}
 	}
 	return packets
@@ -94,9 +95,34 @@ func TestQuietLinkGoesBack(t *testing.T) {
 	var w network
 	a, b := w.start(t, 1), w.start(t, 2, lending, func(n *node) { n.quietGap = 0 })
 	lend(t, a, b)
-	b.Collect(nil)
+	b.Collect(worthWaking, nil)
 	require.False(t, b.isLent())
 	connect(t, a, b)
+}
+
+func TestALinkThatFillsItsShareGoesBack(t *testing.T) {
+	var w network
+	a, b := w.start(t, 1), w.start(t, 2, lending)
+	lend(t, a, b)
+	a.Send(2, []byte("fills it"))
+	a.Send(2, []byte("is left"))
+	var collected []string
+	eventually(t, func() bool {
+		b.Collect(1, func(_ cluster.NodeID, packet []byte) { collected = append(collected, string(packet)) })
+		return len(collected) > 0
+	})
+	require.Equal(t, []string{"fills it"}, collected)
+}
+
+func TestTheBorrowerIsToldOfALoan(t *testing.T) {
+	var w network
+	var told atomic.Bool
+	a, b := w.start(t, 1), w.start(t, 2, lending, func(n *node) { n.config.Lent = func() { told.Store(true) } })
+	require.False(t, b.Borrow(true))
+	lend(t, a, b)
+	eventually(t, told.Load)
+	require.True(t, b.Borrow(true))
+	require.False(t, b.Borrow(false))
 }
 
 func TestDeathOnALentLinkNeedsNoRound(t *testing.T) {

@@ -9,6 +9,7 @@
 // need none of their own. If both have dialed, the one with the higher id gives way.
 // A distant link that loses packets takes more connections, as it needs them (braid.go).
 // A node whose rounds are paced may read its busy links itself, and so is not woken by them (lend.go).
+// A packet for an idle link is written by its sender, without a wait (direct.go).
 package peer
 
 import (
@@ -68,7 +69,9 @@ type Config struct {
 	// Vouch, which TLS requires, says why the other end is not the given node, or returns nil.
 	Vouch   func(cluster.NodeID, tls.ConnectionState) error
 	Handler Handler
-	Logger  *slog.Logger
+	// Lent, if set, is called each time that a link is lent: see Borrow. It must not block.
+	Lent   func()
+	Logger *slog.Logger
 }
 
 // Links are one node's links to all the others.
