@@ -31,6 +31,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [A ballast](ballast.md) | How a node runs on a disk without a free byte |
 | [What an owner touches for one write](owners-data.md) | Flat calls, one visit to the head, and new keys without a read |
 | [The waits on a write's way](batching-delay.md) | Each stage timed, and one batching delay |
+| [The rounds of a busy node](busy-rounds.md) | Where each millisecond and microsecond goes near the limit, and which waits pay |
 | [What a small machine pays for](small-machines.md) | Wake-ups and packets: the runtime's monitor, one link for two nodes, and fewer rounds |
 | [Many small nodes](many-nodes.md) | What grows with the cluster; rounds that read their peers, and the pace of one core |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
