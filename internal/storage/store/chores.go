@@ -20,6 +20,8 @@ type chore struct {
 	lowest, highest uint64
 	// unfinished are the inputs that a step of such a merge leaves for the next.
 	unfinished []*segment
+	// waits is set if the chore is due, but must not begin yet.
+	waits bool
 	// patches says which of a sweep's inputs are to be patched, if they can be.
 	patches map[*segment]bool
 	// writesBack is set if the chore puts an event file's patch into the file.
@@ -54,6 +56,8 @@ type survey struct {
 	landings []span
 	// sweepable are the event files that no unfinished merge reads or has made.
 	sweepable eventFiles
+	// idle is set if there are next to no writes, and atPeak if there are very many.
+	idle, atPeak bool
 	// filtersFit is set if the memory holds all tables' filters.
 	filtersFit bool
 	// spareRoom is how much of the disk a merge of runs may fill before it frees any.
@@ -100,7 +104,7 @@ func (v *survey) planMerges() {
 			v.planEventMerges()
 		}
 	}
-	v.fallBehind(belowTop, min(len(v.chores)/(2*v.sizes.spread), maxUrgency/2))
+	v.fallBehind(belowTop, min(countOf(v.chores, func(c *chore) bool { return c.kind() == belowTop })/(2*v.sizes.spread), maxUrgency/2))
 }
 
 // due reports whether all of a cell is to be merged, or else which of its newer segments.

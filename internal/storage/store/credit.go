@@ -34,17 +34,18 @@ func (c *chore) kind() kind { return kindOn(c.from()) }
 // fallBehind raises the urgency of one kind of chore.
 func (v *survey) fallBehind(k kind, urgency int) { v.behind[k] = max(v.behind[k], urgency) }
 
-// inflow is what the last few checkpoints have saved. Store.writing guards it.
+// inflow is how fast writes come, and what the last few checkpoints have saved. Store.writing guards it.
 type inflow struct {
-	// taped is what Store.taped was at the last of them.
+	lately, usually rateMeter
+	// taped is what Store.taped was at the last checkpoint.
 	taped   int64
-	applied float64
+	size    float64
 	weights [kinds]float64
 }
 
 func (f *inflow) add(taped int64, saved []*segment) {
 	const kept = 0.75
-	f.taped, f.applied = taped, kept*f.applied+float64(taped-f.taped)
+	f.taped, f.size = taped, kept*f.size+float64(taped-f.taped)
 	for k := range f.weights {
 		f.weights[k] *= kept
 	}
@@ -61,12 +62,19 @@ type allowance struct {
 	urgency int
 }
 
+// An idle node has no syncs to hold up, so each chore gets so many times the speed that all share otherwise.
+const idleFactor = 4
+
 // dealCredit gives the running chores their allowances. The caller holds s.writing.
 func (s *Store) dealCredit(v *survey) {
+	speed := float64(s.tempo.speed) / float64(len(s.running))
+	if v.idle {
+		speed = idleFactor * float64(s.tempo.speed)
+	}
 	for _, c := range s.running {
 		a := &allowance{
-			perByte:   s.inflow.weights[c.kind()] / max(s.inflow.applied, 1),
-			perSecond: max(float64(s.tempo.speed)/float64(len(s.running)), v.purgeSpeed),
+			perByte:   s.inflow.weights[c.kind()] / max(s.inflow.size, 1),
+			perSecond: max(speed, v.purgeSpeed),
 			urgency:   min(max(v.urgency, v.behind[c.kind()]), maxUrgency),
 		}
 		switch {
@@ -74,7 +82,7 @@ func (s *Store) dealCredit(v *survey) {
 			a.urgency = maxUrgency // The node is not ready until it has converted its store.
 		case c.kind() == belowTop:
 			// The cells of a level all fill at about the same time.
-			a.perByte /= float64(s.countRunning(func(other *chore) bool { return other.from() == c.from() }))
+			a.perByte /= float64(countOf(s.running, func(other *chore) bool { return other.from() == c.from() }))
 		}
 		c.allowance.Store(a)
 	}

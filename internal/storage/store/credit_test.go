@@ -156,7 +156,9 @@ func TestAPurgeWaitsAsLongAsItSafelyCan(t *testing.T) {
 					for time.Sleep(c.outage); time.Since(erased) < limit; require.NoError(t, s.Close()) {
 						s, _ = mustOpen(t, config)
 						s.PurgeWithin(limit, limit)
-						for began := time.Now(); time.Since(began) < c.spell; time.Sleep(time.Second) {
+						for began := time.Now(); time.Since(began) < c.spell; time.Sleep(time.Second / 4) {
+							// An idle node would go faster.
+							s.Apply(0, numbered(1, string(make([]byte, 1000))))
 							require.True(t, time.Since(erased) >= c.waits || s.Tidied().Purges == 0, "it began after %v", time.Since(erased))
 							require.Zero(t, s.LateToPurge())
 						}
@@ -168,4 +170,35 @@ func TestAPurgeWaitsAsLongAsItSafelyCan(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestMergesOfRunsWaitUntilAPeakIsOver(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const widest = 40
+		config := slowConfig(vfs.NewMem(), 16<<10)
+		config.sizes.widestMerge = widest
+		s, _ := mustOpen(t, config)
+		defer s.Close()
+		n := 0
+		peak := func(checkpoints int) {
+			for range checkpoints {
+				for range 100 {
+					shard, data, _ := scanOf(n)
+					s.Apply(shard, data)
+					n++
+				}
+				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: format9})())
+				time.Sleep(time.Second / 2)
+				require.Less(t, len(s.current().files.runs()), 2*widest, "too many wait")
+			}
+		}
+		peak(widest - 1)
+		require.Zero(t, s.Tidied().Runs)
+		require.Greater(t, int(s.Stats().CompactionDebt), totalWeight(s.current().files)/2)
+		time.Sleep(2 * peakMemory)
+		require.Less(t, len(s.current().files.runs()), widest/2)
+		require.Zero(t, s.Stats().CompactionDebt)
+		peak(4 * widest)
+	})
 }

@@ -93,13 +93,13 @@ func (s *Store) mayStart(c *chore) bool {
 	} else if c.kind() == onEventFiles && !c.mergesRuns() {
 		places = 1
 	}
-	return s.countRunning(func(other *chore) bool {
+	return !c.waits && countOf(s.running, func(other *chore) bool {
 		return other.kind() == c.kind() && other.marks() == c.marks() && other.mergesRuns() == c.mergesRuns()
 	}) < places
 }
 
-func (s *Store) countRunning(counts func(*chore) bool) (count int) {
-	for _, c := range s.running {
+func countOf(chores []*chore, counts func(*chore) bool) (count int) {
+	for _, c := range chores {
 		if counts(c) {
 			count++
 		}
@@ -128,7 +128,9 @@ func (s *Store) survey() (*survey, error) {
 			v.landings = append(v.landings, c.span)
 		}
 	}
+	s.gaugeWrites(v)
 	v.planMerges()
+	v.paceRunMerges()
 	v.planConversion()
 	if err := s.planPurge(v, all); err != nil {
 		return nil, err

@@ -1,0 +1,97 @@
+# Even merges, and fewer of them
+
+The store's merges came in bursts, on all replicas at once, and a large store rewrote itself twice in each `erase-within`.
+Completion records were merged twice, and events up to three times, in merges that needed 400 GB of spare room.
+
+**Merges now spend credit that the writes earn, a purge waits for up to nine tenths of its time, completion records are merged once, and events twice, in steps.**
+The first two apply to format 8 as well.
+
+| Change | File in `internal/storage/store` | What it gains by itself |
+|---|---|---|
+| Credit | `credit.go` | @CREDIT@ |
+| A later purge | `purge.go` | @PURGE@ |
+| Filters of clients | `find.go`, `chores.go` | Merges of completion records write 36 bytes a write in place of 78, and checkpoints 2 more. |
+| Fewer markings | `event_garbage.go` | They read 22 bytes a write in place of 84. |
+| Wide merges of runs | `event_merge.go` | At the target's size an event is copied twice, not three times. A copy is about 100 bytes a write. |
+| Merges of runs in steps | `event_merge.go` | A restart loses 1.5 GB of work at most. The last tier needs about 10 GB of spare room at the target, by arithmetic. |
+| Merges of runs wait for the end of a peak | `peak.go` | This puts work off, and saves none. |
+
+Bytes a write are those of `BenchmarkTarget`, which [Event files](event-files.md#the-numbers) describes, before and after each change:
+
+    go test ./internal/storage/store -run '^$' -bench 'Target$' -benchtime 31250x -aged.shards 12 -aged.segment 32768
+
+## Credit
+
+A merge used to work for a quarter of the time, whatever the load, and more as it fell behind. Replicas get the same writes, so their merges begin together.
+
+Each chore now earns, for each byte that the node applies, the weight that the last checkpoints gave to the same kind of data for such a byte.
+A merge's work is about three quarters of its inputs' weight, so it ends shortly before the next one of its tier is due.
+A quiet node would never end a merge that way. So all chores together also get 32 MB of work a second, if that is more.
+Each step of urgency adds as much again, but only for the kind of chore that is behind. At the highest step no credit is needed.
+
+| Option | Verdict |
+|---|---|
+| One balance for all chores, with three bytes of work for each byte applied | This was the prototype. No one ratio fits: format 9 needs under one, and an old store in format 8 over four. Chores of different needs would also get equal shares, so that one kind's lateness would hasten all. |
+| A speed in proportion to the work that is due | Not built. It would rush a merge of 400 GB, and each merge would begin with a burst. |
+| **An allowance for each chore, from what checkpoints have saved** | Chosen. It needs no lock and no estimate of the disk. |
+
+A slow merge keeps its place for longer. So each kind of chore now has places of its own, where all but those on event files shared up to five.
+The top cell also holds up to 22 checkpoints while it is merged, and a new key asks that many filters.
+
+@RUNS@
+
+## The purge's margin
+
+A purge began at half of `erase-within`, whatever the store's size. It now keeps a margin in which the store could be rewritten twice at 32 MB a second.
+The margin is at least a tenth of the time allowed and an hour, and at most half of that time. So a store of 2 TB waits 27 days of 30, and one of the target's size 24.
+
+Within the margin, each chore gets the credit to rewrite the whole store in half of the margin. From a quarter of the margin to its half, urgency rises to its highest step.
+A node that was down meanwhile starts at that step. The promise has never covered the time for which a node is down, but an outage of three days can now make a node late where it took fifteen.
+
+The manifest has erased keys too. During a purge that never pauses, it used to be written anew after a quarter of the grace. That would now be longer than the margin, so it goes by the margin.
+
+`TestAPurgeWaitsAsLongAsItSafelyCan` runs the real tidier on a fake clock and a disk of limited speed, in both formats. It covers restarts, an outage that ends just before the deadline, and a store that is too large for its usual speed.
+Its first version had a disk without a limit, and passed with no margin at all.
+
+## Completion records
+
+A look-up of an id that has no record must learn whether the client has a later one, and so reads a pack of each later segment. That is why segments were merged 16 at a time, and then 16 of those.
+In format 9 a checkpoint's segment has a filter of its clients in each shard, of about a byte for each. Those segments wait until there are 256, and the merged one has no filter.
+A look-up reads the first segment whose filter admits the client, and then twice as many each time.
+
+| Reads for 100 look-ups, after 255 and after 341 checkpoints | Format 8 | Format 9 |
+|---|--:|--:|
+| An unknown client | 1,306 and 989 | 0 and 76 |
+| A busy client's id, recorded or absent | 141 and 160 | 100 and 160 |
+
+- A client whose writes arrive many checkpoints after their ids' times can cost more reads than before: up to two for each checkpoint of its lag, where it was about 20 in all.
+- A copy of a shard reads up to 240 more segments.
+- The filters take up to a thirtieth of the node's memory, and nearly twice that during their merge. If the filters' budget is short, the store merges 16 at a time again.
+- Below about 16,000 writes a second on a node, 256 checkpoints make too small a segment to be left alone. Records are then merged twice, where it was three times.
+
+Filters for merged segments too would take a byte for each write of seven days. Merging 64 once, with no filters, would leave four times as many segments for an old id.
+
+## Merges of runs
+
+**Steps.** A step writes about 1.5 GB of the new run, commits that, and deletes the inputs that it has passed. Nothing else is stored: a run whose origins contain those of others is an unfinished merge, and the end of its last file says where to go on.
+The first tier's inputs each span all keys, so that merge still needs room for its whole run, which is a 256th of the events. It takes fewer inputs if that is over a quarter of the free space.
+
+The files of an unfinished merge are not swept. The tree may have joined pointers across its inputs, and a sweep of the new run's last file would move the merge back. A purge hastens the merge instead.
+To give each input a new start was the other design. It would have needed a new segment for each of 4,096 inputs at each step, or a second number in the manifest.
+
+**Two tiers.** The first merge waits until its inputs make a 256th of all events, from 64 up to 4,096 checkpoints. At the target that is 11 hours. The second takes 16 of those runs.
+Two tiers of 256 would write as little, but the first would span 43 minutes and bring no parcel's events together. A history of a parcel under way would then take a read for nearly each event.
+The price is paid by a record that gets an event in every checkpoint: in a large store, a page of its last 1,000 events takes 1,000 reads, 64 at a time, where it took about 130.
+
+Such a record also showed that choosing the lowest of 4,096 sources by a scan is quadratic, so the queue now orders stretches and not records. Open cursors share their windows' memory once there are over 256.
+
+**Peaks.** While a node applies over 16 MB a second, new merges of runs wait, until 4,096 runs are due, or fewer on a node with under 4 GiB. A history then takes a read for each event of the peak.
+So **a benchmark of ten minutes at full speed sees no merge of runs.** To compare it with a store that never rests, add about 100 bytes a write for each of the two tiers.
+
+## Markings
+
+A marking came after each tree's weight of writes, or as often as 4 MB a second allowed. It now comes when the cuts since the last one suggest that a sixteenth of the events have died.
+A few cuts can hide any number of events, so a marking also comes when a quarter of the events' bytes have been written since, and at 512 KB a second.
+
+The disk's use then swings by about a sixth in the test of a level disk, where it was up to 39%. With one shard and keys in order it is still close to the third that the test allows, as the tree itself swings by a fifth there.
+Our first estimate divided the cuts by all heads in the tree. A record is in two or three segments, so markings came less than half as often as they should.
