@@ -130,6 +130,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
 | [A store that has grown old](old-store.md) | Merges of bounded size, deadlines without a list, erasure, and conversion |
 | [Event files](event-files.md) | Keeping events by age outside the merge tree, and erasing one parcel by the pack |
+| [Even merges, and fewer of them](even-merges.md) | Credit that the writes earn, a later purge, filters of clients, and merges of runs in steps |
 | [The long log borrows its texts](borrowed-texts.md) | Offsets into the event file in the place of texts, and one coding for both logs |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [The manual](manual.md) | Fewer facts in more words, and repairs that a test follows |

@@ -8,8 +8,8 @@ The first two apply to format 8 as well.
 
 | Change | File in `internal/storage/store` | What it gains by itself |
 |---|---|---|
-| Credit | `credit.go` | @CREDIT@ |
-| A later purge | `purge.go` | @PURGE@ |
+| Credit | `credit.go` | The merges of the busiest second write 32 MB in place of 81, at 25,000 writes a second in format 8. That is one run each. |
+| A later purge | `purge.go` | In format 8, purges write 556 bytes a write after 24 days and 479 after 27, in place of 935. The store is 3.6 and 4.5% larger. In format 9 they were cheap already. |
 | Filters of clients | `find.go`, `chores.go` | Merges of completion records write 36 bytes a write in place of 78, and checkpoints 2 more. |
 | Fewer markings | `event_garbage.go` | They read 22 bytes a write in place of 84. |
 | Wide merges of runs | `event_merge.go` | At the target's size an event is copied twice, not three times. A copy is about 100 bytes a write. |
@@ -27,6 +27,7 @@ A merge used to work for a quarter of the time, whatever the load, and more as i
 Each chore now earns, for each byte that the node applies, the weight that the last checkpoints gave to the same kind of data for such a byte.
 A merge's work is about three quarters of its inputs' weight, so it ends shortly before the next one of its tier is due.
 A quiet node would never end a merge that way. So all chores together also get 32 MB of work a second, if that is more.
+A node without writes has no syncs to hold up, and gives each chore four times that.
 Each step of urgency adds as much again, but only for the kind of chore that is behind. At the highest step no credit is needed.
 
 | Option | Verdict |
@@ -38,7 +39,8 @@ Each step of urgency adds as much again, but only for the kind of chore that is 
 A slow merge keeps its place for longer. So each kind of chore now has places of its own, where all but those on event files shared up to five.
 The top cell also holds up to 22 checkpoints while it is merged, and a new key asks that many filters.
 
-@RUNS@
+**Filters were a burst of their own.** To build one takes 65 ns a key, with no pause: about 60 ms for a busy node's checkpoint of completion records, and more for a merged segment.
+In format 9 a large filter is built in slices of 64,000 to 128,000 keys, with a rest between them (`table/filter.go`). That takes 5% more memory.
 
 ## The purge's margin
 

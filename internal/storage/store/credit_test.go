@@ -187,10 +187,11 @@ func TestMergesOfRunsWaitUntilAPeakIsOver(t *testing.T) {
 					shard, data, _ := scanOf(n)
 					s.Apply(shard, data)
 					n++
+					time.Sleep(5 * time.Millisecond)
 				}
 				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: format9})())
-				time.Sleep(time.Second / 2)
-				require.Less(t, len(s.current().files.runs()), 2*widest, "too many wait")
+				unmerged := those(s.current().files, func(file *segment) bool { return file.lowest == file.highest })
+				require.Less(t, len(unmerged), 2*widest, "too many wait")
 			}
 		}
 		peak(widest - 1)
@@ -199,6 +200,6 @@ func TestMergesOfRunsWaitUntilAPeakIsOver(t *testing.T) {
 		time.Sleep(2 * peakMemory)
 		require.Less(t, len(s.current().files.runs()), widest/2)
 		require.Zero(t, s.Stats().CompactionDebt)
-		peak(4 * widest)
+		peak(10 * widest)
 	})
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
@@ -104,9 +106,13 @@ type packer struct {
 
 func (s *Store) newPacker(kind packKind) packer {
 	if !s.inFormat9.Load() {
-		kind = 0
+		return packer{store: s}
 	}
-	return packer{store: s, kind: kind}
+	p := packer{store: s, kind: kind}
+	if s.simulation == nil {
+		p.options.Rest = func() { time.Sleep(rest) }
+	}
+	return p
 }
 
 func (p *packer) table() *table.Writer {

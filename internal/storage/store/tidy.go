@@ -85,17 +85,20 @@ func (s *Store) begin(c *chore) {
 }
 
 // mayStart gives each kind of chore its own places, since a merge lasts for most of the time until the next of its kind.
-// Markings and sweeps have one each.
 func (s *Store) mayStart(c *chore) bool {
 	places := 2
-	if c.kind() == belowTop && s.simulation == nil {
-		places = min(max(cores.Count()/2, 1), 4)
-	} else if c.kind() == onEventFiles && !c.mergesRuns() {
+	if c.kind() == onEventFiles {
 		places = 1
+	} else if c.kind() == belowTop && s.simulation == nil {
+		places = min(max(cores.Count()/2, 1), 4)
 	}
-	return !c.waits && countOf(s.running, func(other *chore) bool {
-		return other.kind() == c.kind() && other.marks() == c.marks() && other.mergesRuns() == c.mergesRuns()
-	}) < places
+	return !c.waits && countOf(s.running, c.sharesPlacesWith) < places
+}
+
+// sharesPlacesWith keeps apart the chores on event files: markings, sweeps, merges of the first tier and those of later tiers.
+func (c *chore) sharesPlacesWith(other *chore) bool {
+	firstTier := func(c *chore) bool { return c.mergesRuns() && c.inputs[0].lowest == c.inputs[0].highest }
+	return c.kind() == other.kind() && c.marks() == other.marks() && c.mergesRuns() == other.mergesRuns() && firstTier(c) == firstTier(other)
 }
 
 func countOf(chores []*chore, counts func(*chore) bool) (count int) {

@@ -11,7 +11,7 @@ import (
 func BenchmarkAbsentKey(b *testing.B) {
 	const tables, layers = 200, 20
 	s, _ := newSet(1 << 30)
-	info := writeAndReopen(b, s, 1, Options{}, parcels(500_000), 32).Info
+	info := writeAndReopen(b, s, 1, Options{Rest: func() {}}, parcels(500_000), 32).Info
 	var all []*Table
 	for range tables {
 		all = append(all, s.Open(info))
@@ -32,7 +32,7 @@ func BenchmarkBuildFilter(b *testing.B) {
 		hashes[i] = rand.Uint64()
 	}
 	for b.Loop() {
-		_, err := appendFilter[uint16](nil, hashes)
+		_, err := appendFilter[uint16](nil, hashes, func() {})
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(hashes)), "ns/key")

@@ -73,7 +73,7 @@ func (b *budget) keepFilter(t *Table, f *filter, isNew bool) {
 		b.hold(&t.filterHolding)
 		t.filter.Store(f)
 	}
-	if h := &t.filterHolding; h.place != nil && f.coarse.Fingerprints != nil {
+	if h := &t.filterHolding; h.place != nil && f.coarse != nil {
 		b.filters.MoveToFront(h.place) // It spares reads only for new keys.
 	}
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -14,49 +15,101 @@ import (
 // the least that its rate of false alarms allows, where a Bloom filter takes half more.
 // The library's hashing is thus part of the disk format, and TestFileKeepsItsFormat guards it.
 //
-//	filter   seed, length of a segment, count of segments, width (8 bytes each); fingerprints
+// To build one takes 65 ns a key, with no pause. So a large filter may be in slices, which share the hashes out evenly.
+//
+//	filter   slice ...
+//	slice    seed, length of a segment, count of segments, width (8 bytes each); fingerprints
 type filter struct {
-	// Only one of these has fingerprints.
-	coarse xorfilter.BinaryFuse[uint8]
-	fine   xorfilter.BinaryFuse[uint16]
+	// Only one of these has slices.
+	coarse []xorfilter.BinaryFuse[uint8]
+	fine   []xorfilter.BinaryFuse[uint16]
 	memory *memory
 }
 
+// sliceKeys take a few milliseconds. A slice of this size needs a twentieth more room for each than one of a million.
+const sliceKeys = 64 << 10
+
+func sliceOf(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }
+
 func (f *filter) admits(hash uint64) (ok bool) {
-	if f.fine.Fingerprints != nil {
-		ok = f.fine.Contains(hash)
+	if f.fine != nil {
+		ok = f.fine[sliceOf(hash, len(f.fine))].Contains(hash)
 	} else {
-		ok = f.coarse.Contains(hash)
+		ok = f.coarse[sliceOf(hash, len(f.coarse))].Contains(hash)
 	}
 	runtime.KeepAlive(f)
 	return ok
 }
 
-var filterBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}
+type filterBuilder struct {
+	xorfilter.BinaryFuseBuilder
+	bySlice []uint64
+}
 
-func appendFilter[T uint8 | uint16](buf []byte, hashes []uint64) ([]byte, error) {
-	builder := filterBuilders.Get().(*xorfilter.BinaryFuseBuilder)
-	defer filterBuilders.Put(builder)
-	f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
-	width := int(unsafe.Sizeof(T(0)))
-	for _, n := range [...]uint64{f.Seed, uint64(f.SegmentLength), uint64(f.SegmentCount), uint64(width)} {
-		buf = codec.AppendFixed(buf, n)
+var filterBuilders = sync.Pool{New: func() any { return new(filterBuilder) }}
+
+// share returns the hashes of each slice.
+func (b *filterBuilder) share(hashes []uint64, count int) [][]uint64 {
+	shares, sizes := make([][]uint64, count), make([]int, count)
+	for _, hash := range hashes {
+		sizes[sliceOf(hash, count)]++
 	}
-	return append(buf, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(f.Fingerprints))), width*len(f.Fingerprints))...), err
+	b.bySlice = slices.Grow(b.bySlice[:0], len(hashes))
+	for i, room := 0, b.bySlice[:len(hashes)]; i < count; i++ {
+		shares[i], room = room[:0:sizes[i]], room[sizes[i]:]
+	}
+	for _, hash := range hashes {
+		share := &shares[sliceOf(hash, count)]
+		*share = append(*share, hash)
+	}
+	return shares
+}
+
+// appendFilter makes a single slice if rest is nil. Otherwise it calls rest between slices.
+func appendFilter[T uint8 | uint16](buf []byte, hashes []uint64, rest func()) ([]byte, error) {
+	builder := filterBuilders.Get().(*filterBuilder)
+	defer filterBuilders.Put(builder)
+	shares := [][]uint64{hashes}
+	if count := len(hashes) / sliceKeys; rest != nil && count > 1 {
+		shares = builder.share(hashes, count)
+	}
+	for i, share := range shares {
+		if i > 0 {
+			rest()
+		}
+		f, err := xorfilter.BuildBinaryFuse[T](&builder.BinaryFuseBuilder, share)
+		if err != nil {
+			return buf, err
+		}
+		width := int(unsafe.Sizeof(T(0)))
+		for _, n := range [...]uint64{f.Seed, uint64(f.SegmentLength), uint64(f.SegmentCount), uint64(width)} {
+			buf = codec.AppendFixed(buf, n)
+		}
+		buf = append(buf, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(f.Fingerprints))), width*len(f.Fingerprints))...)
+	}
+	return buf, nil
 }
 
 func (t *Table) parseFilter(m *memory) (*filter, error) {
 	data, err := t.unseal(m.bytes, t.filterAt)
-	r := codec.NewReader(data)
-	seed, length, count, width := r.Fixed(), r.Fixed(), r.Fixed(), r.Fixed()
-	if err != nil || r.Len() == 0 || uint64(r.Len()) != (count+2)*length*width {
+	f := &filter{memory: m}
+	for err == nil && len(data) > 0 {
+		r := codec.NewReader(data)
+		seed, length, count, width := r.Fixed(), r.Fixed(), r.Fixed(), r.Fixed()
+		fingerprints, size := data[len(data)-r.Len():], (count+2)*length*width
+		if size == 0 || size > uint64(len(fingerprints)) {
+			return nil, errSpoilt
+		}
+		if data = fingerprints[size:]; width == 1 {
+			f.coarse = append(f.coarse, fuse[uint8](seed, uint32(length), uint32(count), fingerprints))
+		} else {
+			f.fine = append(f.fine, fuse[uint16](seed, uint32(length), uint32(count), fingerprints))
+		}
+	}
+	if err != nil || (f.coarse == nil) == (f.fine == nil) {
 		return nil, errSpoilt
 	}
-	fingerprints := data[len(data)-r.Len():]
-	if width == 1 {
-		return &filter{coarse: fuse[uint8](seed, uint32(length), uint32(count), fingerprints), memory: m}, nil
-	}
-	return &filter{fine: fuse[uint16](seed, uint32(length), uint32(count), fingerprints), memory: m}, nil
+	return f, nil
 }
 
 func fuse[T uint8 | uint16](seed uint64, length, count uint32, fingerprints []byte) xorfilter.BinaryFuse[T] {

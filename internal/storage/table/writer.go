@@ -31,6 +31,8 @@ type Options struct {
 	Compress bool
 	// Coarse halves the filter, which then admits one in 256 other keys, not one in 65,536.
 	Coarse bool
+	// Rest, if set, has a large filter built in slices, and is called between those. Only format 9 has such filters.
+	Rest func()
 	// Category tells the file system what the table is written for.
 	Category vfs.DiskWriteCategory
 }
@@ -150,9 +152,9 @@ func (w *Writer) Finish() (*Table, error) {
 	var filterMemory *memory
 	switch {
 	case info.Keys > 0 && w.options.Coarse:
-		filterMemory = w.addPart(appendFilter[uint8](w.unwritten, w.hashes))
+		filterMemory = w.addPart(appendFilter[uint8](w.unwritten, w.hashes, w.options.Rest))
 	case info.Keys > 0:
-		filterMemory = w.addPart(appendFilter[uint16](w.unwritten, w.hashes))
+		filterMemory = w.addPart(appendFilter[uint16](w.unwritten, w.hashes, w.options.Rest))
 	}
 	info.Size, info.Last = w.Size(), slices.Clip(info.Last)
 	if w.write(len(w.unwritten)); w.err != nil {
@@ -189,7 +191,7 @@ func (t *Table) adopt(indexMemory, filterMemory *memory) error {
 	}
 	f, err := t.parseFilter(filterMemory)
 	if err == nil {
-		t.set.budget.keepFilter(t, f, f.fine.Fingerprints != nil)
+		t.set.budget.keepFilter(t, f, f.fine != nil)
 	}
 	return err
 }

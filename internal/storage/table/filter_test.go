@@ -1,0 +1,54 @@
+package table
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFilterInSlicesAdmitsItsKeysAndFewOthers(t *testing.T) {
+	const slices = 3
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, coarse := range []bool{false, true} {
+		s, _ := newSet(1 << 30)
+		rests, hashes := 0, make([]uint64, slices*sliceKeys)
+		w := s.Create(1, Options{Coarse: coarse, Rest: func() { rests++ }})
+		w.Add([]byte("a"), []byte("z"), []byte("pack"))
+		for i := range hashes {
+			hashes[i] = random.Uint64()
+			w.Note(hashes[i])
+		}
+		written, err := w.Finish()
+		require.NoError(t, err)
+		require.Equal(t, slices-1, rests)
+
+		reopened := s.Open(written.Info)
+		require.NoError(t, reopened.Load())
+		own, others := 0, 0
+		for _, hash := range hashes {
+			if written.MayHave(hash) && reopened.MayHave(hash) {
+				own++
+			}
+			if reopened.MayHave(random.Uint64()) {
+				others++
+			}
+		}
+		require.Equal(t, len(hashes), own)
+		require.Less(t, others, len(hashes)/200)
+	}
+}
+
+// Anyone can choose keys whose hashes all fall to one slice.
+func TestASliceOfAFilterMayBeEmpty(t *testing.T) {
+	s, _ := newSet(1 << 30)
+	w := s.Create(1, Options{Rest: func() {}})
+	w.Add([]byte("a"), []byte("z"), []byte("pack"))
+	for n := range uint64(2 * sliceKeys) {
+		w.Note(n)
+	}
+	written, err := w.Finish()
+	require.NoError(t, err)
+	require.True(t, written.MayHave(7))
+	require.False(t, written.MayHave(1<<32-1))
+}
