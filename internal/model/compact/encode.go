@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
 
 // Encoder codes entries, and builds their dictionary as it goes. Reset makes it ready for use.
@@ -24,6 +25,10 @@ type Encoder struct {
 	scratch         []byte
 	shapes, clients index
 	guesses         guesses
+	templates       templates
+	lastField       place
+	// padded has a copy of the part that is being coded, after eight other bytes.
+	padded [maxNameSize]byte
 }
 
 // Reset begins a new dictionary. The earlier one stays as it is.
@@ -32,7 +37,16 @@ func (e *Encoder) Reset() {
 	if last := e.dictionary; last != nil {
 		next.shapes, next.clients = last.shapes.successor(), last.clients.successor()
 	}
-	e.dictionary, e.shapes, e.clients, e.guesses = next, index{}, index{}, guesses{}
+	e.dictionary, e.shapes, e.clients, e.lastField = next, index{}, index{}, place{}
+	e.forgetGuesses()
+}
+
+// Prefetch fetches the names of clients. Each entry would wait for two parts of those, so it pays before a few dozen entries.
+func (e *Encoder) Prefetch() {
+	prefetch.Object(&e.clients.slots)
+	if names := e.dictionary.clients.bytes; len(names) > 0 {
+		prefetch.From(&names[0], uintptr(len(names)))
+	}
 }
 
 // Dictionary returns the one that decodes all entries since the last Reset.

@@ -32,17 +32,38 @@ func deadlineIn(answer []byte) uint64 {
 }
 
 func (e *Encoder) encodePart(buf, part []byte, kind signature, time, deadline uint64, makeHoles func()) []byte {
-	e.entry, e.done, e.out, e.time = part, 0, buf, time
-	// Signatures may collide, and the shape of a write may leave bytes for another.
-	if s := kind.with(len(part)); !e.guess(s, deadline) || e.done < len(part) {
-		e.done, e.out, e.time = 0, buf, time
+	e.out, e.time = buf, time
+	s, guessed := kind, false
+	if size := fixedSize + len(part); size <= len(e.padded) {
+		// The first word of a template may begin before the part.
+		copy(e.padded[fixedSize:], part)
+		e.entry, e.done, s = e.padded[:size], fixedSize, partSignature(kind, part)
+		// Signatures may collide, and the shape of a write may leave bytes for another.
+		guessed = e.guess(s, deadline) && e.done == size
+	}
+	if !guessed {
+		e.entry, e.done, e.out, e.time = part, 0, buf, time
 		e.beginShape()
 		e.noteDeadline(deadline)
 		makeHoles()
-		e.learn(s, e.endShape(len(part)))
+		if number := e.endShape(len(part)); s != kind {
+			e.learn(s, number)
+		}
 	}
 	buf, e.entry, e.out = e.out, nil, nil
 	return buf
+}
+
+// partSignature takes in a part's length and its first literal bytes. A head has those after its deadline.
+func partSignature(kind signature, part []byte) signature {
+	s := kind.with(len(part))
+	if kind == ofHead && deadlineOf(part) != 0 {
+		part = part[1+fixedSize:]
+	}
+	if len(part) >= 4 {
+		s = s.with(int(binary.LittleEndian.Uint32(part)))
+	}
+	return s
 }
 
 // Names numbers the names of clients and fields. An Encoder does that, and so does a Subset.
@@ -60,7 +81,11 @@ func (e *Encoder) AppendClient(buf, client []byte) []byte {
 
 // AppendField implements Names.
 func (e *Encoder) AppendField(buf, field []byte) []byte {
-	return appendName(buf, e.shapes.number(&e.dictionary.shapes, field), field)
+	names, last := &e.dictionary.shapes, &e.lastField
+	if last.number == 0 || string(field) != string(names.bytes[last.from:last.to]) {
+		*last = names.place(e.shapes.number(names, field))
+	}
+	return appendName(buf, int(last.number), field)
 }
 
 // Client takes a client's name from r. The result lies in the dictionary or in r.
