@@ -26,6 +26,9 @@ import (
 
 const lagBits, longLag = 3, 6
 
+// largeRecord is the coded size of a few dozen usual entries.
+const largeRecord = 4 << 10
+
 // skipCompact, as a place's skip, means that its span is one entry in the compact coding.
 const skipCompact = math.MaxUint32
 
@@ -58,6 +61,8 @@ type coder struct {
 	pieces    []byte
 	plainSize int
 	header    piecesAt
+	// expectsMany is set from the end of a large record until the next entry.
+	expectsMany bool
 
 	names, stored, scratch []byte
 }
@@ -164,7 +169,10 @@ func (b *Batch) codeEntry(e *Entry) (stored []byte, at int) {
 	b.buf = append(append(b.buf, byte(e.Type)), e.Data...)
 	stored, b.start = slices.Clip(b.record()), len(b.buf)
 	c := &b.coder
-	at = len(c.pieces)
+	if at = len(c.pieces); c.expectsMany {
+		c.expectsMany = false
+		c.encoder.Prefetch()
+	}
 	c.pieces, c.plainSize = c.encode(c.pieces, stored), c.plainSize+len(stored)
 	return stored, at
 }
@@ -178,7 +186,7 @@ func (b *Batch) endCoded() (stored []byte, _ locator, plainSize int) {
 	c.names = c.encoder.AppendNames(c.names[:0])
 	stored = codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.stored[:0], itemCompact), b.Lane), !c.begun), c.names)
 	c.header, plainSize = piecesAt(len(stored)), c.plainSize
-	stored = append(stored, c.pieces...)
+	stored, c.expectsMany = append(stored, c.pieces...), len(c.pieces) >= largeRecord
 	if c.begun, c.pieces, c.plainSize, c.stored = true, c.pieces[:0], 0, stored; cap(stored) > maxUnused {
 		c.pieces, c.stored = nil, nil
 	}

@@ -187,7 +187,7 @@ func (l *Log) Trim(position uint64) {
 		return
 	}
 	term, _ := l.Term(index)
-	l.pages = slices.Delete(l.pages, 0, l.pageOf(index+1))
+	l.dropPages(l.pageOf(index + 1))
 	l.terms = slices.DeleteFunc(l.terms, func(first EntryID) bool { return first.Index <= index })
 	l.terms = slices.Insert(l.terms, 0, EntryID{Index: index, Term: term})
 	l.lastTermFrom = max(l.lastTermFrom, index)

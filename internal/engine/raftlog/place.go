@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/recycle"
@@ -57,6 +58,19 @@ const pageSize = 32
 // A page is no pointer to an array, as the test for nil would load its first line.
 type page []place
 
+// sparePages are zeroed. Without them, pages would be a quarter of a busy node's garbage.
+var sparePages = sync.Pool{New: func() any { return new([pageSize]place) }}
+
+// dropPages forgets the first pages. Nothing else points into them, as a fetch copies its places.
+func (l *Log) dropPages(count int) {
+	// The last page stays in use as lastPage, even once the log has no entry there.
+	for _, p := range l.pages[:min(count, len(l.pages)-1)] {
+		clear(p)
+		sparePages.Put((*[pageSize]place)(p))
+	}
+	l.pages = slices.Delete(l.pages, 0, count)
+}
+
 func (l *Log) pageOf(index uint64) int { return int(index/pageSize - (l.base()+1)/pageSize) }
 
 // place returns that of an entry that the log has.
@@ -71,7 +85,7 @@ func (l *Log) place(index uint64) *place {
 func (l *Log) turnPage(index uint64) {
 	n := l.pageOf(index)
 	if n == len(l.pages) {
-		l.pages = append(l.pages, make(page, pageSize))
+		l.pages = append(l.pages, sparePages.Get().(*[pageSize]place)[:])
 	}
 	l.pages, l.lastPage = slices.Delete(l.pages, n+1, len(l.pages)), l.pages[n]
 }
