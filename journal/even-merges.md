@@ -37,6 +37,7 @@ Each step of urgency adds as much again, but only for the kind of chore that is 
 | **An allowance for each chore, from what checkpoints have saved** | Chosen. It needs no lock and no estimate of the disk. |
 
 A slow merge keeps its place for longer. So each kind of chore now has places of its own, where all but those on event files shared up to five.
+The first tier of runs has one to itself. When it shared two with the second tier, a test of a long peak showed the second taking both.
 The top cell also holds up to 22 checkpoints while it is merged, and a new key asks that many filters.
 
 **Filters were a burst of their own.** To build one takes 65 ns a key, with no pause: about 60 ms for a busy node's checkpoint of completion records, and more for a merged segment.

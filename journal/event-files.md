@@ -11,7 +11,7 @@ Each merge of the tree copied them. So did the purge, which rewrote the whole st
 |---|---|---|
 | Event files | A checkpoint writes its events to a table of their own. The files that cover one range of checkpoints make a *run*. | `store/event_file.go` |
 | Pointers | The tree gets a stretch that has the checkpoint's number in the place of the events. | `store/pointer.go` |
-| Merges of runs | 64 runs that are neighbours in age become one, until a run has a sixteenth of all events. The tree does not change. | `store/event_merge.go` |
+| Merges of runs | From 64 to 4,096 runs that are neighbours in age become one, until a run has a sixteenth of all events. The tree does not change. | `store/event_merge.go` |
 | Marking | A walk of the tree counts each file's live events. It reads no event file. | `store/event_garbage.go` |
 | Sweeping | A file with dead events is copied without them, or simply deleted if it has no others. | `store/event_sweep.go` |
 | Patches | A file with few dead events has only their packs overwritten, by way of a redo log. | `store/event_patch.go`, `table/patch.go` |
@@ -83,7 +83,7 @@ None of the rejected options was built.
 ## What went wrong on the way
 
 - **A marking counted pointers that had been hidden.** Once a shard has left, a merge may drop its cuts before the pointers below them. The first draft took the live shards from the start of the walk, and a review showed that it could then count too many. Each step of the walk now takes them from its own view.
-- **The disk's use swung by more than twofold** in the test of a level disk, when a marking came only after four times the tree's weight in writes, and a quarter of the events could be dead. With once the weight and an eighth it swings by up to 39%. Format 8 stays under a third. That test scans parcels of all ages alike, which is the worst case here, and it still runs only in format 8.
+- **The disk's use swung by more than twofold** in the test of a level disk, when a marking came only after four times the tree's weight in writes, and a quarter of the events could be dead. With once the weight and an eighth it swings by up to 39%. Format 8 stays under a third. That test scans parcels of all ages alike, which is the worst case here. It [now passes in format 9](even-merges.md#markings).
 - **The first bound on a patch counted pages.** The simulator's files are smaller than a page, so it could hardly have patched two packs of one. The bound now counts the packs' bytes.
 
 ## How it was tested
@@ -98,12 +98,12 @@ None of the rejected options was built.
 
 1. **Histories read over half again as much**, which was the bound set for this work. Over a third of the reads are for pointers. A merge could write pointers into the same pack as the head, and the owner's cold read would then bring them along. For a settled parcel, the pointer's origin could replace its read altogether if the cached head kept it.
 2. **A snapshot's events go into the tree.** A replica that was refilled costs as in format 8 until those parcels expire. To mend that, frames must carry each stretch's age, and the receiver must make runs of them. Origins now rise in the order of commits because only checkpoints take them, and `eventFiles` relies on that to keep runs apart. Staged runs need a range of their own.
-3. **One merge of runs takes up to a sixteenth of all events**, or 64 segments' weight if that is more. At the target that is 400 GB of spare room, and a restart begins it anew. The inputs are already split by key, so the merge could go span by span. `find` would then have to allow runs that differ from span to span.
-4. **The target has three tiers of merges.** One merge of a whole day's 8,640 files would save about 100 bytes a write. It needs a merge that reads a few shards of each file at a time, and a snapshot would need a cursor for each file.
+3. Merges of runs now go in steps, which [Even merges](even-merges.md#merges-of-runs) describes.
+4. The same page has the two tiers that have taken the place of three.
 5. **The coding is the old one.** An event of 100 bytes takes about 135 in a merged file. `stretchWriter` is the one place that packs events, but `filePatcher` must be able to pack a subset into no more room.
-6. **A purge that waits longer** must leave time after the deadline for a marking and for sweeps that read every file. `planEventGarbage` takes the same deadline as the tree.
+6. The purge now [waits longer](even-merges.md#the-purges-margin).
 7. **Dead events are counted, not weighed.** One erased history of large events among many small ones gives its room back only with the purge. `erase-within` holds regardless.
-8. **Markings read 170 bytes a write** while records expire. They could wait longer when the checkpoints have erased little.
+8. Markings now [wait until enough may have died](even-merges.md#markings).
 9. Nothing was timed, and nothing was run on a store larger than memory.
 
 ## For the manual

@@ -34,13 +34,11 @@ func (v *survey) planEventMerges() {
 			others, runs, i = append(others, runs[i+1:]), runs[:first], first
 		}
 	}
-	due := 0
 	for _, runs := range slices.Backward(append(others, runs)) {
 		v.sweepable = append(v.sweepable, slices.Concat(runs...)...)
-		due += v.planNewMerges(runs)
+		v.planNewMerges(runs)
 	}
 	v.sweepable = append(v.sweepable, staged...)
-	v.fallBehind(onEventFiles, 2*(due-1))
 }
 
 // addStep has the next step of a merge done, which begins at a record.
@@ -53,8 +51,8 @@ func (v *survey) addStep(inputs []*segment, lowest, highest uint64, from point) 
 }
 
 // planNewMerges follows the rule of planRecords, but a large store lets more runs gather for a merge. Events of one
-// record come hours apart, so a merge of a few checkpoints would bring none together. It returns how many are due.
-func (v *survey) planNewMerges(runs []eventFiles) (due int) {
+// record come hours apart, so a merge of a few checkpoints would bring none together.
+func (v *survey) planNewMerges(runs []eventFiles) {
 	fanIn, all := v.sizes.runFanIn, totalSize(v.files)
 	widest, enough := max(v.sizes.widestMerge, fanIn), all/(runsKept*runsKept)
 	limit := max(all/runsKept, fanIn*v.sizes.segment)
@@ -76,14 +74,13 @@ func (v *survey) planNewMerges(runs []eventFiles) (due int) {
 		case gathered && g.total >= max(fanIn/2, 2)*g.largest || capped && g.count > 1 && g.total >= 3*g.largest:
 			inputs := slices.Concat(runs[:g.count]...)
 			v.addStep(inputs, inputs[0].lowest, inputs[len(inputs)-1].highest, hull(inputs).start)
-			runs, due = runs[g.count:], due+1
+			runs = runs[g.count:]
 		case gathered || capped:
 			runs = runs[1:]
 		default:
 			runs = runs[max(g.count, 1):]
 		}
 	}
-	return due
 }
 
 // A runGroup sums up some runs that might be merged.

@@ -50,5 +50,5 @@ func (v *survey) paceRunMerges() {
 	for _, c := range fresh {
 		c.waits = v.atPeak && runs < widest && !slices.ContainsFunc(c.inputs, func(file *segment) bool { return file.dead > 0 })
 	}
-	v.behind[onEventFiles] = max(3*runs/widest-3, 0)
+	v.fallBehind(onEventFiles, 3*runs/widest-3)
 }
