@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// A checkpoint aims to end when the next tape has this share of its own tape's size.
@@ -8,6 +11,9 @@ const (
 	// If writes are too few for that, it aims at slowestSpeed, in bytes a second, and at longestCheckpoint.
 	slowestSpeed      = 32 << 20
 	longestCheckpoint = time.Second
+	// A checkpoint that is behind never rests. Go would let it hold a processor for 10 ms, along with that processor's
+	// timers and ready goroutines. So it yields after longestHold: journal/busy-rounds.md.
+	longestHold = 300 * time.Microsecond
 )
 
 // A schedule spreads a checkpoint over the time until the next, so that it takes a level share of the processors and the disk.
@@ -31,8 +37,12 @@ func (p schedule) due() float64 {
 
 // follower returns the pause for one goroutine. That does not rest while a snapshot waits for the checkpoint to end.
 func (p schedule) follower() (pause func(done float64)) {
-	pace := pacer{time.Now()}
+	pace, yielded := pacer{time.Now()}, time.Now()
 	return func(done float64) {
+		if time.Since(yielded) >= longestHold {
+			runtime.Gosched()
+			yielded = time.Now()
+		}
 		if !pace.due() {
 			return
 		}
