@@ -27,9 +27,6 @@ func (g gather) replies(taken time.Duration) time.Duration {
 	return min(max((taken-total)/3, total/6), total)
 }
 
-// polls is added to the time between a poller's passes, which are then fewer and larger.
-func (g gather) polls() time.Duration { return min(g.total()/18, time.Millisecond) }
-
 func (g gather) total() time.Duration {
 	if g == nil {
 		return 0

@@ -134,7 +134,7 @@ func (p *poller) run() {
 		case p.server.prompt != nil && p.server.prompt() && !p.hasInput() && len(p.gathering) == 0:
 			p.awaitNews()
 		case owed > 0 || p.hasInput() || len(p.gathering) > 0:
-			p.alarm.Reset(pollInterval + p.server.gather.polls() - time.Since(started))
+			p.alarm.Reset(pollInterval - time.Since(started))
 			p.passing.Unlock()
 			<-p.alarm.C
 			p.passing.Lock()
