@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -31,18 +32,25 @@ type batch struct {
 	// slot is the one being written.
 	slot slot
 
-	// The slot's writes by number: where they are, and the first ones decoded.
-	places            []place
-	writes            []entry.Write
+	*slotWrites
 	decoded, meanSize int
 
 	// Scratch space.
-	byKey, byClient     sorter
 	byField             sorter
 	events, spareEvents []event
 	drops               []drop
 	latest              fold
 }
+
+// slotWrites has a slot's writes by number: where they are, the first ones decoded, and their two orders.
+type slotWrites struct {
+	places          []place
+	writes          []entry.Write
+	byKey, byClient sorter
+}
+
+// spareSlotWrites saves each checkpoint from growing them again to the size of its busiest slot.
+var spareSlotWrites = sync.Pool{New: func() any { return &slotWrites{byKey: sorter{bytewise: true}} }}
 
 // newBatch returns a batch, which must be ended.
 func (s *Store) newBatch() *batch {
@@ -52,7 +60,8 @@ func (s *Store) newBatch() *batch {
 		view:    s.current(),
 		hides:   hiding{},
 		decoded: s.sizes.decoded,
-		byKey:   sorter{bytewise: true},
+
+		slotWrites: spareSlotWrites.Get().(*slotWrites),
 	}
 }
 
@@ -242,6 +251,8 @@ func (b *batch) sortEvents() {
 
 // end returns the batch's segments.
 func (b *batch) end() ([]*segment, error) {
+	spareSlotWrites.Put(b.slotWrites)
+	b.slotWrites = nil
 	rows, err := b.rows.end()
 	if b.file != nil {
 		var file []*segment
