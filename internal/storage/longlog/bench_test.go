@@ -1,6 +1,7 @@
 package longlog
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/model/compact"
+	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
 // The figures of journal/long-log.md: a node that applies 33,000 entries a second, for two minutes.
@@ -41,7 +44,48 @@ func timeCold(b *testing.B, name, dir string, work func() int) {
 }
 
 func BenchmarkVolumes(b *testing.B) {
-	dir, data := b.TempDir(), make([]byte, benchEntry)
+	data := make([]byte, benchEntry)
+	benchmarkVolumes(b, func(l *Log) {
+		for range benchCheckpoint {
+			l.Append(rand.Uint32N(benchShards), 1, pb.EntryNormal, data)
+		}
+		require.NoError(b, l.BeginCheckpoint()(func(float64) {}))
+	})
+}
+
+// BenchmarkBorrowingVolumes is for its reads. Its writes include the work of eight lanes of the shared log, and of the store.
+func BenchmarkBorrowingVolumes(b *testing.B) {
+	path, random := filepath.Join(b.TempDir(), "events"), rand.NewChaCha8([32]byte{})
+	benchmarkVolumes(b, func(l *Log) {
+		encoders, loans := make([]compact.Encoder, 8), make([]state.Loan, benchShards)
+		for i := range encoders {
+			encoders[i].Reset()
+		}
+		for range benchCheckpoint {
+			shard, text := rand.Uint32N(benchShards), make([]byte, 100)
+			_, _ = random.Read(text) // It never fails.
+			encoder := &encoders[int(shard)%len(encoders)]
+			l.AppendCoded(shard, 1, encoder.Encode(nil, scanOf(rand.Uint64N(1<<20), text)), encoder.Dictionary())
+			loans[shard].Texts = append(loans[shard].Texts, state.Text{Bytes: text})
+		}
+		var file []byte
+		finish := l.BeginCheckpoint()
+		for shard, loan := range loans {
+			for i := range loan.Texts {
+				loan.Texts[i].Offset, file = int64(len(file)), append(file, loan.Texts[i].Bytes...)
+			}
+			l.Borrow(state.Loan{Shard: uint32(shard), Path: path, Size: int64(len(file)), Texts: loan.Texts})
+		}
+		events, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(b, err)
+		_, err = events.Write(file)
+		require.NoError(b, errors.Join(err, events.Sync(), events.Close(), finish(func(float64) {})))
+	})
+}
+
+// benchmarkVolumes takes a function that appends a checkpoint's entries, and writes them.
+func benchmarkVolumes(b *testing.B, checkpoint func(*Log)) {
+	dir := b.TempDir()
 	var replicas []Replica
 	var cursors []Cursor
 	for shard := range uint32(benchShards) {
@@ -50,10 +94,8 @@ func BenchmarkVolumes(b *testing.B) {
 	l, err := Open(Config{FS: vfs.Default, Dir: dir, MaxBytes: math.MaxUint64}, benchShards, replicas)
 	require.NoError(b, err)
 	timeCold(b, "write", dir, func() int {
-		for n := 1; n <= benchEntries; n++ {
-			if l.Append(rand.Uint32N(benchShards), 1, pb.EntryNormal, data); n%benchCheckpoint == 0 {
-				require.NoError(b, l.BeginCheckpoint()(func(float64) {}))
-			}
+		for range benchEntries / benchCheckpoint {
+			checkpoint(l)
 		}
 		return benchEntries
 	})
@@ -73,6 +115,12 @@ func BenchmarkVolumes(b *testing.B) {
 		return count
 	}
 	timeCold(b, "one shard", dir, func() int { return read(cursors[:1]) })
+	timeCold(b, "each in turn", dir, func() (count int) {
+		for at := range slices.Chunk(cursors[:benchShards/10], 1) {
+			count += read(at)
+		}
+		return count
+	})
 	timeCold(b, "a twelfth", dir, func() int {
 		return read(slices.DeleteFunc(slices.Clone(cursors), func(at Cursor) bool { return at.Shard%12 != 0 }))
 	})

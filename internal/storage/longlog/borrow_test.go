@@ -24,7 +24,7 @@ import (
 )
 
 func scanOf(index uint64, text []byte) []byte {
-	w := entry.Write{Client: fmt.Append(nil, "a-scanner-of-the-depot-", index/2%500), Seq: index, Key: fmt.Append(nil, "parcel/", index)}
+	w := entry.Write{Client: fmt.Append(nil, "a-scanner-of-the-depot-", index/2%2000), Seq: index, Key: fmt.Append(nil, "parcel/", index)}
 	w.Head, w.Events = []byte("\x02\x01s\x0ain_transit"), []entry.Event{{Field: []byte("history"), Position: 1, Text: text}}
 	return entry.AppendWrite(entry.AppendTimes([]byte{0}, entry.Times{Time: index, Horizon: index, KeptFrom: index}), &w)
 }

@@ -12,7 +12,7 @@ import (
 // journal/borrowed-texts.md has the design.
 
 // isLent reports whether an event file may have been lent, and so must never be patched. Only such a file has its origin for a number.
-func (s *segment) isLent() bool { return s.id == s.highest }
+func (s *segment) isLent() bool { return s.isEventFile() && s.id == s.highest }
 
 // A lender makes the loans of one checkpoint. Its methods do nothing if it is nil.
 type lender struct {

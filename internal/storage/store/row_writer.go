@@ -24,7 +24,8 @@ type rowWriter struct {
 	key []byte
 }
 
-func (s *Store) compressesAll() bool { return s.compress != nil && s.compress() }
+// compressesAll is only for format 8. Coded packs gain too little from it.
+func (s *Store) compressesAll() bool { return !s.inFormat9.Load() && s.compress != nil && s.compress() }
 
 func (s *Store) newRowWriter(level int) *rowWriter {
 	w := &rowWriter{store: s, level: level, heads: s.newPacker(headsPack), censusTaker: newCensusTaker()}

@@ -231,6 +231,9 @@ func (s *Store) delete(gone *segment) error {
 	if gone.successor != nil {
 		defer s.leaveFile(gone.successor)
 	}
+	if gone.isLent() {
+		gone.main.DropCache()
+	}
 	for _, t := range gone.tables() {
 		end := t.Remove
 		if t == gone.main && gone.sharesFile {
