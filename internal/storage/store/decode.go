@@ -19,6 +19,8 @@ type packDecoder struct {
 	bases
 	// key is that of the last item, and plain has the items so far.
 	key, plain []byte
+	// stem and ending are the parts of the last client that had no number.
+	stem, ending []byte
 }
 
 var packDecoders = sync.Pool{New: func() any { return new(packDecoder) }}
@@ -34,7 +36,7 @@ func (d *packDecoder) release() {
 }
 
 func (d *packDecoder) begin(dictionary *compact.Dictionary, last, coded []byte) {
-	d.dictionary, d.bases, d.plain = dictionary, bases{}, d.plain[:0]
+	d.dictionary, d.bases, d.plain, d.stem = dictionary, bases{}, d.plain[:0], d.stem[:0]
 	d.key = append(d.key[:0], last[min(slotSize, len(last)):]...)
 	d.coded.Reset(coded)
 	if d.kind = packKind(d.coded.Uint()); d.kind == headsPack {
@@ -156,13 +158,23 @@ func (d *packDecoder) appendStretch(buf, key []byte, r *codec.Reader) []byte {
 		buf = append(s.appendTo(buf, key), 0)
 		start := len(buf)
 		for ; s.count > 0 && r.Err() == nil; s.count-- {
-			buf = codec.AppendBytes(buf, d.dictionary.Client(r))
+			buf = d.appendClient(buf, r)
 			d.seq += compact.ReadDistance(r)
 			buf = codec.AppendBytes(codec.AppendFixed(buf, d.seq), r.Bytes())
 		}
 		return putSize(buf, start, 2)
 	}
 	return s.appendTo(buf, key)
+}
+
+func (d *packDecoder) appendClient(buf []byte, r *codec.Reader) []byte {
+	if !r.More() || r.Peek() != 0 {
+		return codec.AppendBytes(buf, d.dictionary.Client(r))
+	}
+	r.Take(1)
+	d.stem = readKey(d.stem, r)
+	d.ending = readKey(d.ending[:0], r)
+	return append(append(codec.AppendUint(buf, len(d.stem)+len(d.ending)), d.stem...), d.ending...)
 }
 
 func (d *packDecoder) addRecord() {
@@ -173,7 +185,7 @@ func (d *packDecoder) addRecord() {
 		if d.seq += uint64(protowire.DecodeZigZag(step >> 1)); step == 0 {
 			d.seq = r.Fixed()
 		}
-		buf = codec.AppendFixed(codec.AppendBytes(append(buf, 0), d.dictionary.Client(r)), d.seq)
+		buf = codec.AppendFixed(d.appendClient(append(buf, 0), r), d.seq)
 	}
 	buf = append(codec.AppendFixed(buf, r.Fixed()), 0)
 	d.plain = putSize(d.dictionary.DecodePart(buf, r, d.seq), len(buf), 1)

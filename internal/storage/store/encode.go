@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,6 +20,7 @@ import (
 //	events    key, stretch
 //	record    the distance from the last seq, and whether the client changes; that client; fingerprint; the answer as a shape and its numbers
 //	key       how much of the last key it repeats, and the rest (key_coding.go)
+//	client    its number; or 0, and then as keys the part up to its last slash and the rest
 //	stretch   field, count and kind, first position; and then by its kind:
 //	          for each event client, the distance from the last seq, and text; or an origin; or an origin and the later ones; or cuts
 //
@@ -50,6 +52,10 @@ type packEncoder struct {
 	kind   packKind
 	bases
 	coded, items []byte
+	// field is that of the pack's last stretch, and fieldNumber its coding. One byte is always a number in the dictionary.
+	field, fieldNumber []byte
+	// stem is the start of the pack's last client that had no number.
+	stem []byte
 }
 
 // bases are what a pack's numbers are distances from. The seq is the last one, and the others are the first in a pack of heads.
@@ -64,6 +70,7 @@ var packEncoders = sync.Pool{New: func() any {
 func (e *packEncoder) encode(kind packKind, last, plain []byte) []byte {
 	r, key := codec.NewReader(plain), last[slotSize:]
 	e.kind, e.bases, e.coded = kind, bases{}, append(e.coded[:0], byte(kind))
+	e.fieldNumber, e.stem = e.fieldNumber[:0], nil
 	switch kind {
 	case headsPack:
 		e.items = e.appendHeads(e.items[:0], key, &r)
@@ -113,7 +120,7 @@ func (e *packEncoder) appendStretch(buf []byte, r *codec.Reader) []byte {
 	case s.isPointer():
 		kind = ofPointers
 	}
-	buf = codec.AppendUint(codec.AppendUint(e.names.AppendField(buf, s.field), s.count<<stretchKindBits|kind), s.first)
+	buf = codec.AppendUint(codec.AppendUint(e.appendField(buf, s.field), s.count<<stretchKindBits|kind), s.first)
 	if kind == ofEvents {
 		return e.appendEvents(buf, &s, r)
 	}
@@ -129,12 +136,33 @@ func (e *packEncoder) appendStretch(buf []byte, r *codec.Reader) []byte {
 	return buf
 }
 
+// appendClient codes one that has no number as two keys, since the libraries end a name with a slash and random digits.
+func (e *packEncoder) appendClient(buf, client []byte) []byte {
+	start := len(buf)
+	if buf = e.names.AppendClient(buf, client); buf[start] != 0 {
+		return buf
+	}
+	stem := client[:bytes.LastIndexByte(client, '/')+1]
+	buf, e.stem = appendKey(appendKey(buf[:start+1], e.stem, stem), nil, client[len(stem):]), stem
+	return buf
+}
+
+func (e *packEncoder) appendField(buf, field []byte) []byte {
+	if len(e.fieldNumber) == 1 && string(field) == string(e.field) {
+		return append(buf, e.fieldNumber[0])
+	}
+	start := len(buf)
+	buf = e.names.AppendField(buf, field)
+	e.field, e.fieldNumber = field, append(e.fieldNumber[:0], buf[start:]...)
+	return buf
+}
+
 // appendEvents makes the pack fail if the stretch has other bytes than its count says.
 func (e *packEncoder) appendEvents(buf []byte, s *stretch, pack *codec.Reader) []byte {
 	r := codec.NewReader(s.events)
 	for range s.count {
 		client, seq, text := r.Bytes(), r.Fixed(), r.Bytes()
-		buf = codec.AppendBytes(compact.AppendDistance(e.names.AppendClient(buf, client), e.seq, seq), text)
+		buf = codec.AppendBytes(compact.AppendDistance(e.appendClient(buf, client), e.seq, seq), text)
 		e.seq = seq
 	}
 	if r.More() || r.Err() != nil {
@@ -156,9 +184,9 @@ func (e *packEncoder) appendRecords(buf []byte, r *codec.Reader) []byte {
 		case !changes && step < longestStep:
 			buf = codec.AppendUint(buf, step<<1)
 		case step+longestStep < 2*longestStep:
-			buf = e.names.AppendClient(codec.AppendUint(buf, protowire.EncodeZigZag(int64(step))<<1|1), next.client)
+			buf = e.appendClient(codec.AppendUint(buf, protowire.EncodeZigZag(int64(step))<<1|1), next.client)
 		default:
-			buf = e.names.AppendClient(codec.AppendFixed(append(buf, 0), next.seq), next.client)
+			buf = e.appendClient(codec.AppendFixed(append(buf, 0), next.seq), next.client)
 		}
 		buf, e.seq = e.shapes.EncodeAnswer(codec.AppendFixed(buf, next.Fingerprint), next.Answer, next.seq), next.seq
 	}

@@ -32,21 +32,20 @@ var digits = func() (digits [256]byte) {
 
 func appendKey(buf, last, key []byte) []byte {
 	repeated := codec.CommonPrefix(last, key)
-	rest, within := key[repeated:], byte(0xff)
-	for _, b := range rest {
-		within &= digits[b]
+	rest := key[repeated:]
+	buf = codec.AppendUint(buf, repeated)
+	sizeAt := len(buf)
+	buf = codec.AppendUint(buf, len(rest)<<alphabetBits)
+	start, within := len(buf), byte(0xff)
+	buf = slices.Grow(buf, len(rest))[:start+(len(rest)+1)/2]
+	for i := range buf[start:] {
+		high, low := digits[rest[2*i]], digits[rest[min(2*i+1, len(rest)-1)]]
+		buf[start+i], within = high<<4|low&15, within&high&low
 	}
-	alphabet := int(min(within>>4, upperDigits))
-	buf = codec.AppendUint(codec.AppendUint(buf, repeated), len(rest)<<alphabetBits|alphabet)
-	if alphabet == asItIs {
-		return append(buf, rest...)
+	if within>>4 == asItIs {
+		return append(buf[:start], rest...)
 	}
-	for ; len(rest) > 1; rest = rest[2:] {
-		buf = append(buf, digits[rest[0]]<<4|digits[rest[1]]&15)
-	}
-	if len(rest) > 0 {
-		buf = append(buf, digits[rest[0]]<<4)
-	}
+	buf[sizeAt] |= min(within>>4, upperDigits)
 	return buf
 }
 
