@@ -243,6 +243,10 @@ func (l *targetLoad) sample() {
 				continue
 			}
 			l.measure("a head "+kind, func() error { _, err := s.Head(shard, string(key)); return err })
+			l.measure("a last event "+kind, func() error {
+				_, err := reader{s, &l.disk}.Events(shard, string(key), "history", uint64(l.lengths[parcel]), uint64(l.lengths[parcel]))
+				return err
+			})
 			l.measure("a history "+kind, func() error {
 				_, err := reader{s, &l.disk}.Events(shard, string(key), "history", 1, uint64(l.lengths[parcel]))
 				return err

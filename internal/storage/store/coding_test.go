@@ -255,6 +255,15 @@ func TestASettledParcelTakesOneReadForItsHeadAndOneForItsHistory(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, reads.Load())
 	}
+	// The last event needs no older segment.
+	d.scanAs(randomGroups(5))
+	_, err := d.Head(0, d.keys[0])
+	require.NoError(t, err)
+	reads.Store(0)
+	_, err = d.Events(0, d.keys[0], "history", 2, 2)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, reads.Load())
+
 	// Many of these heads push another's pointers out of memory.
 	for parcel, key := range d.keys {
 		_, err := d.Head(uint32(parcel%testShards), key)

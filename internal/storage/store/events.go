@@ -56,6 +56,9 @@ func (s reader) tryEvents(shard uint32, key, field string, first, last uint64) (
 		}
 	}
 	p.fillFromBuffers()
+	if err := r.fillFromLatestHead(s.packs, p); err != nil && !errors.Is(err, errEnough) {
+		return nil, err
+	}
 	// Only a gap needs what lies beyond the page.
 	for _, end := range [...]uint64{min(last, math.MaxUint64-1) + 1, math.MaxUint64} {
 		if p.resumes = math.MaxUint64; p.full() {
@@ -111,6 +114,24 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) erro
 	if err := fetch(packs, slices.DeleteFunc(probes, func(p *probe) bool { return !p.headCarriesNothing })); err != nil {
 		return err
 	}
+	return r.fillFromCursors(packs, p, record, cursors)
+}
+
+// fillFromLatestHead spares a page of the latest events all older segments, if the newest head was just read. No other segment can hide its events.
+func (r *reading) fillFromLatestHead(packs table.Reader, p *page) error {
+	if p.full() || len(r.segments) < 2 {
+		return nil
+	}
+	record := &point{r.slot, codec.View(p.key)}
+	carried := r.store.carriedLately.find(r.segments[0], record.hash(), *record)
+	if carried == nil {
+		return nil
+	}
+	return r.fillFromCursors(packs, p, record, []eventCursor{{packCursor: packCursor{pack: codec.NewReader(carried), packSlot: r.slot}}})
+}
+
+// fillFromCursors takes those of the newest segment first.
+func (r *reading) fillFromCursors(packs table.Reader, p *page, record *point, cursors []eventCursor) error {
 	var h histories
 	for i := range cursors {
 		if err := h.addOlder(&cursors[i], record); err != nil {
