@@ -133,6 +133,8 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Event files](event-files.md) | Keeping events by age outside the merge tree, and erasing one parcel by the pack |
 | [Even merges, and fewer of them](even-merges.md) | Credit that the writes earn, a later purge, filters of clients, and merges of runs in steps |
 | [The long log borrows its texts](borrowed-texts.md) | Offsets into the event file in the place of texts, and one coding for both logs |
+| [A compact coding for the tables](coded-tables.md) | A dictionary in each index, heads that carry their pointers, and what histories read |
+| [A refilled replica keeps the ages apart](staged-runs.md) | The receiver of a snapshot sorts events by the deadlines of their records |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [The manual](manual.md) | Fewer facts in more words, and repairs that a test follows |
 | [CI](ci.md) | Stages side by side, and what it used to hide |

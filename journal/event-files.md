@@ -96,11 +96,11 @@ None of the rejected options was built.
 
 ## What is left
 
-1. **Histories read over half again as much**, which was the bound set for this work. Over a third of the reads are for pointers. A merge could write pointers into the same pack as the head, and the owner's cold read would then bring them along. For a settled parcel, the pointer's origin could replace its read altogether if the cached head kept it.
-2. **A snapshot's events go into the tree.** A replica that was refilled costs as in format 8 until those parcels expire. To mend that, frames must carry each stretch's age, and the receiver must make runs of them. Origins now rise in the order of commits because only checkpoints take them, and `eventFiles` relies on that to keep runs apart. Staged runs need a range of their own.
+1. **The history of a parcel under way reads over half again as much**, which was the bound set for this work. Heads now [carry their pointers](coded-tables.md#histories), which has mended that only for settled parcels.
+2. A large snapshot's events now go to [staged runs](staged-runs.md).
 3. Merges of runs now go in steps, which [Even merges](even-merges.md#merges-of-runs) describes.
 4. The same page has the two tiers that have taken the place of three.
-5. **The coding is the old one.** An event of 100 bytes takes about 135 in a merged file. `stretchWriter` is the one place that packs events, but `filePatcher` must be able to pack a subset into no more room.
+5. The tables now have [a compact coding](coded-tables.md).
 6. The purge now [waits longer](even-merges.md#the-purges-margin).
 7. **Dead events are counted, not weighed.** One erased history of large events among many small ones gives its room back only with the purge. `erase-within` holds regardless.
 8. Markings now [wait until enough may have died](even-merges.md#markings).

@@ -45,6 +45,8 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
 | Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
 | Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` and padding in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |
+| Coded packs, a dictionary in an index, heads that carry stretches, and a flag for those in the manifest | `storage/store/encode.go`, `carried.go`, `storage/table/index.go` | [coded-tables](coded-tables.md) |
+| Event files with staged origins | `storage/store/event_stage.go` | [staged-runs](staged-runs.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
 | A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 | Filters in tables of completion records, filters in slices, and a run of event files that lies over the runs that it is being merged from | `storage/store/records.go`, `event_merge.go`, `storage/table/filter.go` | [even-merges](even-merges.md) |
