@@ -34,6 +34,8 @@ func ReserveHeap(size int64) *Heap {
 	if !givenOnRequest() {
 		return h
 	}
+	// A collection amid these pieces would teach Go that the heap grows very fast. It would then begin its next four early.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	h.size, _, _ = readHeap()
 	pieces := make([]strings.Builder, min(size, maxHeapSize)/pieceSize)
 	for i := range pieces {
