@@ -18,6 +18,8 @@ const (
 	leastStall = 25 * time.Millisecond
 	// gapTime is how long a node tells its peers of a gap between its rounds, and how long one that has stalled waits for their word.
 	gapTime = 2 * timeout.Heartbeat
+	// Rounds that are late within catchUpTime of a first stall may only be working off its backlog, or making its transfers.
+	catchUpTime = 300 * time.Millisecond
 	// restTime is how long a rest outlasts the latest stall.
 	restTime = 2 * time.Second
 	// shortRest is how long a rest may last before the node is judged as an outlier too. That verdict stands for much
@@ -31,10 +33,10 @@ const (
 type stalls struct {
 	// gap is the longest time between two rounds of late. It counts until gapUntil.
 	gap, gapUntil time.Duration
-	// length is that of the latest stall, which ended at lastAt.
-	length, lastAt time.Duration
-	// askedAt is set while the node waits for its peers' word on a stall.
-	askedAt time.Duration
+	// firstAt and lastAt are the ends of the first and the last stall of the latest spell.
+	firstAt, lastAt time.Duration
+	// askedAt is set while the node waits for its peers' word on a stall of this length.
+	askedAt, length time.Duration
 	// restUntil is set during the rest that began at restedAt, and repeated once the node has stalled again meanwhile.
 	restedAt, restUntil time.Duration
 	repeated            bool
@@ -47,8 +49,10 @@ func (t *Table) JudgeStalls(now time.Duration, measured Pace, mayRest func() boo
 	s := &t.stalls
 	s.noteGap(now, now-t.now)
 	stalled := measured.Round > leastStall
-	// The round that works off a stall's backlog may be late too, and is a part of that stall.
-	again := stalled && now-s.lastAt < restTime && now-measured.Round-s.lastAt > leastStall/2
+	if now-s.lastAt >= restTime {
+		s.firstAt = now
+	}
+	again := stalled && now-s.firstAt > catchUpTime
 	switch {
 	case s.restUntil != 0:
 		s.rest(now, stalled, again)
@@ -94,10 +98,10 @@ func (s *stalls) inShortRest(now time.Duration) bool {
 	return s.restUntil != 0 && now-s.restedAt < shortRest
 }
 
-// standsOut reports whether a stall is long beside the peers' rounds and the trips of a transfer, and not the work of this node's own load.
+// standsOut reports whether a stall is long beside the peers' rounds, and not the work of this node's own load.
 func (t *Table) standsOut(measured Pace) bool {
 	peers := t.others
-	long := measured.Round > max(timeout.Multiple*peers.Round, lagFactor*t.trip)
+	long := measured.Round > timeout.Multiple*peers.Round
 	return long && peers.able && peers.Work >= leastWork && !measured.Overloaded && t.self.pace.Work <= hotFactor*peers.Work
 }
 
@@ -108,6 +112,7 @@ func (t *Table) oweWatched() {
 }
 
 // peersRanSmoothly reports whether over half of the watched nodes have said since the stall that they had none, and have time to spare.
+// A peer does not count if it is so far away that a transfer to it would hold writes up for longer than the stall did.
 func (t *Table) peersRanSmoothly() bool {
 	watched, smooth := 0, 0
 	for _, p := range t.peers {
@@ -115,7 +120,7 @@ func (t *Table) peersRanSmoothly() bool {
 			continue
 		}
 		watched++
-		if p.live && p.ack >= t.stalls.askedAt && p.gap < t.stalls.length/2 && p.pace.Round < busyRound {
+		if p.live && p.ack >= t.stalls.askedAt && max(p.gap, p.window.distance) < t.stalls.length/2 && p.pace.Round < busyRound {
 			smooth++
 		}
 	}

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // These are the stories of journal/first-stall.md. They need a load, and the Go library's hub servers.
@@ -50,6 +53,16 @@ func (s stallStory) starve(length time.Duration, victims ...*machine) {
 
 func (s stallStory) owned(m *machine) uint64 { return m.process.core.Stats().Owned }
 
+// readOnEachHub spreads the reads out, because a burst of them would stall the owner.
+func (s stallStory) readOnEachHub(keys ...string) {
+	for _, hub := range s.hubs {
+		for _, key := range keys {
+			hub.read(key)
+			s.runFor(time.Millisecond)
+		}
+	}
+}
+
 // ownerChanges counts those during a part of the story, and for a moment after it.
 func (s stallStory) ownerChanges(during func()) int {
 	before := s.terms()
@@ -62,25 +75,31 @@ func (s stallStory) ownerChanges(during func()) int {
 
 func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+		// A hub server that has no connection to an owner yet would call through any node.
+		s.readOnEachHub(s.keys[:2*maxNodes]...)
+		s.runFor(time.Second)
 		victim := s.machines[0]
 		share := s.owned(victim)
 		s.starve(3*starvePeriod, victim)
 		s.Zero(s.owned(victim))
 		s.False(victim.process.core.Report().Slow, "the balancer has no reason to act")
 
+		// News comes with any reply. The calls that were sent before it must also have left the victim.
+		s.starve(2*starvePeriod, victim)
+		s.readOnEachHub(s.keys[1])
+		s.starve(4*starvePeriod, victim)
+
 		bounces, from := victim.process.core.Stats().Bounces, s.now
 		s.starve(6*starvePeriod, victim)
 		s.Equal(bounces, victim.process.core.Stats().Bounces, "other nodes have heard")
-		s.Zero(victim.process.core.Stats().Owned)
-		late, until := 0, s.now
-		s.runFor(starvePeriod)
+		s.Zero(s.owned(victim))
+		until := s.now
+		s.awaitAnswers()
 		for _, w := range s.waits {
-			if w.clean && w.due >= from && w.due < until && w.done-w.due > starvePeriod/2 {
-				late++
+			if w.clean && w.due >= from && w.due < until && strings.HasPrefix(w.write.request.Client, "hub") {
+				s.Less(w.done-w.due, starvePeriod/2, "the hub server of %v has heard", w.write)
 			}
 		}
-		// Scanners stay with the node, and have 1.1% of the writes. Its shards have 11%.
-		s.Less(float64(late), 0.012*s.rate*(until-from).Seconds(), "hub servers have heard")
 
 		s.runFor(5 * time.Second)
 		s.Equal(share, s.owned(victim))
@@ -127,7 +146,7 @@ func TestOnlyAFifthOfTheShardsMayBeAway(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
 		first, second := s.machines[0], s.machines[zones]
 		share := s.owned(second)
-		s.starve(3*starvePeriod, first)
+		s.starve(8*starvePeriod, first) // The cap counts shards once they have their new owners.
 		s.starve(3*starvePeriod, first, second)
 		s.Equal([]uint64{0, share}, []uint64{s.owned(first), s.owned(second)})
 	})
@@ -135,7 +154,8 @@ func TestOnlyAFifthOfTheShardsMayBeAway(t *testing.T) {
 
 func TestLoneStallsMoveShardsOnlyOnce(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
-		stall := func() { s.starve(starvePeriod, s.machines[0]) }
+		// A node that has no call waits up to a heartbeat for its next round, so it can overlook a shorter stall.
+		stall := func() { s.freeze(s.machines[:1], timeout.Heartbeat+starvePeriod/2) }
 		s.NotZero(s.ownerChanges(stall))
 		s.runFor(5 * time.Second)
 		s.Zero(s.ownerChanges(stall))
