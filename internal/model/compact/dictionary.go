@@ -64,6 +64,9 @@ func (t *table) read(r *codec.Reader) []byte {
 	return nil
 }
 
+// Size returns how many names the dictionary has.
+func (d *Dictionary) Size() int { return len(d.shapes.ends) + len(d.clients.ends) }
+
 // Extend adds the names that one call of Encoder.AppendNames gave. It must be given all such calls, in their order.
 func (d *Dictionary) Extend(names []byte) error {
 	r := codec.NewReader(names)

@@ -1,6 +1,7 @@
 package longlog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -75,7 +76,7 @@ func (w *writer) code(b *block) (body []byte, number int) {
 // putDictionaries writes them, and returns where they are.
 func (w *writer) putDictionaries() (places []byte) {
 	for _, dictionary := range w.dictionaries {
-		w.scratch = dictionary.AppendTo(w.scratch[:0])
+		w.scratch = dictionary.AppendForView(w.scratch[:0])
 		at := w.put(row{}, w.scratch)
 		places = codec.AppendUints(places, at.offset, uint64(at.size))
 	}
@@ -113,12 +114,9 @@ type storedDictionary struct {
 // loadDictionary reads one once. That waits for the first block, as a search opens many volumes and reads few.
 func (v *volume) loadDictionary(d *storedDictionary) (*compact.Dictionary, error) {
 	if d.names == nil {
-		d.names = new(compact.Dictionary)
 		names, err := v.read(d.at)
-		if err == nil {
-			err = d.names.Extend(names)
-		}
-		if err != nil {
+		r := codec.NewReader(names)
+		if d.names, err = new(compact.View(&r)), cmp.Or(err, r.Err()); err != nil {
 			d.err = fmt.Errorf("read a dictionary: %w", v.costsManyShards(err))
 		}
 	}
