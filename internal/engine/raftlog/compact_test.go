@@ -199,7 +199,13 @@ func TestRecoveryFindsTheSameLogWithoutFullHeaders(t *testing.T) {
 		case 2:
 			l.Release(l.Hard.Commit)
 			from = r.checkpoint()
-		case 3, 4, 5:
+		case 3: // A snapshot ends the log at an entry that recovery still finds others behind.
+			term, _ := l.Term(l.Hard.Commit)
+			l.Restart(EntryID{Index: l.Hard.Commit, Term: term})
+			b.Restate(l)
+			b.Flush(r.shared)
+			next = l.Last().Index + 1
+		case 4, 5, 6:
 			l.Hard.Commit += r.dice.Uint64N(next + count - l.Hard.Commit)
 		}
 		var entries []Entry
@@ -235,6 +241,8 @@ func TestAnEntryThatFollowsTheLastHasTwoBytesOfFraming(t *testing.T) {
 func TestTheLongLogIsGivenEachEntryInTheCodingOfThePresentDictionary(t *testing.T) {
 	r := newCompactRig(t)
 	b, l := &r.batches[0], r.logs[0]
+	r.write(0, "applied") // So the two dictionaries number the next names differently.
+	l.Release(l.Last().Index)
 	r.write(0, "before")
 	r.checkpoint()
 	r.write(0, "after")
