@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // partKeys checks the number of a write's parts, and that each is for a record of its own.
 // It compares the keys' hashes, because a lock knows its record only by that hash.
@@ -44,6 +47,9 @@ func (a *Answer) RefillParts(write *WriteRequest) {
 		if part := a.FailedPart; part != nil && int(*part) < len(write.With) {
 			a.FailedKey = write.With[*part].Key
 		}
+	}
+	if a.GetCause() == Cause_MALFORMED && strings.HasSuffix(a.Reason, "does not know, number 10") {
+		a.Reason += ": that is `with`, which needs nodes of 1.4.0 or later" // An older node can't name the field.
 	}
 	// The lengths agree unless two writes under one id have the same fingerprint, which a client could contrive.
 	for i := range min(len(a.GetWith()), len(write.With)) {

@@ -21,7 +21,7 @@ This needs [format 9](format-9.md). Under format 8, the node that the client cho
 {"outcome":"UNKNOWN","cause":"LOCKED"}
 ```
 
-In Go it is `Client.WriteWith`, and on the command line `waybill add truck/7 bags 1 --max 10 --with 'move bag/31 state sealed loaded'`.
+On the command line it is `waybill add truck/7 bags 1 --max 10 --with 'move bag/31 state sealed loaded'`. [The libraries and their outboxes](outbox-parts.md#for-the-manual) take parts too.
 
 - The keys must differ, and the parts count towards the write's 64 operations. A part can't have `expire`. The write may have `then` as well.
 - **Put the busiest record in `key`.** A part's record is locked for about two commits, and the write's own record is never locked by it.
@@ -66,7 +66,7 @@ A lock is a private record of hashes and numbers, with no client's text. A flag 
 ### A client's order
 
 An owner keeps a client's order only among the writes whose `key` is in its shard. A driver's hand-over could so pass that driver's own
-earlier collections. The Go library therefore adds one rule (`client/session/crossing.go`): **a write gets no id while an earlier
+earlier collections. The libraries therefore add one rule (`client/session/crossing.go` in Go, and [the same in the others](outbox-parts.md)): **a write gets no id while an earlier
 write without a final answer has another home and shares a shard with it.** A client with one write in flight needs nothing.
 
 The price is that one client's writes with parts mostly run in turn. A server that needs many at once should use many clients.
@@ -155,9 +155,7 @@ right behind the oldest write. The table has three alternating runs, with all no
 
 ## What is left
 
-1. **The Python, TypeScript and Java libraries, and all four outboxes.** Each needs the field, the results, and the rule of [a client's order](#a-clients-order),
-   with cases in the conformance suite. `LOCKED` should set a write aside as `QUEUE_FULL` does. An outbox must also keep that rule across restarts,
-   and refill a look-up's states from its own write, as `api.Answer.RefillParts` does. The Go library has no form of `SaveAndWriteAsync` with parts yet.
+1. **The Go library** has no form of `SaveAndWriteAsync` with parts yet.
 2. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
 3. **The figures** on 12 idle cores, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
 4. **The manual** describes format 8. When format 9 is frozen, it needs a page made from the section above, and its README says that there are no transactions.

@@ -72,7 +72,7 @@ func (d *driver) requestsOf(call machine.Call) (requests []*api.Request) {
 		e, _, _ := d.file.queue.byNumber[uint64(item.Number)].decode() // It was decoded at Open, or encoded since.
 		id := &api.WriteID{Client: item.Client, Seq: uint64(item.Seq), Lineage: item.Lineage, Key: e.Write.ID.Key, Trace: call.Kind == machine.Look, FateSuffices: true}
 		if item.Doubted {
-			id.Doubted = &api.Doubted{Write: &api.WriteRequest{Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then}}
+			id.Doubted = &api.Doubted{Write: e.write().request()}
 		}
 		request := &api.Request{Request: &api.Request_Outcome{Outcome: id}}
 		switch call.Kind {
@@ -81,7 +81,7 @@ func (d *driver) requestsOf(call machine.Call) (requests []*api.Request) {
 		case machine.Send:
 			request.Request = &api.Request_Write{Write: &api.WriteRequest{
 				Client: id.Client, Seq: id.Seq, Lineage: id.Lineage, After: uint64(item.After), Strict: item.After != 0,
-				Key: id.Key, Ops: e.Write.Ops, Then: e.Write.Then,
+				Key: id.Key, Ops: e.Write.Ops, With: e.Write.With, Then: e.Write.Then,
 			}}
 		}
 		requests = append(requests, request)

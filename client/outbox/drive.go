@@ -29,6 +29,7 @@ type inbox struct {
 
 type put struct {
 	key         string
+	with        []string
 	size, since int64
 	entry       json.RawMessage
 	number      uint64
@@ -197,7 +198,7 @@ func (d *driver) takePuts() (taken []*put) {
 		}
 		taken, bytes = append(taken, p), bytes+len(p.entry)
 		p.number = q.last + uint64(len(taken))
-		d.machine.Put(d.latest, int64(p.number), p.key, p.size)
+		d.machine.Put(d.latest, int64(p.number), p.key, p.with, p.size)
 	}
 	return taken
 }

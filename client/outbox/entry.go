@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 
@@ -13,6 +14,9 @@ import (
 type Write struct {
 	Key string
 	Ops []client.Op
+	// With has the parts, which apply together with the write or not at all. See [client.Client.WriteWith].
+	// The write keeps its place among the outbox's others in every shard that it changes.
+	With []client.Part
 	// Then has the follow-ups. See [client.Client.WriteThen].
 	Then []client.FollowUp
 	// Note stays on the device and comes back in the result, so that a restarted
@@ -28,6 +32,8 @@ type Result struct {
 	ID client.ID
 	// Results is as in [client.Receipt], if the write applied.
 	Results []*api.Result
+	// With has the results of each part. It is empty if the answer was looked up under a token that is limited to prefixes.
+	With []*api.PartResults
 	// Err is nil if the write applied. Otherwise it is a [*client.RefusedError] that matches:
 	//
 	//	client.ErrNotApplied  a condition failed, someone cancelled it, or a later write passed it
@@ -39,22 +45,55 @@ type Result struct {
 	Err error
 }
 
+// request returns the write without an id.
+func (w Write) request() *api.WriteRequest {
+	return &api.WriteRequest{Key: w.Key, Ops: w.Ops, With: w.With, Then: w.Then}
+}
+
+func (w Write) partKeys() (keys []string) {
+	for _, part := range w.With {
+		keys = append(keys, part.GetKey())
+	}
+	return keys
+}
+
 // check refuses what a node would, while the caller is still there to be told. It returns about what the write takes in a request.
 func (w Write) check() (size int64, err error) {
 	const someTime, idSize = 1_800_000_000_000_000, 100
-	write := &api.WriteRequest{Client: "outbox", Seq: someTime, Key: w.Key, Ops: w.Ops, Then: w.Then}
+	write := w.request()
+	write.Client, write.Seq = "outbox", someTime
 	request := api.Request{Request: &api.Request_Write{Write: write}}
 	return int64(write.SizeVT()) + idSize, errorOf(request.Check())
 }
 
 // entry is the part of a write that never changes, as the file holds it, in JSON.
 type entry struct {
-	Write client.SavedWrite `json:"write"`
-	Note  []byte            `json:"note,omitempty"`
+	Write storedWrite `json:"write"`
+	Note  []byte      `json:"note,omitempty"`
 
 	// Versions 1.0 and 1.1 kept no state. They put the id into Write, and had these. The first had no identity.
 	Identity string `json:"identity,omitempty"`
 	Answer   []byte `json:"answer,omitempty"`
+}
+
+// storedWrite puts a write that has parts inside a field which earlier versions do not know. They then refuse the file,
+// with the field's name in their error, and so never send the write without its parts or out of order.
+type storedWrite struct{ client.SavedWrite }
+
+const partsField = "a write with parts, which needs version 1.4.0 or later"
+
+func (w storedWrite) MarshalJSON() ([]byte, error) {
+	if len(w.With) == 0 {
+		return w.SavedWrite.MarshalJSON()
+	}
+	return json.Marshal(map[string]client.SavedWrite{partsField: w.SavedWrite})
+}
+
+func (w *storedWrite) UnmarshalJSON(text []byte) error {
+	if inner, wrapped := bytes.CutPrefix(text, []byte(`{"`+partsField+`":`)); wrapped {
+		text = inner[:len(inner)-1]
+	}
+	return w.SavedWrite.UnmarshalJSON(text)
 }
 
 // state is the rest. All but its answer is as in [machine.Write].
@@ -73,11 +112,12 @@ type state struct {
 }
 
 func encodeEntry(w Write) (json.RawMessage, error) {
-	return json.Marshal(entry{Write: client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, Then: w.Then}, Note: w.Note})
+	saved := client.SavedWrite{ID: client.ID{Key: w.Key}, Ops: w.Ops, With: w.With, Then: w.Then}
+	return json.Marshal(entry{Write: storedWrite{saved}, Note: w.Note})
 }
 
 func (e entry) write() Write {
-	return Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, Then: e.Write.Then, Note: e.Note}
+	return Write{Key: e.Write.ID.Key, Ops: e.Write.Ops, With: e.Write.With, Then: e.Write.Then, Note: e.Note}
 }
 
 // release is for an entry that has no state.
@@ -115,7 +155,7 @@ func (s step) unsettled() (machine.Write, error) {
 	e, st, err := s.decode()
 	size, _ := e.write().check()
 	return machine.Write{
-		Number: int64(s.Number), Key: e.Write.ID.Key, Size: size,
+		Number: int64(s.Number), Key: e.Write.ID.Key, With: e.write().partKeys(), Size: size,
 		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor,
 		Former: st.Former, Since: st.Since, Heard: st.Heard, Release: st.Release,
 	}, err
@@ -130,26 +170,33 @@ func (s step) result() (Result, error) {
 	if err := answer.UnmarshalVT(st.Answer); err != nil {
 		return Result{}, err
 	}
+	if len(e.Write.With) > 0 {
+		answer.RefillParts(e.write().request())
+	}
 	id := client.ID{Client: st.Stream, Seq: uint64(st.Seq), Key: e.Write.ID.Key, Lineage: st.Lineage}
-	return Result{Number: s.Number, Write: e.write(), ID: id, Results: answer.Results, Err: errorOf(&answer)}, nil
+	return Result{Number: s.Number, Write: e.write(), ID: id, Results: answer.Results, With: answer.With, Err: errorOf(&answer)}, nil
 }
 
 func errorOf(answer *api.Answer) error {
 	if answer == nil || answer.Outcome == api.Outcome_APPLIED {
 		return nil
 	}
-	return &client.RefusedError{Outcome: answer.Outcome, Cause: answer.Cause, Reason: answer.Reason}
+	return &client.RefusedError{Outcome: answer.Outcome, Cause: answer.Cause, Reason: answer.Reason, FailedKey: answer.FailedKey}
 }
 
 func answerOf(a *machine.Answer) *api.Answer {
-	results, _ := a.Detail.([]*api.Result)
-	return &api.Answer{Outcome: api.Outcome(api.Outcome_value[a.Outcome]), Cause: api.Cause(api.Cause_value[a.Cause]), Reason: a.Reason, Results: results}
+	answer := &api.Answer{Outcome: api.Outcome(api.Outcome_value[a.Outcome]), Cause: api.Cause(api.Cause_value[a.Cause]), Reason: a.Reason}
+	if given, _ := a.Detail.(*api.Answer); given != nil {
+		answer.Results, answer.With, answer.FailedPart = given.Results, given.With, given.FailedPart
+	}
+	return answer
 }
 
 func machineAnswer(a *api.Answer) machine.Answer {
 	return machine.Answer{
 		Outcome: a.GetOutcome().String(), Cause: a.GetCause().String(), Reason: a.GetReason(),
-		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(), Detail: a.GetResults(),
+		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(),
+		Detail:   &api.Answer{Results: a.GetResults(), With: a.GetWith(), FailedPart: a.FailedPart},
 		KeptFrom: int64(a.GetKeptFrom()), ClaimsLost: int64(a.GetClaimsLost()),
 	}
 }

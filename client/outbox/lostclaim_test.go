@@ -28,13 +28,24 @@ import (
 func TestABackupDoesNotRepeatTheFollowUpOfAWriteThatWasLostWithItsClaim(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	t.Run("outcomes are kept", func(t *testing.T) { loseClaimAndWrite(t, 0, false) })
-	t.Run("outcomes are forgotten", func(t *testing.T) { loseClaimAndWrite(t, 5*window, false) })
-	t.Run("stream tables need no clock", func(t *testing.T) { loseClaimAndWrite(t, 10*window, true) })
+	t.Run("outcomes are kept", func(t *testing.T) { loseClaimAndWrite(t, 0, false, followedUp) })
+	t.Run("outcomes are forgotten", func(t *testing.T) { loseClaimAndWrite(t, 5*window, false, followedUp) })
+	t.Run("stream tables need no clock", func(t *testing.T) { loseClaimAndWrite(t, 10*window, true, followedUp) })
 }
 
+func TestABackupDoesNotRepeatThePartOfAWriteThatWasLostWithItsClaim(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	loseClaimAndWrite(t, 0, true, outbox.Write{Key: "parcel", Ops: collection, With: []client.Part{client.With("driver", collection...)}})
+}
+
+var (
+	collection = []client.Op{client.Add("cod_cents", 4000)}
+	followedUp = outbox.Write{Key: "parcel", Ops: collection, Then: []client.FollowUp{client.Then("driver", collection...)}}
+)
+
 // loseClaimAndWrite waits for outcomes to go, unless keep is 0.
-func loseClaimAndWrite(t *testing.T, keep time.Duration, withTables bool) {
+func loseClaimAndWrite(t *testing.T, keep time.Duration, withTables bool, write outbox.Write) {
 	shape := devcluster.Config{Nodes: 5, KeepOutcomes: keep}
 	if withTables {
 		shape.Env = []string{layout.DraftSwitch + "=9"}
@@ -58,8 +69,6 @@ func loseClaimAndWrite(t *testing.T, keep time.Duration, withTables bool) {
 		moves.Go(func() { verb("shard", "move", fmt.Sprint(shard), "--to", to) })
 	}
 	moves.Wait()
-	ops := []client.Op{client.Add("cod_cents", 4000)}
-	write := outbox.Write{Key: "parcel", Ops: ops, Then: []client.FollowUp{client.Then("driver", ops...)}}
 	bystander := configFor(t, cluster.Node("n1").Address())
 	queueOffline(t, bystander, write)
 	reader, total := dial(t, bystander.Client), int64(0)

@@ -110,7 +110,7 @@ func (o *Outbox) Close() error {
 // A write that gets ErrFull or [client.ErrInvalid] is not queued. After a crash
 // in Put, or an error of the disk, [Status.Last] says whether it was.
 func (o *Outbox) Put(write Write) (number uint64, err error) {
-	p := &put{key: write.Key, since: now(), done: make(chan error, 1)}
+	p := &put{key: write.Key, with: write.partKeys(), since: now(), done: make(chan error, 1)}
 	if p.size, err = write.check(); err != nil {
 		return 0, err
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,7 +120,7 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5,
 var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines"}
 
 func runCases(t *testing.T, language, driver string) {
-	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases)
+	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases, partCases)
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
 		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases, reissueCases, strangerCases, wayCases)
 	}
@@ -127,7 +128,7 @@ func runCases(t *testing.T, language, driver string) {
 		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})
 	}
 	for i, c := range all {
-		if *oldNodes && slices.Contains(needNewNodes, c.name) {
+		if *oldNodes && (slices.Contains(needNewNodes, c.name) || strings.HasPrefix(c.name, needsFormat9)) {
 			continue
 		}
 		t.Run(c.name, func(t *testing.T) {

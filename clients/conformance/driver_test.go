@@ -46,6 +46,8 @@ type reply struct {
 	Doubt, Inexpressible        bool
 	Outcome, Cause, Note        string
 	Results                     []string
+	Parts                       [][]string
+	FailedKey                   string
 	ID                          writeID
 	Number                      int
 	Counters, States, Histories map[string]string

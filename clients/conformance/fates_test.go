@@ -27,7 +27,7 @@ func (i item) isClaim() bool { return i.kind == "write" && api.IsClaim(i.Key) }
 func (i item) body(withOps bool) []byte {
 	write := i.CloneVT()
 	if !withOps {
-		write.After, write.Strict, write.Ops, write.Then = 0, false, nil, nil
+		write.After, write.Strict, write.Ops, write.With, write.Then = 0, false, nil, nil, nil
 	}
 	body, _ := protojson.Marshal(write)
 	return body

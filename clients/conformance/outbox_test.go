@@ -87,9 +87,24 @@ func outboxKilledInTouch(t *testing.T, r *rig) {
 	r.requireStored(parcel, "first", "second")
 }
 
-// scanner collects cash for a few parcels in turn, so a write's number tells all about it.
+// job has a write for each number, and knows what its result must be.
+type job struct {
+	write func(number int) object
+	check func(t *testing.T, number int, got reply)
+}
+
+// collecting collects cash for a few parcels in turn.
+var collecting = job{
+	write: func(number int) object { return record(parcelOf(number), collect(fmt.Sprint(number))...) },
+	check: func(t *testing.T, number int, got reply) {
+		requireApplied(t, got, collected((number+parcels-1)/parcels)...)
+	},
+}
+
+// scanner does a job, so a write's number tells all about it.
 type scanner struct {
 	t *testing.T
+	job
 	// queued and seen are the numbers of the last write that was surely queued, and of the last result.
 	queued, seen int
 }
@@ -109,7 +124,9 @@ func (s *scanner) work(d *driver, writes int) (alive bool) {
 
 	for range writes {
 		number := s.queued + 1
-		put, alive := d.try("put", object{"key": parcelOf(number), "ops": collect(fmt.Sprint(number)), "note": ""})
+		write := s.write(number)
+		write["note"] = ""
+		put, alive := d.try("put", write)
 		if !alive {
 			return false
 		}
@@ -122,7 +139,7 @@ func (s *scanner) work(d *driver, writes int) (alive bool) {
 		if !alive {
 			return false
 		}
-		requireApplied(s.t, result, collected((number+parcels-1)/parcels)...)
+		s.check(s.t, number, result)
 		s.seen = number
 		if _, alive := d.try("forget", object{"number": number}); !alive {
 			return false
@@ -131,11 +148,9 @@ func (s *scanner) work(d *driver, writes int) (alive bool) {
 	return true
 }
 
-// outboxKilled kills the program again and again. Two kills in three are aimed at moments too short to leave to chance.
-func outboxKilled(t *testing.T, r *rig) {
-	settings, _ := withOutbox(t)
+// workThroughKills kills the program again and again. Two kills in three are aimed at moments too short to leave to chance.
+func (s *scanner) workThroughKills(r *rig, settings object) {
 	r.network.change(func() { r.network.bad = true })
-	s := scanner{t: t}
 	for life := 1; life <= *kills; life++ {
 		d := r.start(settings)
 		if at := moment(life % 3); at <= answered {
@@ -155,9 +170,16 @@ func outboxKilled(t *testing.T, r *rig) {
 			time.Sleep(pastWindow)
 		}
 	}
-	require.True(t, s.work(r.start(settings), 1))
+	require.True(s.t, s.work(r.start(settings), 1))
 
 	time.Sleep(pastWindow) // for the copies that are still on their way
+	s.t.Logf("%d kills, %d writes", *kills, s.queued)
+}
+
+func outboxKilled(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	s := scanner{t: t, job: collecting}
+	s.workThroughKills(r, settings)
 	events := make(map[string][]string)
 	for number := 1; number <= s.queued; number++ {
 		events[parcelOf(number)] = append(events[parcelOf(number)], fmt.Sprint(number))
@@ -165,5 +187,4 @@ func outboxKilled(t *testing.T, r *rig) {
 	for key, its := range events {
 		r.requireStored(key, its...)
 	}
-	t.Logf("%d kills, %d writes", *kills, s.queued)
 }

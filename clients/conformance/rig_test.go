@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
+	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -47,9 +49,13 @@ func newRig(t *testing.T, command string, window time.Duration, nodes int) *rig 
 	if strings.HasSuffix(t.Name(), "-forgotten") {
 		keep = window
 	}
+	var env []string
+	if strings.HasPrefix(path.Base(t.Name()), needsFormat9) {
+		env = []string{layout.DraftSwitch + "=9"}
+	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{
 		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: shards, Secure: true, Window: window, KeepOutcomes: keep,
-		Flags: []string{"--memory", "256MiB"},
+		Flags: []string{"--memory", "256MiB"}, Env: env,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })

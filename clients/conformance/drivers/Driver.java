@@ -138,6 +138,10 @@ public final class Driver {
             JSONObject followUp = command.getJSONArray("then").getJSONObject(i);
             write = write.then(followUp.getString("key"), opsOf(followUp.getJSONArray("ops")));
         }
+        for (int i = 0; command.has("with") && i < command.getJSONArray("with").length(); i++) {
+            JSONObject part = command.getJSONArray("with").getJSONObject(i);
+            write = write.with(part.getString("key"), opsOf(part.getJSONArray("ops")));
+        }
         return write;
     }
 
@@ -147,7 +151,8 @@ public final class Driver {
             String kind = (String) list.getJSONObject(i).keys().next();
             JSONObject op = list.getJSONObject(i).getJSONObject(kind);
             ops[i] = switch (kind) {
-                case "add" -> Op.add(op.getString("field"), number(op, "amount"));
+                case "add" -> op.has("min") ? Op.add(op.getString("field"), number(op, "amount"), number(op, "min"), number(op, "max"))
+                        : Op.add(op.getString("field"), number(op, "amount"));
                 case "append" -> Op.append(op.getString("field"), op.isNull("event") ? null : op.getString("event"));
                 case "set" -> Op.set(op.getString("field"), op.getString("to"));
                 case "delete" -> Op.delete(op.getString("field"));
@@ -178,10 +183,14 @@ public final class Driver {
         return reply;
     }
 
+    private static JSONArray show(List<Object> results) {
+        return new JSONArray(results.stream().map(result -> result == null ? JSONObject.NULL : result.toString()).toList());
+    }
+
     private static JSONObject show(Outcome outcome) throws JSONException {
-        var results = new JSONArray();
-        outcome.results.forEach(result -> results.put(result == null ? JSONObject.NULL : result.toString()));
-        var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason).put("results", results);
+        var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason);
+        reply.put("results", show(outcome.results)).put("failedKey", outcome.failedKey);
+        reply.put("parts", new JSONArray(outcome.parts.stream().map(Driver::show).toList()));
         WriteId id = outcome.id;
         return id == null ? reply
                 : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key, "lineage", id.lineage)).put("seal", id.seal));

@@ -49,7 +49,10 @@ public final class Replay {
                         () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"), config.optLong("heard"));
             }
             case "token" -> machine.token(event.optLong("issued"), event.optLong("expires"));
-            case "put" -> machine.put(now, event.getLong("number"), event.getString("key"), event.optLong("size"));
+            case "put" -> {
+                Queued write = fill(new Queued(), new JSONObject(event, new String[] {"number", "key", "with", "size"}));
+                machine.put(now, write.number, write.key, write.with, write.size);
+            }
             case "answered" -> machine.answered(now, event.getLong("id"), event.has("reply") ? fill(new Reply(), event.getJSONObject("reply")) : null);
             case "unsaved" -> machine.unsaved();
             case "shouldWait" -> {

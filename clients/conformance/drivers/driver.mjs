@@ -13,7 +13,7 @@ const started = [];
 const number = (value) => (typeof value === "string" ? BigInt(value) : value);
 
 function opOf({ add, append, move, set, trim, expire, delete: remove }) {
-  if (add) return waybill.add(add.field, number(add.amount));
+  if (add) return waybill.add(add.field, number(add.amount), { min: number(add.min), max: number(add.max) });
   if (append) return waybill.append(append.field, append.event);
   if (set) return waybill.setState(set.field, set.to);
   if (trim) return waybill.trim(trim.field, number(trim.before));
@@ -23,7 +23,8 @@ function opOf({ add, append, move, set, trim, expire, delete: remove }) {
 }
 
 const inTime = () => ({ signal: AbortSignal.timeout(timeout) });
-const followUpsOf = (then = []) => then.map(({ key, ops }) => ({ key, ops: ops.map(opOf) }));
+const recordsOf = (list = []) => list.map(({ key, ops }) => ({ key, ops: ops.map(opOf) }));
+const othersOf = (command) => ({ followUps: recordsOf(command.then), parts: recordsOf(command.with) });
 
 const verbs = {
   open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
@@ -32,13 +33,13 @@ const verbs = {
     outbox = path === undefined ? path : new Outbox(path, client);
     timeout = timeout_ms;
   },
-  write: ({ key, ops, then }) => client.write(key, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
-  async write_async({ key, ops, then }) {
+  write: ({ key, ops, ...rest }) => client.write(key, ops.map(opOf), { ...inTime(), ...othersOf(rest) }),
+  async write_async({ key, ops, ...rest }) {
     await client.room();
-    return { number: started.push(client.writeAsync(key, ops.map(opOf), { followUps: followUpsOf(then) })) };
+    return { number: started.push(client.writeAsync(key, ops.map(opOf), othersOf(rest))) };
   },
   wait_async: ({ number }) => started[number - 1],
-  retry: ({ id, ops, then }) => client.retry(id, ops.map(opOf), { ...inTime(), followUps: followUpsOf(then) }),
+  retry: ({ id, ops, ...rest }) => client.retry(id, ops.map(opOf), { ...inTime(), ...othersOf(rest) }),
   cancel: ({ id }) => client.cancel(id, inTime()),
   outcome: ({ id }) => client.outcome(id, inTime()),
   get: ({ key, max_stale_ms: maxStaleMillis }) => client.get(key, { maxStaleMillis }),
@@ -64,8 +65,8 @@ const verbs = {
     }
     return { changes, cursor };
   },
-  async put({ key, ops, then, note, ticket }) {
-    return { number: await outbox[ticket ? "putAsync" : "put"](key, ops.map(opOf), { note, followUps: followUpsOf(then) }) };
+  async put({ key, ops, note, ticket, ...rest }) {
+    return { number: await outbox[ticket ? "putAsync" : "put"](key, ops.map(opOf), { note, ...othersOf(rest) }) };
   },
   last: () => ({ number: outbox.last() }),
   wait: ({ number }) => outbox.wait(number),

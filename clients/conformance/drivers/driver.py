@@ -13,7 +13,7 @@ import waybill
 def op_of(op):
     match op:
         case {"add": add}:
-            return waybill.add(add["field"], number(add["amount"]))
+            return waybill.add(add["field"], number(add["amount"]), min=number(add.get("min")), max=number(add.get("max")))
         case {"append": append}:
             return waybill.append(append["field"], append["event"])
         case {"move": move}:
@@ -41,8 +41,12 @@ def show(outcome):
     if outcome.id:
         reply["id"] = strings(vars(outcome.id)) | {"seal": outcome.id.seal}
     if isinstance(outcome, waybill.Applied):
-        return reply | {"results": [None if result is None else json.dumps(result).strip('"') for result in outcome.results]}
-    return reply | {"cause": outcome.cause, "reason": outcome.reason}
+        return reply | {"results": show_results(outcome.results), "parts": [show_results(results) for results in outcome.parts]}
+    return reply | {"cause": outcome.cause, "reason": outcome.reason, "failedKey": getattr(outcome, "failed_key", "")}
+
+
+def show_results(results):
+    return [None if result is None else json.dumps(result).strip('"') for result in results]
 
 
 def show_page(page):
@@ -67,15 +71,18 @@ def changes(command):
 
 def run(command):
     key, ops, number = command.get("key"), map(op_of, command.get("ops", [])), command.get("number")
-    then = [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])]
+    others = {
+        "then": [waybill.follow_up(f["key"], map(op_of, f["ops"])) for f in command.get("then", [])],
+        "parts": [waybill.part(p["key"], map(op_of, p["ops"])) for p in command.get("with", [])],
+    }
     if id := command.get("id"):
         id = waybill.WriteID(id["client"], int(id["seq"]), id["key"], id.get("lineage", ""), id.get("seal", 0))
     stale = {"max_stale": command.get("max_stale_ms", 0) / 1000}
     match command["do"]:
         case "write":
-            return show(client.write(key, ops, then=then, timeout=timeout))
+            return show(client.write(key, ops, **others, timeout=timeout))
         case "retry":
-            return show(client.retry(id, ops, then=then, timeout=timeout))
+            return show(client.retry(id, ops, **others, timeout=timeout))
         case "cancel":
             return show(client.cancel(id, timeout=timeout))
         case "outcome":
@@ -88,7 +95,7 @@ def run(command):
             listed = client.list_records(key, after=command["cursor"], page_size=command["limit"])
             return {"records": [{"key": found, **show_record(record)} for found, record in listed]}
         case "write_async":
-            futures.append(client.write_async(key, ops, then=then))
+            futures.append(client.write_async(key, ops, **others))
             return {"number": len(futures)}
         case "wait_async":
             return show(futures[number - 1].result())
@@ -101,7 +108,7 @@ def run(command):
         case "changes":
             return changes(command)
         case "put":
-            return {"number": outbox.put(key, ops, then=then, note=command["note"])}
+            return {"number": outbox.put(key, ops, **others, note=command["note"])}
         case "last":
             return {"number": outbox.last()}
         case "wait":

@@ -8,7 +8,7 @@ const [dist, ...files] = process.argv.slice(2);
 const { Machine } = await import(resolve(dist, "machine/machine.js"));
 const { noState } = await import(resolve(dist, "machine/messages.js"));
 
-const writeOf = ({ number, key, size = 0, ...state }) => ({ number, key, size, state: { ...noState, ...state } });
+const writeOf = ({ number, key, with: partKeys, size = 0, ...state }) => ({ number, key, with: partKeys, size, state: { ...noState, ...state } });
 const withoutZeros = (value) => JSON.parse(JSON.stringify(value, (_, part) => (!part || part.length === 0 ? undefined : part)));
 
 let machine;
@@ -19,7 +19,7 @@ const events = {
   },
   token: ({ issued = 0, expires = 0 }) => machine.token(issued, expires),
   shouldWait: ({ now, key, wait = false }) => deepStrictEqual(machine.shouldWait(now, key), wait),
-  put: ({ now, number, key, size = 0 }) => machine.put(now, number, key, size),
+  put: ({ now, number, key, with: partKeys, size = 0 }) => machine.put(now, number, key, partKeys, size),
   answered: ({ now, id, reply }) => machine.answered(now, id, reply),
   step({ now, output }) {
     const got = machine.step(now);

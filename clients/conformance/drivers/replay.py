@@ -8,7 +8,7 @@ import sys
 from waybill.machine import Answer, Machine, Reply, Write
 
 NAMES = {
-    "source": "from", "target": "to",
+    "source": "from", "target": "to", "part_keys": "with",
     "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost",
 }
 FIELDS = {its: name for name, its in NAMES.items()}
@@ -34,12 +34,12 @@ def play(event):
     match event["event"]:
         case "open":
             config, tags = event["config"], (f"{event['tags']}{n}" for n in itertools.count(1))
-            writes = [Write(**write) for write in event.get("writes", [])]
+            writes = [Write(**{FIELDS.get(name, name): its for name, its in write.items()}) for write in event.get("writes", [])]
             machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("heard", 0))
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
         case "put":
-            machine.put(now, event["number"], event["key"], event.get("size", 0))
+            machine.put(now, event["number"], event["key"], event.get("with", []), event.get("size", 0))
         case "answered":
             machine.answered(now, event["id"], reply_of(event["reply"]) if "reply" in event else None)
         case "unsaved":

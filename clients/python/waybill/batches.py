@@ -43,12 +43,12 @@ class _Promise(Put):
         super().__init__(write)
         self.places = 1 + write.size // _PLACE_BYTES
         self.state: Save | None = None
-        self.ticket, self.future = Ticket(write.key), _Future()
+        self.ticket, self.future = Ticket(write.key, write.part_keys), _Future()
         self.future.set_running_or_notify_cancel()  # A write can't be cancelled by its future.
 
     def end(self) -> None:
         if self.state and self.state.result:
-            self.future.set_result(result_of(self.state, self.state.result))
+            self.future.set_result(result_of(self.state, self.state.result, self.write))
         elif self.state and self.state.has_id():
             self.future.set_result(Unknown(id_of(self.state), "TIMED_OUT", _CLOSED))
         else:
@@ -123,7 +123,7 @@ class Batcher(Dispatcher[_Promise]):
         while self._waiting and self._held < _PLACES and not self._must_wait(machine, self._waiting[0]):
             self._take(machine, self._waiting.popleft(), is_behind)
         # A dead shard's writes may hold all places, and must not keep a plain call to another waiting.
-        if self._held >= _PLACES and (awaited := self._turns.awaited(put.ticket for put in self._waiting)):
+        if self._held >= _PLACES and (awaited := self._turns.awaited(put.ticket for put in reversed(self._waiting))):
             for _ in range(len(self._waiting)):
                 if (put := self._waiting.popleft()).ticket in awaited:
                     self._take(machine, put, is_behind)
@@ -137,7 +137,7 @@ class Batcher(Dispatcher[_Promise]):
         self._last += 1
         self._unsettled[self._last] = put
         self._held += put.places
-        machine.put(self._now, self._last, put.write.key, put.write.size)
+        machine.put(self._now, self._last, put.write.key, put.write.part_keys, put.write.size)
 
     def _refuse(self, puts: list[_Promise]) -> None:
         for put in puts:

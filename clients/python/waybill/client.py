@@ -12,7 +12,7 @@ from .changes import ChangePage, pages
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, fits, integer, text
 from .clock import deadline_in
 from .errors import Unavailable
-from .ops import FollowUp, Op, content
+from .ops import FollowUp, Op, Part, content
 from .outcomes import Outcome, Unknown, WriteID, outcome_of
 from .reads import Page, Record, RecordPage, page_of, record_of
 from .tokens import Token
@@ -67,23 +67,26 @@ class Client:
         self._by_process: dict[int, _Parts] = {}
         self._parts()
 
-    def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
-        """Applies ops to one record, all or none, and retries until it has a final answer or the time is up."""
-        return self._parts().writer.write(content(key, ops, then), deadline_in(timeout))
+    def write(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), parts: Iterable[Part] = (), timeout: float | None = 30) -> Outcome:
+        """Applies ops to one record, all or none, and retries until it has a final answer or the time is up.
 
-    def write_async(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Future[Outcome]:
+        Up to 16 parts change other records, all together with the write or not at all. They need a cluster in format 9. Put the busiest record in key.
+        """
+        return self._parts().writer.write(content(key, ops, then, parts), deadline_in(timeout))
+
+    def write_async(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), parts: Iterable[Part] = ()) -> Future[Outcome]:
         """Starts a write, which goes in a batch with others. Each shard's apply in the order of the calls, plain ones too.
 
         It is retried until it has a final answer, or the client is closed. The call waits while 10,000 are unsettled.
         """
-        return self._parts().need_batcher().write(content(key, ops, then), wait=True)
+        return self._parts().need_batcher().write(content(key, ops, then, parts), wait=True)
 
-    def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = ()) -> Coroutine[None, None, Outcome]:
+    def awrite(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), parts: Iterable[Part] = ()) -> Coroutine[None, None, Outcome]:
         """This is write_async for asyncio, and never blocks the loop. If its task is cancelled, the write goes on.
 
         The call starts the write, as asyncio may start coroutines in any order, or never.
         """
-        return _awaited(self._parts().need_batcher().write(content(key, ops, then), wait=False))
+        return _awaited(self._parts().need_batcher().write(content(key, ops, then, parts), wait=False))
 
     @property
     def trouble(self) -> Exception | None:
@@ -96,9 +99,9 @@ class Client:
             raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes")
         return self._parts().writer.new_id(key, deadline_in(timeout))
 
-    def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), timeout: float | None = 30) -> Outcome:
+    def retry(self, id: WriteID, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), parts: Iterable[Part] = (), timeout: float | None = 30) -> Outcome:
         """Sends a write under the given id, from any process, and returns its one true outcome."""
-        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then), deadline_in(timeout))
+        return settle.impossible(id) or self._parts().writer.retry(id, content(id.key, ops, then, parts), deadline_in(timeout))
 
     def cancel(self, id: WriteID, *, timeout: float | None = 30) -> Outcome:
         """Returns a write's result if it has applied, and otherwise makes sure that it never will."""

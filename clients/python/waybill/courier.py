@@ -73,7 +73,7 @@ def _answer_of(body: dict[str, Any]) -> Answer:
     get = body.get
     return Answer(
         body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False),
-        get("checksum", ""), get("results"), get("outOfScope", False), int(get("keptFrom", 0)), int(get("claimsLost", 0)),
+        get("checksum", ""), body, get("outOfScope", False), int(get("keptFrom", 0)), int(get("claimsLost", 0)),
     )
 
 

@@ -34,8 +34,9 @@ def id_of(write: Write) -> WriteID:
     return WriteID(write.client or write.stream, write.seq, write.key, write.lineage, seal_of(write.key))
 
 
-def result_of(write: Write, result: Answer) -> Outcome:
-    return outcome_of(id_of(write), {"outcome": result.outcome, "cause": result.cause, "reason": result.reason, "results": result.detail or []})
+def result_of(write: Write, result: Answer, content: Content) -> Outcome:
+    """The detail of a node's answer is its body."""
+    return outcome_of(id_of(write), result.detail or {"outcome": result.outcome, "cause": result.cause, "reason": result.reason}, content)
 
 
 class Put:

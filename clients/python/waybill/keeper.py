@@ -116,7 +116,7 @@ class Keeper(Dispatcher[FilePut]):
                     break
                 puts.append(put)
                 put.number = last + len(puts)
-                machine.put(self._now, put.number, put.write.key, put.write.size)
+                machine.put(self._now, put.number, put.write.key, put.write.part_keys, put.write.size)
             self._waiting.popleft()
         return puts
 
@@ -127,7 +127,7 @@ class Keeper(Dispatcher[FilePut]):
         changes = [Row(save.number, bool(save.result), rows.text_of(*found[save.number], save)) for save in older if save.number in found]
         additions = [Row(put.number, False, rows.new_text(put.write, put.note, save)) for put, save in zip(puts, out.saves[len(older) :])]
         if changes or additions:
-            self._queue.save(changes, additions)
+            self._queue.save(changes, additions, has_parts=any(put.write.part_keys for put in puts))
         if not any(put.withdrawn for put in puts) and all(put.hand_over() for put in puts):
             found |= {put.number: (put.write, put.note) for put in puts}
             for save in out.saves:

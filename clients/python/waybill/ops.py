@@ -8,9 +8,11 @@ from .checks import MAX_KEY_BYTES, fits, integer, text
 
 Op = dict[str, dict[str, Any]]
 FollowUp = dict[str, Any]
+Part = dict[str, Any]
 
 # That fits the largest write, if each of JSON's escapes counts as one byte.
 _MAX_WRITE_BYTES = 300_000
+_MAX_PARTS = 16
 _ESCAPE = re.compile(rb"\\u....|\\.")
 json_of = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode
 
@@ -22,7 +24,9 @@ class Content(NamedTuple):
     json: str
     # In bytes.
     size: int
+    # With those of its parts.
     op_count: int
+    part_keys: tuple[str, ...] = ()
 
 
 def add(field: str, amount: int, *, min: int | None = None, max: int | None = None) -> Op:
@@ -66,21 +70,36 @@ def follow_up(key: str, ops: Iterable[Op]) -> FollowUp:
     return {"key": text(key), "ops": list(ops)}
 
 
-def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp]) -> Content:
-    ops = list(ops)
-    data = (written := json_of({"key": key, "ops": ops, "then": list(then)})).encode()
+def part(key: str, ops: Iterable[Op]) -> Part:
+    """Operations on another record, which apply together with the write that has them, or not at all. They may have conditions."""
+    return {"key": text(key), "ops": list(ops)}
+
+
+def content(key: str, ops: Iterable[Op], then: Iterable[FollowUp], parts: Iterable[Part] = ()) -> Content:
+    write: dict[str, Any] = {"key": text(key), "ops": list(ops), "then": list(then)}
+    if parts := list(parts):  # Older nodes refuse the field, even if it is empty.
+        write["with"], keys = parts, {key, *(each["key"] for each in parts)}
+        if not len(parts) < len(keys) <= 1 + _MAX_PARTS or not all(fits(each, MAX_KEY_BYTES) for each in keys):
+            raise ValueError(f"a write has up to {_MAX_PARTS} parts, each with a key of its own of 1 to {MAX_KEY_BYTES} bytes")
+    data = (written := json_of(write)).encode()
     # A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
     if not fits(key, MAX_KEY_BYTES) or len(data) > _MAX_WRITE_BYTES and len(_ESCAPE.sub(b"?", data)) > _MAX_WRITE_BYTES:
         raise ValueError(f"a key has 1 to {MAX_KEY_BYTES} bytes, and a write at most {_MAX_WRITE_BYTES}")
     if "null" in written:
         json.loads(written, object_hook=_without_none)
-    return Content(text(key), written, len(data), len(ops))
+    return _content_of(write, written, len(data))
 
 
 def stored_content(write: dict[str, Any]) -> Content:
     """An outbox of 1.0.0 may hold half of a surrogate pair. It goes as JSON's escape, and is refused."""
     data = json.dumps(write, ensure_ascii=False, separators=(",", ":")).encode(errors="backslashreplace")
-    return Content(write["key"], data.decode(), len(data), len(write["ops"]))
+    return _content_of(write, data.decode(), len(data))
+
+
+def _content_of(write: dict[str, Any], written: str, size: int) -> Content:
+    if not (parts := write.get("with")):
+        return Content(write["key"], written, size, len(write["ops"]))
+    return Content(write["key"], written, size, sum(len(each["ops"]) for each in (write, *parts)), tuple(text(each["key"]) for each in parts))
 
 
 def key_alone(key: str, trace: bool = False, fate_suffices: bool = False) -> str:

@@ -13,7 +13,7 @@ from .clock import deadline_in
 from .errors import InDoubt, Locked
 from .keeper import FilePut, Keeper
 from .monitor import Monitor
-from .ops import FollowUp, Op, content
+from .ops import FollowUp, Op, Part, content
 from .outcomes import Outcome
 from .queue import Entry, Queue, this_thread_is_in_a_queue
 
@@ -52,13 +52,13 @@ class Outbox:
         """Why writes are not going out. Being offline counts only after 30 s."""
         return None if self._changed.closed else self._keeper.trouble
 
-    def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), note: str = "") -> int:
+    def put(self, key: str, ops: Iterable[Op], *, then: Iterable[FollowUp] = (), parts: Iterable[Part] = (), note: str = "") -> int:
         """Queues a write and returns its number, once it is on disk. The note comes back with its result. Threads' puts share a sync.
 
         If it raises anything but InDoubt, it has queued nothing. That holds for what a signal's handler raises in it, too.
         But a handler may as well run just after it has returned, so if one raises, ask last before you put the write again.
         """
-        put = FilePut(content(key, ops, then), text(note))
+        put = FilePut(content(key, ops, then, parts), text(note))
         self._check_caller()
         if sys.is_finalizing():
             raise RuntimeError("Python is ending, and has stopped the outbox's thread")

@@ -1,8 +1,11 @@
 """The five ways in which a write can end."""
 
+import json
 from dataclasses import dataclass, field
+from typing import Any
 
 from .checks import integer, text
+from .ops import Content
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,8 @@ class Applied:
 
     id: WriteID
     results: list[int | str | bool | None]
+    # The results of each part. From `cancel` and `outcome` a part's states are None, and a token for prefixes gets no such results.
+    parts: list[list[int | str | bool | None]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -42,8 +47,12 @@ class _Failed:
     reason: str
 
 
+@dataclass(frozen=True)
 class NotApplied(_Failed):
     """The write has not applied and never will, so it may be issued again."""
+
+    # That of the record whose condition failed, if the write has parts.
+    failed_key: str = ""
 
 
 class Invalid(_Failed):
@@ -63,12 +72,25 @@ Outcome = Applied | NotApplied | Invalid | Expired | Unknown
 _FAILURES = {"NOT_APPLIED": NotApplied, "INVALID": Invalid, "EXPIRED": Expired}
 
 
-def outcome_of(id: WriteID, answer: dict) -> Outcome:
+def outcome_of(id: WriteID, answer: dict[str, Any], write: Content | None = None) -> Outcome:
+    """The answer to a look-up or a cancel lacks the parts' states and the failed key. The write, if it is known, has those."""
     answer = answer.get("original") or answer  # An id that has expired may still have its result.
     if answer.get("outcome") == "APPLIED":
-        return Applied(id, [result_of(result) for result in answer.get("results", [])])
-    failure = _FAILURES.get(answer.get("outcome"), Unknown)
+        return Applied(id, [result_of(result) for result in answer.get("results", [])], _parts_of(answer["with"], write) if "with" in answer else [])
+    if answer.get("cause") == "CONDITION_FAILED" and write and write.part_keys:
+        failed_key = dict(enumerate(write.part_keys)).get(answer.get("failedPart", -1), write.key)
+        return NotApplied(id, answer["cause"], answer.get("reason", ""), failed_key)
+    failure = _FAILURES.get(answer.get("outcome", ""), Unknown)
     return failure(id, answer.get("cause", ""), answer.get("reason", ""))
+
+
+def _parts_of(answered: list[dict[str, Any]], write: Content | None) -> list[list[int | str | bool | None]]:
+    parts = [[result_of(result) for result in part.get("results", [])] for part in answered]
+    for results, part in zip(parts, json.loads(write.json).get("with", []) if write else []):
+        for i, (result, op) in enumerate(zip(results, part["ops"])):
+            if result is None:
+                results[i] = (op.get("move") or op.get("set") or {}).get("to")
+    return parts
 
 
 def result_of(result: dict[str, int | str | bool]) -> int | str | bool | None:

@@ -30,6 +30,8 @@ _ADD_HEAD = [
 ]
 # Version 3 has claims, which an older library would not heed.
 _VERSION = 3
+# A file has this version from its first write with parts until it is empty. 1.3.0 would send such a write out of order.
+_PARTS_VERSION = 4
 # Java's and TypeScript's files have these tables too, and other rows. Those have no blank after a name.
 _OWN_ROW = """SELECT EXISTS (SELECT 1 FROM writes WHERE entry GLOB '*"note": *')"""
 # The room that is kept for a small commit's journal, and for each write's result.
@@ -40,7 +42,7 @@ _ROWS_AT_ONCE = 500
 # A longer row has pages of its own. SQLite would write the new ones before it freed the old.
 _LARGE_ROW = 4000
 _ONE_ROW = (
-    "SELECT number, settled, entry, writes.checksum FROM writes, head, pragma_user_version WHERE number = ? AND head = ? AND user_version = ?"
+    "SELECT number, settled, entry, writes.checksum FROM writes, head, pragma_user_version WHERE number = ? AND head = ? AND user_version >= ?"
 )
 
 Statement = tuple[str, list[tuple[int | str, ...]]]
@@ -168,7 +170,7 @@ class Queue:
             yield from rows
             after = rows[-1][0]
 
-    def save(self, changes: list[Row], additions: list[Row]) -> None:
+    def save(self, changes: list[Row], additions: list[Row], *, has_parts: bool = False) -> None:
         """The additions have the next numbers. A change of a row that has been forgotten is left out."""
         with _no_fork, self._checked():
             query = "SELECT number, length(entry) FROM writes WHERE number IN ({})"
@@ -179,6 +181,8 @@ class Queue:
                 ("UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?", values),
                 ("INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)", [row.values() for row in additions]),
             ]
+            if has_parts:
+                statements.append((f"PRAGMA user_version = {_PARTS_VERSION}", [()]))
             if not additions:
                 self._change_with_room(*statements)
                 return
@@ -273,14 +277,14 @@ class Queue:
         self._connect()
         self._db.execute("BEGIN IMMEDIATE")
         version = self._value("PRAGMA user_version")
-        if version not in (0, 1, 2, _VERSION) or self._value("PRAGMA integrity_check") != "ok":
+        if version not in (0, 1, 2, _VERSION, _PARTS_VERSION) or self._value("PRAGMA integrity_check") != "ok":
             raise Damaged(f"{self._path} is damaged, or is from a later release")
         for statement in _TABLES if version == 0 else []:
             self._db.execute(statement)
         count, highest = self._db.execute("SELECT count(*), coalesce(max(number), 0) FROM writes").fetchone()
         if count and not self._value(_OWN_ROW):
             raise Damaged(f"{self._path} is damaged, or is from another language's library")
-        if version in (2, _VERSION):
+        if version in (2, _VERSION, _PARTS_VERSION):
             text, checksum = self._db.execute("SELECT head, checksum FROM head").fetchone() or ("", -1)
             if checksum != _checksum(text) or int(text.split()[1]) != count:
                 raise Damaged(f"{self._path} is damaged")
@@ -292,7 +296,7 @@ class Queue:
             last = max(highest, self._value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"))
             for statement in _ADD_HEAD:
                 self._db.execute(statement)
-        self._db.execute(f"PRAGMA user_version = {_VERSION}")
+        self._db.execute(f"PRAGMA user_version = {_PARTS_VERSION if version == _PARTS_VERSION else _VERSION}")
         self._head = _Head(int(last), count, self._new_change(), files.process())
         self._commit(self._head)
 
@@ -346,6 +350,8 @@ class Queue:
         return f"{secrets.token_hex(8)}@{self.heard}"
 
     def _commit(self, head: _Head) -> None:
+        if not head.count:
+            self._db.execute(f"PRAGMA user_version = {_VERSION}")
         self._db.execute("UPDATE head SET head = ?, checksum = ?", (str(head), _checksum(head)))
         self._db.execute("COMMIT")
 
@@ -354,7 +360,7 @@ class Queue:
             self._db.execute("ROLLBACK")
 
     def _check_head(self) -> None:
-        if self._value("SELECT head FROM head, pragma_user_version WHERE user_version = ?", _VERSION) != str(self._head):
+        if self._value("SELECT head FROM head, pragma_user_version WHERE user_version >= ?", _VERSION) != str(self._head):
             raise Locked(f"another process has taken {self._path}, or it has been replaced")
 
     def _value(self, query: str, *args: int) -> int | str | None:

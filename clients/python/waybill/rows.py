@@ -10,21 +10,24 @@ from .outcomes import Outcome, WriteID
 from .queue import Entry
 
 _STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since", "release")
+# 1.3.0 could not read an outcome that has these fields.
+_OF_PARTS = ("parts", "failed_key")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
 
 
 def new_text(write: Content, note: str, save: Save) -> str:
     """Blanks keep the room for its id and result inside the file, where no other program can take it."""
-    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps(save.key)) + _OP_ROOM * write.op_count)
+    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps([save.key, *write.part_keys])) + _OP_ROOM * write.op_count)
 
 
 def text_of(write: Content, note: str, save: Save) -> str:
     """Older rows have a "write". These must not, as 1.0.0 opens a file of any version, and would give that another id."""
     rest: Entry = {"note": note}
     if save.result:
-        outcome = result_of(save, save.result)
-        fields = vars(outcome) | {"kind": type(outcome).__name__}
+        outcome = result_of(save, save.result, write)
+        fields = {name: value for name, value in vars(outcome).items() if write.part_keys or name not in _OF_PARTS}
+        fields["kind"] = type(outcome).__name__
         rest |= {"id": vars(fields.pop("id")), "outcome": fields}
     else:
         rest["state"] = {name: value for name in _STATE if (value := getattr(save, name))}
@@ -45,7 +48,7 @@ def outcome_in(row: Entry) -> Outcome:
 
 def state_in(number: int, row: Entry) -> Write:
     write = content_in(row)
-    state = Write(number, write.key, write.size, heard=row.get("heard", 0), **row.get("state", {}))
+    state = Write(number, write.key, write.size, heard=row.get("heard", 0), part_keys=write.part_keys, **row.get("state", {}))
     if "state" in row:
         return state
     # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.

@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 from .checks import MAX_CLIENT_BYTES, MAX_KEY_BYTES, MAX_SEQ, MIN_SEQ, fits
 from .errors import Unavailable
 from .keys import seal_of
-from .ops import key_alone, with_id
+from .ops import Content, key_alone, with_id
 from .outcomes import Expired, Invalid, NotApplied, Outcome, WriteID, outcome_of
 from .response import Response
 from .transport import Patience, Transport
@@ -21,17 +21,17 @@ def impossible(id: WriteID) -> Invalid | None:
     return None
 
 
-def send(transport: Transport, id: WriteID, write: str, patience: Patience) -> Outcome:
-    outcome = _post(transport, "/v1/write", id, write, patience)
+def send(transport: Transport, id: WriteID, write: Content, patience: Patience) -> Outcome:
+    outcome = _post(transport, "/v1/write", id, write.json, patience, write)
     if not isinstance(outcome, Invalid) or outcome.cause == "ID_REUSED":
         return outcome
     # INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-    cancelled = cancel(transport, id, patience, fate_suffices=True)
+    cancelled = cancel(transport, id, patience, write, fate_suffices=True)
     return outcome if isinstance(cancelled, NotApplied) and cancelled.cause != "CONDITION_FAILED" else cancelled
 
 
-def cancel(transport: Transport, id: WriteID, patience: Patience, fate_suffices: bool = False) -> Outcome:
-    outcome = _post(transport, "/v1/cancel", id, key_alone(id.key, fate_suffices=fate_suffices), patience)
+def cancel(transport: Transport, id: WriteID, patience: Patience, write: Content | None = None, fate_suffices: bool = False) -> Outcome:
+    outcome = _post(transport, "/v1/cancel", id, key_alone(id.key, fate_suffices=fate_suffices), patience, write)
     if isinstance(outcome, Invalid):  # That says nothing of the write.
         raise Unavailable(outcome.cause, outcome.reason)
     return outcome
@@ -45,14 +45,14 @@ def look_up(transport: Transport, id: WriteID, patience: Patience) -> Response:
     return response
 
 
-def _post(transport: Transport, path: str, id: WriteID, write: str, patience: Patience) -> Outcome:
-    answer = _ask(transport, path, id, write, patience).body
-    if not isinstance(outcome := outcome_of(id, answer), Expired) or "original" in answer:
+def _post(transport: Transport, path: str, id: WriteID, body: str, patience: Patience, write: Content | None) -> Outcome:
+    answer = _ask(transport, path, id, body, patience).body
+    if not isinstance(outcome := outcome_of(id, answer, write), Expired) or "original" in answer:
         return outcome
     found = look_up(transport, id, patience)
     if found.outcome == "UNKNOWN":
         raise Unavailable(found.cause, found.reason)
-    return outcome_of(id, found.body)
+    return outcome_of(id, found.body, write)
 
 
 def _ask(transport: Transport, path: str, id: WriteID, write: str, patience: Patience) -> Response:

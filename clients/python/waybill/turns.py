@@ -19,11 +19,16 @@ class Ticket:
     """Where a call stands among all of its client's, plain or asynchronous."""
 
     key: str
+    part_keys: tuple[str, ...] = ()
     number: int = 0
 
     @cached_property
-    def hash(self) -> int:
-        return hash_of(self.key)
+    def hashes(self) -> list[int]:
+        return [hash_of(key) for key in (self.key, *self.part_keys)]
+
+    def shards(self, count: int) -> set[int]:
+        """Those that the call changes."""
+        return {each % count for each in self.hashes}
 
 
 @dataclass(eq=False)
@@ -65,10 +70,15 @@ class Turns:
         return [place for place in self._line if place.running.locked()]
 
     def awaited(self, tickets: Iterable[Ticket]) -> set[Ticket]:
-        """Returns those that a later plain call to their shard must wait for."""
-        shards = self._transport.shards
-        lasts = {place.hash % shards: place.number for place in self.line()}
-        return {t for t in tickets if t.number < lasts.get(t.hash % shards, 0)} if lasts else set()
+        """Returns those that a later plain call must wait for, itself or through others. The tickets come newest first."""
+        shards, awaited = self._transport.shards, set()
+        lasts = {shard: place.number for place in self.line() for shard in place.shards(shards)}
+        for ticket in tickets if lasts else ():
+            its = ticket.shards(shards)
+            if any(ticket.number < lasts.get(shard, 0) for shard in its):
+                awaited.add(ticket)
+                lasts |= {shard: max(lasts.get(shard, 0), ticket.number) for shard in its}
+        return awaited
 
     def join_batched(self, ticket: Ticket, offer: Callable[[], None]) -> None:
         """The offer comes first, so that a signal's handler can leave no ticket that never ends."""
@@ -85,12 +95,13 @@ class Turns:
                 self._monitor.notify_all()
 
     def wait(self, place: Place, deadline: float) -> None:
-        """Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes."""
+        """Returns when the call has the turn, and the earlier asynchronous writes to its shards have their outcomes."""
         self._wait_until(place, lambda: self._has_turn(place), deadline)
         if not (batched := list(self._batched)) or batched[0].number > place.number:
             return
         shards = self._transport.learn_shards(deadline)
-        earlier = [t for t in batched if t.number < place.number and t.hash % shards == place.hash % shards]
+        own = place.shards(shards)
+        earlier = [t for t in batched if t.number < place.number and own & t.shards(shards)]
 
         def all_ended() -> bool:
             """An invalid one may end before an earlier one that needs a new id."""
@@ -109,11 +120,13 @@ class Turns:
                 self._monitor.notify_all()
 
     def drop_later(self, place: Place) -> None:
-        """Ends the writes to its key that wait behind one that was not sent."""
+        """Ends the writes to its keys that wait behind one that was not sent."""
         with self._monitor:
             if not place.dropped:  # Else those that came since are issued again, in order.
+                keys = {place.key}
                 for later in self._line[self._line.index(place) :]:
-                    later.dropped |= later.is_new_write and later.key == place.key
+                    if later.is_new_write and keys & (its := {later.key, *later.part_keys}):
+                        later.dropped, keys = True, keys | its
                 self._monitor.notify_all()
 
     def _wait_until(self, place: Place, done: Callable[[], bool], deadline: float, behind_batches: bool = False) -> None:
@@ -132,9 +145,10 @@ class Turns:
     def _has_turn(self, place: Place) -> bool:
         shards, stuck = self._transport.shards, set[int]()
         for other in self._line:
-            if not other.running.locked() or stuck and other.hash % shards in stuck:
+            if not other.running.locked():
                 continue
-            if other is place or not other.stuck:
+            is_behind = stuck and stuck & other.shards(shards)
+            if not is_behind and (other is place or not other.stuck):
                 return other is place
-            stuck.add(other.hash % shards)
+            stuck |= other.shards(shards)
         return False

@@ -2,12 +2,13 @@
 
 import secrets
 import threading
+from dataclasses import dataclass
 from typing import Callable
 
 from . import settle
 from .clock import uptime
 from .errors import Refused, Unavailable
-from .keys import hash_of, seal_of
+from .keys import seal_of
 from .ops import Content
 from .outcomes import NotApplied, Outcome, Unknown, WriteID
 from .response import Response
@@ -22,13 +23,22 @@ def new_tag() -> str:
     return secrets.token_hex(8)
 
 
+@dataclass
+class _Doubt:
+    """A write that ended as Unknown."""
+
+    # It only finds the shards.
+    ticket: Ticket
+    # A later write has gone ahead, although this one could not be cancelled.
+    overtaken: bool = False
+
+
 class Writer:
     def __init__(self, name: str, transport: Transport):
         self._name, self._transport, self.turns = name, transport, Turns(transport)
         # The transport's monitor guards these.
         self._identity, self._last_seq, self._lineage = f"{name}/{new_tag()}", 0, ""
-        # The writes that ended as Unknown, and whether a later one has gone ahead although they could not be cancelled.
-        self._doubts: dict[WriteID, bool] = {}
+        self._doubts: dict[WriteID, _Doubt] = {}
         # The shards whose doubts are being cancelled for asynchronous writes.
         self._clearing: set[int] = set()
 
@@ -45,7 +55,7 @@ class Writer:
                 self.turns.drop_later(place)
                 return NotApplied(None, "NOT_SENT", error.reason)
 
-        return self.turns.join(Place(write.key, is_new_write=True), call)
+        return self.turns.join(Place(write.key, write.part_keys, is_new_write=True), call)
 
     def new_id(self, key: str, deadline: float) -> WriteID:
         def call(place: Place) -> WriteID:
@@ -58,29 +68,34 @@ class Writer:
         def call(place: Place) -> Outcome:
             try:
                 self.turns.wait(place, deadline)
-                for doubt in list(self._doubts):
-                    if self._would_pass(id, doubt) and self._shares_shard(doubt, place, deadline):
-                        self._shut_out(doubt, self._patience(doubt, place, deadline))
+                for its_id, doubt in self._doubts.copy().items():
+                    if self._is_earlier(its_id, id) and self._could_cross(doubt, place, its_id.client == id.client, deadline):
+                        self._shut_out(its_id, doubt, self._patience(its_id, place, deadline))
             except Unavailable as error:
-                self._doubts.setdefault(id, False)
+                self._doubt(id, write)
                 return Unknown(id, error.cause, error.reason)
             return self._send(id, write, place, deadline)
 
-        return self.turns.join(Place(id.key), call)
+        return self.turns.join(Place(id.key, write.part_keys), call)
 
     def gate(self) -> Callable[[Ticket], bool]:
-        """Returns what tells whether an asynchronous write that has been made by now must wait for an earlier plain one to its shard."""
+        """Returns what tells whether an asynchronous write that has been made by now must wait for an earlier plain one to its shards."""
         shards = self._transport.shards
-        firsts = {place.hash % shards: place.number for place in reversed(self.turns.line())}
-        doubted: dict[int, list[WriteID]] = {}
-        for id, overtaken in self._doubts.copy().items():
-            if not overtaken:
-                doubted.setdefault(hash_of(id.key) % shards, []).append(id)
+        firsts = {shard: place.number for place in reversed(self.turns.line()) for shard in place.shards(shards)}
+        doubted: dict[int, dict[WriteID, _Doubt]] = {}
+        for id, doubt in self._doubts.copy().items():
+            for shard in () if doubt.overtaken else doubt.ticket.shards(shards):
+                doubted.setdefault(shard, {})[id] = doubt
 
         def must_wait(ticket: Ticket) -> bool:
-            if not firsts and not doubted:
+            if not firsts and not doubted or not any(waits_in(shard, ticket) for shard in ticket.shards(shards)):
                 return False
-            if firsts.get(shard := ticket.hash % shards, ticket.number) < ticket.number:
+            for shard in ticket.shards(shards):  # Later writes to any of its shards wait with it.
+                firsts[shard] = min(firsts.get(shard, ticket.number), ticket.number)
+            return True
+
+        def waits_in(shard: int, ticket: Ticket) -> bool:
+            if firsts.get(shard, ticket.number) < ticket.number:
                 return True
             if shard in doubted and shard not in self._clearing:
                 self._clearing.add(shard)
@@ -92,11 +107,11 @@ class Writer:
 
         return must_wait
 
-    def _clear(self, shard: int, ticket: Ticket, doubts: list[WriteID]) -> None:
+    def _clear(self, shard: int, ticket: Ticket, doubts: dict[WriteID, _Doubt]) -> None:
         try:
-            for id in doubts:
-                if self._shares_shard(id, ticket, float("inf")):
-                    self._shut_out(id, Patience(in_line=True))
+            for id, doubt in doubts.items():
+                if self._could_cross(doubt, ticket, False, float("inf")):
+                    self._shut_out(id, doubt, Patience(in_line=True))
         except Unavailable:
             self._transport.monitor.pause_until(uptime() + 1)
         finally:
@@ -119,40 +134,44 @@ class Writer:
                     return WriteID(identity, self._last_seq, place.key, self._lineage, seal_of(place.key))
 
     def _shut_out_doubts(self, identity: str, place: Place, deadline: float) -> None:
-        """A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel."""
-        for id in list(self._doubts):
-            in_the_way = id.client != identity and self._shares_shard(id, place, deadline) or len(self._doubts) >= _MAX_DOUBTS
+        """Cancels the earlier writes that could apply after a new one."""
+        for id, doubt in self._doubts.copy().items():
+            in_the_way = self._could_cross(doubt, place, id.client == identity, deadline) or len(self._doubts) >= _MAX_DOUBTS
             if not in_the_way:
                 continue
-            self._shut_out(id, self._patience(id, place, deadline))
+            self._shut_out(id, doubt, self._patience(id, place, deadline))
             self._transport.refresh_clock(Patience(deadline))
 
-    def _shares_shard(self, id: WriteID, ticket: Ticket, deadline: float) -> bool:
-        return id.key == ticket.key or (hash_of(id.key) - ticket.hash) % self._transport.learn_shards(deadline) == 0
-
-    def _would_pass(self, id: WriteID, doubt: WriteID) -> bool:
-        """Whether doubt is an earlier write than id, of another identity. One from the future was made before time stepped back."""
-        if doubt.client == id.client:
+    def _could_cross(self, doubt: _Doubt, ticket: Ticket, same_identity: bool, deadline: float) -> bool:
+        """Whether two writes share a shard, and no owner orders them. An owner orders one identity's writes whose own keys are in its shard."""
+        its = doubt.ticket
+        if same_identity and not its.part_keys and not ticket.part_keys:
             return False
+        shards = 1 if its.key == ticket.key else self._transport.learn_shards(deadline)
+        is_ordered = same_identity and (its.hashes[0] - ticket.hashes[0]) % shards == 0
+        return not is_ordered and not its.shards(shards).isdisjoint(ticket.shards(shards))
+
+    def _is_earlier(self, doubt: WriteID, id: WriteID) -> bool:
+        """An id from the future was made before time stepped back."""
         ahead = self._transport.clock.far_ahead(doubt.seq)
         return doubt.seq < id.seq if ahead == self._transport.clock.far_ahead(id.seq) else ahead
 
-    def _shut_out(self, id: WriteID, patience: Patience) -> None:
+    def _shut_out(self, id: WriteID, doubt: _Doubt, patience: Patience) -> None:
         try:
             settle.cancel(self._transport, id, patience)
             self._doubts.pop(id, None)
         except Unavailable as error:
             if error.cause != "FORBIDDEN":
                 raise
-            self._doubts[id] = True
+            doubt.overtaken = True
 
     def _send(self, id: WriteID, write: Content, place: Place, deadline: float) -> Outcome:
         patience = self._patience(id, place, deadline)
         try:
-            if self._doubts.setdefault(id, False):
-                outcome = settle.cancel(self._transport, id, patience)
+            if self._doubt(id, write).overtaken:
+                outcome = settle.cancel(self._transport, id, patience, write)
             else:
-                outcome = settle.send(self._transport, id, write.json, patience)
+                outcome = settle.send(self._transport, id, write, patience)
         except Unavailable as error:
             return Unknown(id, error.cause, error.reason)
         for earlier in list(self._doubts):
@@ -160,11 +179,14 @@ class Writer:
                 self._doubts.pop(earlier, None)
         return outcome
 
+    def _doubt(self, id: WriteID, write: Content) -> _Doubt:
+        return self._doubts.setdefault(id, _Doubt(Ticket(id.key, write.part_keys)))
+
     def _patience(self, id: WriteID, place: Place, deadline: float) -> Patience:
-        """A write whose time is far off does not keep the turn until then, and one whose shard is stuck keeps only that shard's."""
+        """A write whose time is far off does not keep the turn until then, and one that is stuck or locked keeps only its shards'."""
 
         def gives_up(last: Response) -> bool:
-            if last.body.get("stuck"):
+            if last.body.get("stuck") or last.cause == "LOCKED":
                 self.turns.let_others_pass(place, deadline)
             return last.cause == "CLOCK_AHEAD" and self._transport.clock.far_ahead(id.seq)
 

@@ -3,7 +3,7 @@
 import { Dispatcher, sizeOf, type Put } from "./dispatcher.js";
 import { QueueFull, Unavailable } from "./errors.js";
 import { hasID, noState, type State } from "./machine/messages.js";
-import type { Content } from "./ops.js";
+import { partKeysOf, type Content } from "./ops.js";
 import { idOf, notSent, resultOf, type Outcome } from "./outcomes.js";
 import type { Transport } from "./transport.js";
 import type { Ticket } from "./turns.js";
@@ -57,7 +57,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
     this.poke();
     let resolve!: AsyncPut["resolve"];
     const outcome = new Promise<Outcome>((given) => (resolve = given));
-    this.waiting.push({ write, size, since: Infinity, ticket: this.#writer.turns.joinBatched(write.key, outcome), state: noState, resolve });
+    this.waiting.push({ write, size, since: Infinity, ticket: this.#writer.turns.joinBatched(write, outcome), state: noState, resolve });
     return outcome;
   }
 
@@ -96,17 +96,17 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
         return;
       }
       this.#unsettled.set(++this.#last, put);
-      machine.put(now, this.#last, put.write.key, put.size);
+      machine.put(now, this.#last, put.write.key, partKeysOf(put.write), put.size);
     });
     const out = machine.step(now);
-    for (const { number, key, size, state, result } of out.saves) {
+    for (const { number, size, state, result } of out.saves) {
       const put = this.#unsettled.get(number)!;
       put.state = state;
       if (result) {
         this.#unsettled.delete(number);
         this.#writer.turns.endBatched(put.ticket);
         this.#taken -= placesOf(size);
-        put.resolve(resultOf(key, state, result));
+        put.resolve(resultOf(put.write, state, result));
       }
     }
     for (const call of out.calls) {

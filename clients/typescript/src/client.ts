@@ -3,7 +3,7 @@
 import { AsyncWriter } from "./async.js";
 import { changePages, type ChangeOptions, type ChangePage } from "./changes.js";
 import { fits, integer, maxClientBytes, maxKeyBytes, text } from "./checks.js";
-import { content, type FollowUp, type Op } from "./ops.js";
+import { content, type Op, type OtherRecords } from "./ops.js";
 import { copyOf, outcomeOf, type Body, type Outcome, type WriteID } from "./outcomes.js";
 import {
   pageOf, recordOf, recordPageOf, withEventsOf, type KeyedRecord, type Page, type RecordPage, type RecordWithEvents, type StoredRecord,
@@ -22,9 +22,7 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface WriteOptions extends CallOptions {
-  followUps?: readonly FollowUp[];
-}
+export interface WriteOptions extends CallOptions, OtherRecords {}
 
 export interface ReadOptions extends CallOptions {
   /** Lets a near replica answer. The read then reflects every write that was acknowledged over so many milliseconds before. */
@@ -77,7 +75,7 @@ export class Client {
     return this.#async.trouble;
   }
 
-  /** Applies ops to one record, all or none, and retries until it has a final answer or the signal comes. */
+  /** Applies ops to one record and any parts to others, all or none, and retries until it has a final answer or the signal comes. */
   async write(key: string, ops: readonly Op[], options: WriteOptions = {}): Promise<Outcome> {
     return this.#writer.write(content(key, ops, options), signalOf(options));
   }
@@ -86,7 +84,7 @@ export class Client {
    * Starts a write beside any others that this has started. They go in batches, and a shard's apply in the order of the calls, plain ones too.
    * It has no deadline, and ends as UNKNOWN only at a close. A bad argument throws at once, and so does a full queue: see room.
    */
-  writeAsync(key: string, ops: readonly Op[], options: { followUps?: readonly FollowUp[] } = {}): Promise<Outcome> {
+  writeAsync(key: string, ops: readonly Op[], options: OtherRecords = {}): Promise<Outcome> {
     return this.#async.write(content(key, ops, options));
   }
 

@@ -42,11 +42,14 @@ export const nameIn = (identity: string): string => identity.replace(/\/[^/]*$/,
 
 /** The bytes of a new row. Blanks keep the room for its id and result inside the file, where no other program can take it. */
 export function rowSize(write: Content, note: string): number {
-  return Buffer.byteLength(JSON.stringify([write, note])) + stateRoom + opRoom * write.ops.length;
+  const ops = (write.with ?? []).reduce((count, part) => count + 1 + part.ops.length, write.ops.length);
+  return Buffer.byteLength(JSON.stringify([write, note])) + stateRoom + opRoom * ops;
 }
 
 export function rowOf({ number, write, note, state }: Entry, answer: Answer | undefined, size: number): Row {
-  const result = answer && { outcome: answer.outcome, cause: answer.cause, reason: answer.reason, results: answer.results };
+  const result = answer && {
+    outcome: answer.outcome, cause: answer.cause, reason: answer.reason, results: answer.results, with: answer.with, failedPart: answer.failedPart,
+  };
   const json = JSON.stringify({ state, result, write, note });
   const [settled, text] = [result ? 1 : 0, json + " ".repeat(Math.max(size - Buffer.byteLength(json), 0))];
   return [number, settled, text, checksumOf(number, settled, text)];
@@ -61,7 +64,7 @@ export function entryOf([number, settled, text, sum]: Row): Entry {
     return { number, write: older.write, note: older.note, state: stateOf(older), outcome: older.outcome };
   }
   const { state, result, write, note } = JSON.parse(text);
-  return { number, write, note, state, outcome: result && resultOf(write.key, state, result) };
+  return { number, write, note, state, outcome: result && resultOf(write, state, result) };
 }
 
 function stateOf({ client = "", floor = "1", id, cancelling }: Older): State {

@@ -5,6 +5,7 @@ import { nameIn, type Entry } from "./entry.js";
 import { Damaged, InDoubt } from "./errors.js";
 import type { Machine } from "./machine/machine.js";
 import { millisecond, second, type Call, type Output, type Write } from "./machine/messages.js";
+import { partKeysOf } from "./ops.js";
 import { earlierDoubt, type Queue } from "./queue.js";
 import type { Transport } from "./transport.js";
 
@@ -85,7 +86,7 @@ export class Filing extends Dispatcher<FilePut> {
     this.#unsettled.clear();
     try {
       for (const { number, write, state } of this.queue.unsettled()) {
-        writes.push({ number, key: write.key, size: sizeOf(write), state });
+        writes.push({ number, key: write.key, with: partKeysOf(write), size: sizeOf(write), state });
         this.#unsettled.set(number, state.stream);
       }
     } catch (error) {
@@ -108,7 +109,7 @@ export class Filing extends Dispatcher<FilePut> {
           throw this.damage;
         }
         const number = batch.admit(put.write, put.note);
-        machine.put(now, number, put.write.key, put.size);
+        machine.put(now, number, put.write.key, partKeysOf(put.write), put.size);
         taken.push([put, number]);
       } catch (error) {
         put.reject(error);

@@ -10,15 +10,33 @@ export interface FollowUp {
   ops: readonly Op[];
 }
 
+/** Operations on another record, which apply together with the write that has them, or not at all. They may have conditions. */
+export interface Part {
+  key: string;
+  ops: readonly Op[];
+}
+
+/** What a write does to other records than its own. */
+export interface OtherRecords {
+  followUps?: readonly FollowUp[];
+  /** Up to 16, which need a cluster in format 9. Put the busiest record in the write's own key. */
+  parts?: readonly Part[];
+}
+
 /** A write without its id. */
 export interface Content {
   key: string;
   ops: Op[];
   then: FollowUp[];
+  /** Older nodes refuse this field even if it is empty, so only a write with parts has it. */
+  with?: Part[];
 }
+
+export const partKeysOf = (write: Content): string[] | undefined => write.with?.map(({ key }) => key);
 
 /** That fits the largest write, if each of JSON's escapes counts as one byte. */
 const maxWriteBytes = 300_000;
+const maxParts = 16;
 
 /** Adds to a counter, unless the total would pass min or max. The result is the total. */
 export function add(field: string, amount: Integer, bounds: { min?: Integer; max?: Integer } = {}): Op {
@@ -68,13 +86,20 @@ function unchanged(_: string, value: unknown): unknown {
 }
 
 /** Returns a copy that the caller can no longer change. */
-export function content(key: string, ops: readonly Op[], options: { followUps?: readonly FollowUp[] }): Content {
-  // That is their name over HTTP, and no compiler stops it in plain JavaScript.
+export function content(key: string, ops: readonly Op[], options: OtherRecords): Content {
+  // Those are their names over HTTP, and no compiler stops it in plain JavaScript.
   if ("then" in options) {
     throw new TypeError("follow-ups go in the option followUps, not then");
   }
-  const { followUps: then = [] } = options;
-  const json = JSON.stringify({ key: text(key), ops, then }, unchanged);
+  if ("with" in options) {
+    throw new TypeError("parts go in the option parts, not with");
+  }
+  const { followUps: then = [], parts = [] } = options;
+  const keys = parts.map((part) => text(part.key));
+  if (keys.length > 0 && (keys.length > maxParts || new Set([key, ...keys]).size <= keys.length || !keys.every((its) => fits(its, maxKeyBytes)))) {
+    throw new RangeError(`a write has up to ${maxParts} parts, each with a key of its own of 1 to ${maxKeyBytes} bytes`);
+  }
+  const json = JSON.stringify({ key: text(key), ops, then, with: keys.length > 0 ? parts : undefined }, unchanged);
   // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
   if (!fits(key, maxKeyBytes) || Buffer.byteLength(json.replace(/\\u....|\\./g, "?")) > maxWriteBytes) {
     throw new RangeError(`a key has 1 to ${maxKeyBytes} bytes, and a write at most ${maxWriteBytes}`);

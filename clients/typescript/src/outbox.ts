@@ -7,7 +7,7 @@ import { partsOf, type Client } from "./client.js";
 import { sizeOf } from "./dispatcher.js";
 import type { Entry } from "./entry.js";
 import { Filing, type FilePut } from "./filing.js";
-import { content, type FollowUp, type Op } from "./ops.js";
+import { content, type Op, type OtherRecords } from "./ops.js";
 import type { Outcome } from "./outcomes.js";
 import { Queue } from "./queue.js";
 
@@ -16,10 +16,9 @@ export { Damaged, InDoubt, Locked, OutboxFull } from "./errors.js";
 /** The end of a queued write. Its outcome is never UNKNOWN. */
 export type Settled = Outcome & { number: number; note: string };
 
-export interface PutOptions {
+export interface PutOptions extends OtherRecords {
   /** It comes back with the result. */
   note?: string;
-  followUps?: readonly FollowUp[];
 }
 
 const settledOf = ({ number, note, outcome }: Entry): Settled => ({ ...outcome!, number, note });

@@ -3,6 +3,7 @@
 import { integer, text } from "./checks.js";
 import { hashOf } from "./machine/hash.js";
 import type { Answer, State } from "./machine/messages.js";
+import type { Content, Part } from "./ops.js";
 
 /** Client and seq name a write, and key finds its shard. Seq is a string of digits, so an id can be saved as JSON. */
 export interface WriteID {
@@ -40,6 +41,8 @@ export interface Applied {
   outcome: "APPLIED";
   id: WriteID;
   results: Result[];
+  /** The results of each part, if it has any. From cancel and outcome a part's states are undefined, and a token for prefixes gets no such results. */
+  parts?: Result[][];
 }
 
 export interface Failed {
@@ -54,6 +57,8 @@ export interface Failed {
   id?: WriteID;
   cause: string;
   reason: string;
+  /** That of the record whose condition failed, if the write has parts. */
+  failedKey?: string;
 }
 
 export type Outcome = Applied | Failed;
@@ -64,20 +69,27 @@ export type Body = Record<string, any>;
 export const notSent = (reason: string): Failed => ({ outcome: "NOT_APPLIED", cause: "NOT_SENT", reason });
 
 /** Returns the outcome of a write that a machine has settled. */
-export function resultOf(key: string, state: State, answer: Answer): Outcome {
-  const outcome = outcomeOf(idOf(key, state), answer);
+export function resultOf(write: Content, state: State, answer: Answer): Outcome {
+  const outcome = outcomeOf(idOf(write.key, state), answer, write);
   return state.seq === 0 ? ({ ...outcome, id: undefined } as Failed) : outcome;
 }
 
-export function outcomeOf(id: WriteID, answer: Body): Outcome {
+/** The answer to a look-up or a cancel lacks the parts' states and the failed key. The write, if it is known, has those. */
+export function outcomeOf(id: WriteID, answer: Body, write?: Content): Outcome {
   if (answer.outcome === "EXPIRED" && answer.original) { // A leap of the clocks has expired the id, and its record is still there.
-    return outcomeOf(id, answer.original);
+    return outcomeOf(id, answer.original, write);
   }
   if (answer.outcome === "APPLIED") {
-    return { outcome: "APPLIED", id, results: (answer.results ?? []).map(valueOf) };
+    const parts = answer.with?.map((part: Body, i: number) => resultsOfPart(part, write?.with?.[i]));
+    return { outcome: "APPLIED", id, results: (answer.results ?? []).map(valueOf), ...(parts && { parts }) };
   }
   const outcome = ["NOT_APPLIED", "INVALID", "EXPIRED"].includes(answer.outcome) ? answer.outcome : "UNKNOWN";
-  return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "" };
+  const failedKey = answer.cause === "CONDITION_FAILED" && write?.with && (write.with[answer.failedPart] ?? write).key;
+  return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "", ...(failedKey && { failedKey }) };
+}
+
+function resultsOfPart({ results = [] }: Body, part?: Part): Result[] {
+  return results.map((result: Body, i: number) => valueOf(result) ?? (part?.ops[i]?.move ?? part?.ops[i]?.set)?.to);
 }
 
 export function valueOf(result: Body): Result {

@@ -12,6 +12,8 @@ import { resultOf } from "./outcomes.js";
 
 /** Release 1.1.0 refuses any above 2. */
 const version = 3;
+/** A file has this version from its first write with parts until it is empty. Release 1.3.0 would send such a write out of order. */
+const partsVersion = 4;
 // Setting the journal's mode rolls back what a kill left. Only under an exclusive lock does that keep the journal, and so its room.
 const settings = `
 PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA locking_mode = NORMAL;
@@ -199,9 +201,9 @@ export class Queue {
   #save(saves: readonly Save[], admitted: ReadonlyMap<number, Admitted>): Entry[] {
     let entries: (Entry & Admitted)[] = [];
     this.#change({ last: this.#head.last + admitted.size, count: this.#head.count + admitted.size }, () => {
-      entries = saves.map(({ number, key, state, result }) => {
+      entries = saves.map(({ number, state, result }) => {
         const { write, note, size } = admitted.get(number) ?? this.#takeOut(number);
-        const entry = { number, write, note, size, state, outcome: result && resultOf(key, state, result) };
+        const entry = { number, write, note, size, state, outcome: result && resultOf(write, state, result) };
         const [, ...row] = rowOf(entry, result, size);
         const sql = admitted.has(number) ? "INSERT INTO writes (settled, entry, checksum, number) VALUES (?, ?, ?, ?)" : update;
         if (this.#prepared(sql).run(...row, number).changes === 0) {
@@ -209,6 +211,9 @@ export class Queue {
         }
         return entry;
       });
+      if ([...admitted.values()].some(({ write }) => write.with)) {
+        this.#db.exec(`PRAGMA user_version = ${partsVersion}`);
+      }
     });
     entries.filter(({ state, outcome }) => hasID(state) && !outcome).forEach((entry) => this.#atHand.set(entry.number, entry));
     return entries;
@@ -294,7 +299,7 @@ export class Queue {
     this.#db.exec(settings);
     this.#transact(() => {
       const found = this.#value("PRAGMA user_version");
-      if (![0, 1, 2, version].includes(found) || this.#value("PRAGMA integrity_check") !== "ok") {
+      if (![0, 1, 2, version, partsVersion].includes(found) || this.#value("PRAGMA integrity_check") !== "ok") {
         throw new Damaged(`${this.#path} is damaged, or is from a later release`);
       }
       this.#db.exec(found === 0 ? tables : "");
@@ -316,7 +321,7 @@ export class Queue {
         last = Math.max(highest, this.#value("SELECT coalesce(max(seq), 0) FROM sqlite_sequence"));
         this.#db.exec(addHead);
       }
-      this.#db.exec(`PRAGMA user_version = ${version}`);
+      this.#db.exec(`PRAGMA user_version = ${Math.max(found, version)}`);
       this.#head = { last, count, change: newChange(this.heard), owner: files.processName() };
       this.#commit(this.#head);
     });
@@ -375,12 +380,15 @@ export class Queue {
   }
 
   #commit(head: Head): void {
+    if (head.count === 0) {
+      this.#db.exec(`PRAGMA user_version = ${version}`);
+    }
     this.#prepared("UPDATE head SET head = ?, checksum = ?").run(textOf(head), checksum(textOf(head)));
     this.#db.exec("COMMIT");
   }
 
   #checkHead(): void {
-    if (this.#value("SELECT head FROM head") !== textOf(this.#head) || this.#value("PRAGMA user_version") !== version) {
+    if (this.#value("SELECT head FROM head") !== textOf(this.#head) || this.#value("PRAGMA user_version") < version) {
       throw new Locked(`another process has taken ${this.#path}, or it has been replaced`);
     }
   }

@@ -24,17 +24,17 @@ export function unknown(id: WriteID): (error: Error) => Outcome {
 }
 
 export async function send(transport: Transport, id: WriteID, write: Content, patience: Patience): Promise<Outcome> {
-  const answer = await post(transport, "/v1/write", id, write, patience);
+  const answer = await post(transport, "/v1/write", id, write, patience, write);
   if (answer.outcome !== "INVALID" || answer.cause === "ID_REUSED") {
     return answer;
   }
   // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-  const cancelled = await cancel(transport, id, patience, true);
+  const cancelled = await cancel(transport, id, patience, write, true);
   return cancelled.outcome !== "NOT_APPLIED" || cancelled.cause === "CONDITION_FAILED" ? cancelled : answer;
 }
 
-export async function cancel(transport: Transport, id: WriteID, patience: Patience, fateSuffices?: true): Promise<Outcome> {
-  const answer = await post(transport, "/v1/cancel", id, { fateSuffices }, patience);
+export async function cancel(transport: Transport, id: WriteID, patience: Patience, write?: Content, fateSuffices?: true): Promise<Outcome> {
+  const answer = await post(transport, "/v1/cancel", id, { fateSuffices }, patience, write);
   if (answer.outcome === "INVALID") { // That says nothing of the write.
     throw new Unavailable(answer.cause, answer.reason);
   }
@@ -49,15 +49,17 @@ export async function lookUp(transport: Transport, { client, seq, key, lineage }
   return found;
 }
 
-async function post(transport: Transport, path: string, id: WriteID, write: Content | { fateSuffices?: true }, patience: Patience): Promise<Outcome> {
-  let { body } = await ask(transport, path, id, write, patience);
+async function post(
+  transport: Transport, path: string, id: WriteID, request: Content | { fateSuffices?: true }, patience: Patience, write?: Content,
+): Promise<Outcome> {
+  let { body } = await ask(transport, path, id, request, patience);
   if (body.outcome === "EXPIRED" && !body.original) {
     ({ body } = await lookUp(transport, id, patience));
   }
   if (body.outcome === "UNKNOWN") {
     throw new Unavailable(body.cause ?? "", body.reason ?? "");
   }
-  return outcomeOf(id, body);
+  return outcomeOf(id, body, write);
 }
 
 /**

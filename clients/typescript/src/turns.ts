@@ -2,20 +2,34 @@
 
 import { Unavailable } from "./errors.js";
 import { hashOf } from "./machine/hash.js";
+import type { Content } from "./ops.js";
 import { until, withAny } from "./signals.js";
 import type { Transport } from "./transport.js";
 
+/** The records that a call changes. */
+export type Records = Pick<Content, "key" | "with">;
+
 /** Where a call stands among all of its client's, plain or asynchronous. */
 export class Ticket {
-  #hash?: bigint;
+  /** Its own comes first, and then those of its parts. */
+  readonly keys: string[];
+  #hashes?: bigint[];
 
   constructor(
-    readonly key: string,
+    records: Records,
     readonly number: number,
-  ) {}
+  ) {
+    this.keys = [records, ...(records.with ?? [])].map(({ key }) => key);
+  }
 
-  shard(shards: bigint): bigint {
-    return (this.#hash ??= hashOf(this.key)) % shards;
+  /** One for each key. */
+  shards(count: bigint): bigint[] {
+    return (this.#hashes ??= this.keys.map((key) => hashOf(key))).map((hash) => hash % count);
+  }
+
+  sharesShard(other: Ticket, count: bigint): boolean {
+    const own = this.shards(count);
+    return other.shards(count).some((shard) => own.includes(shard));
   }
 }
 
@@ -24,17 +38,17 @@ export interface Place {
   readonly ticket: Ticket;
   /** Comes with the caller's signal, with a close, or when the write is dropped. */
   readonly signal: AbortSignal;
-  /** Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes. */
+  /** Returns when the call has the turn, and the earlier asynchronous writes to its shards have their outcomes. */
   wait(): Promise<void>;
   letOthersPass(): Promise<void>;
-  /** Ends the writes to its key that wait behind one that was not sent. */
+  /** Ends the writes to its keys that wait behind one that was not sent. */
   dropLater(): void;
 }
 
 interface Call {
   ticket: Ticket;
-  /** The key of a new write. */
-  key?: string;
+  /** The keys of a new write. */
+  keys: string[];
   stop: AbortController;
   wake: () => void;
   dropped: boolean;
@@ -48,6 +62,8 @@ interface Batches {
   /** Has it look at the line again. */
   wake(): void;
 }
+
+const endTogether = (a: Call, b: Call): boolean => a.keys[0] === b.keys[0] || a.keys.some((key) => b.keys.includes(key));
 
 function signalled(): [Promise<void>, () => void] {
   let resolve!: () => void;
@@ -64,11 +80,11 @@ export class Turns {
   constructor(readonly transport: Transport) {}
 
   /** Puts a call in the line, before it returns. */
-  join<T>(itsKey: string, isNewWrite: boolean, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
+  join<T>(records: Records, isNewWrite: boolean, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
     return withAny([signal, this.transport.closed], async (stop) => {
       const [[woken, wake], [ended, end]] = [signalled(), signalled()];
-      const [ticket, key] = [new Ticket(itsKey, ++this.#last), isNewWrite ? itsKey : undefined];
-      const call: Call = { ticket, key, stop, wake, dropped: false, stuck: false, ended };
+      const ticket = new Ticket(records, ++this.#last);
+      const call: Call = { ticket, keys: isNewWrite ? ticket.keys : [], stop, wake, dropped: false, stuck: false, ended };
       this.#line.push(call);
       this.#admit();
       try {
@@ -82,7 +98,7 @@ export class Turns {
       } finally {
         // Writes to a key that give up together end in order, so that each caller may issue its own again.
         const ahead = this.#line.slice(0, this.#line.indexOf(call));
-        await ahead.reverse().find((other) => other.key === key && other.stop.signal.aborted)?.ended;
+        await ahead.reverse().find((other) => endTogether(call, other) && other.stop.signal.aborted)?.ended;
         this.#line.splice(this.#line.indexOf(call), 1);
         this.#admit();
         this.batches?.wake();
@@ -95,8 +111,8 @@ export class Turns {
     return this.#line.map(({ ticket }) => ticket);
   }
 
-  joinBatched(key: string, outcome: Promise<unknown>): Ticket {
-    const ticket = new Ticket(key, ++this.#last);
+  joinBatched(records: Records, outcome: Promise<unknown>): Ticket {
+    const ticket = new Ticket(records, ++this.#last);
     this.#batched.set(ticket, outcome);
     return ticket;
   }
@@ -108,14 +124,13 @@ export class Turns {
   #admit(): void {
     const [{ shards }, stuck] = [this.transport, new Set<bigint>()];
     for (const call of this.#line) {
-      if (stuck.size > 0 && stuck.has(call.ticket.shard(shards))) {
-        continue;
+      if (stuck.size === 0 || !call.ticket.shards(shards).some((shard) => stuck.has(shard))) {
+        call.wake();
+        if (!call.stuck) {
+          return;
+        }
       }
-      call.wake();
-      if (!call.stuck) {
-        return;
-      }
-      stuck.add(call.ticket.shard(shards));
+      call.ticket.shards(shards).forEach((shard) => stuck.add(shard));
     }
   }
 
@@ -136,7 +151,7 @@ export class Turns {
     const { ticket, stop } = call;
     const shards = await this.transport.learnShards(stop.signal);
     // An invalid one may end before an earlier one that needs a new id.
-    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && other.shard(shards) === ticket.shard(shards));
+    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && other.sharesShard(ticket, shards));
     const looks = setInterval(() => this.batches?.trouble && this.#markStuck(call), 1000);
     await until(Promise.all(earlier.map(([, outcome]) => outcome)), stop.signal);
     clearInterval(looks);
@@ -154,9 +169,13 @@ export class Turns {
 
   #dropLater(call: Call): void {
     if (!call.dropped) { // Else those that came since are issued again, in order.
-      for (const later of this.#line.slice(this.#line.indexOf(call)).filter(({ key }) => key === call.key)) {
-        later.dropped = true;
-        later.stop.abort();
+      const keys = new Set(call.keys);
+      for (const later of this.#line.slice(this.#line.indexOf(call))) {
+        if (later.keys.some((key) => keys.has(key))) {
+          later.keys.forEach((key) => keys.add(key));
+          later.dropped = true;
+          later.stop.abort();
+        }
       }
     }
   }

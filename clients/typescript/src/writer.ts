@@ -18,7 +18,7 @@ export const newTag = () => randomBytes(8).toString("hex");
 /** A write that ended as UNKNOWN. */
 interface Doubt {
   id: WriteID;
-  /** It only finds the shard. */
+  /** It only finds the shards. */
   ticket: Ticket;
   /** A later write has gone ahead, although this one could not be cancelled. */
   overtaken: boolean;
@@ -42,7 +42,7 @@ export class Writer {
   }
 
   write(write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.turns.join<Outcome>(write.key, true, signal, async (place) => {
+    return this.turns.join<Outcome>(write, true, signal, async (place) => {
       const send = async (): Promise<Outcome> => {
         const id = await this.#stamp(place);
         return this.#send(id, write, place).catch(settle.unknown(id));
@@ -61,39 +61,35 @@ export class Writer {
   }
 
   newID(key: string, signal: AbortSignal): Promise<WriteID> {
-    return this.turns.join(key, false, signal, async (place) => {
+    return this.turns.join({ key }, false, signal, async (place) => {
       await place.wait();
       return this.#stamp(place);
     });
   }
 
   retry(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.turns.join(id.key, false, signal, async (place) => {
+    return this.turns.join(write, false, signal, async (place) => {
       try {
         await place.wait();
         for (const [name, doubt] of [...this.#doubts]) {
-          if (this.#wouldPass(id, doubt.id) && (await this.#sharesShard(doubt, place.ticket, place.signal))) {
+          if (this.#isEarlier(doubt.id, id) && (await this.#couldCross(doubt, place.ticket, id.client, place.signal))) {
             await this.#shutOut(name, doubt, this.#patience(doubt.id, place));
           }
         }
         return await this.#send(id, write, place);
       } catch (error) {
-        this.#doubt(id);
+        this.#doubt(id, write);
         return settle.unknown(id)(error as Error);
       }
     });
   }
 
-  /** Returns what tells whether an asynchronous write must wait for an earlier plain one to its shard. It is good for this turn of the event loop. */
+  /** Returns what tells whether an asynchronous write must wait for an earlier plain one to its shards. It is good for this turn of the event loop. */
   gate(): (ticket: Ticket) => boolean {
     const { shards } = this.#transport;
-    const firsts = new Map(this.turns.line().reverse().map((ticket) => [ticket.shard(shards), ticket.number]));
-    const doubted = new Set([...this.#doubts.values()].filter(({ overtaken }) => !overtaken).map(({ ticket }) => ticket.shard(shards)));
-    return (ticket) => {
-      if (firsts.size === 0 && doubted.size === 0) {
-        return false;
-      }
-      const shard = ticket.shard(shards);
+    const firsts = new Map(this.turns.line().reverse().flatMap((ticket) => ticket.shards(shards).map((shard) => [shard, ticket.number] as const)));
+    const doubted = new Set([...this.#doubts.values()].filter(({ overtaken }) => !overtaken).flatMap(({ ticket }) => ticket.shards(shards)));
+    const waitsIn = (shard: bigint, ticket: Ticket): boolean => {
       if ((firsts.get(shard) ?? Infinity) < ticket.number) {
         return true;
       }
@@ -102,6 +98,14 @@ export class Writer {
       }
       return doubted.has(shard);
     };
+    return (ticket) => {
+      if ((firsts.size === 0 && doubted.size === 0) || !ticket.shards(shards).some((shard) => waitsIn(shard, ticket))) {
+        return false;
+      }
+      // Later writes to any of its shards wait with it.
+      ticket.shards(shards).forEach((shard) => firsts.set(shard, Math.min(firsts.get(shard) ?? Infinity, ticket.number)));
+      return true;
+    };
   }
 
   async #clear(shard: bigint, ticket: Ticket): Promise<void> {
@@ -109,7 +113,7 @@ export class Writer {
     this.#clearing.add(shard);
     try {
       for (const [name, doubt] of [...this.#doubts]) {
-        if (!doubt.overtaken && (await this.#sharesShard(doubt, ticket, signal))) {
+        if (!doubt.overtaken && (await this.#couldCross(doubt, ticket, "", signal))) {
           await this.#shutOut(name, doubt, { signal, inLine: true });
         }
       }
@@ -121,7 +125,7 @@ export class Writer {
   }
 
   async #stamp(place: Place): Promise<WriteID> {
-    const [{ clock }, { key }, { signal }] = [this.#transport, place.ticket, place];
+    const [{ clock }, [key], { signal }] = [this.#transport, place.ticket.keys, place];
     await this.#transport.refreshClock({ signal });
     if (clock.farAhead(this.#lastSeq)) { // Time has stepped back, and an identity's seq must not.
       [this.#identity, this.#lastSeq] = [`${this.#name}/${newTag()}`, 0n];
@@ -136,12 +140,12 @@ export class Writer {
     return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
   }
 
-  /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
+  /** Cancels the earlier writes that could apply after a new one. */
   async #shutOutDoubts(place: Place): Promise<void> {
     const { ticket, signal } = place;
     for (const [name, doubt] of [...this.#doubts]) {
       const { id } = doubt;
-      const inTheWay = (id.client !== this.#identity && (await this.#sharesShard(doubt, ticket, signal))) || this.#doubts.size >= maxDoubts;
+      const inTheWay = (await this.#couldCross(doubt, ticket, this.#identity, signal)) || this.#doubts.size >= maxDoubts;
       if (!inTheWay) {
         continue;
       }
@@ -150,16 +154,18 @@ export class Writer {
     }
   }
 
-  async #sharesShard({ ticket: its }: Doubt, ticket: Ticket, signal: AbortSignal): Promise<boolean> {
-    const shards = its.key === ticket.key ? 1n : await this.#transport.learnShards(signal);
-    return its.shard(shards) === ticket.shard(shards);
-  }
-
-  /** Whether doubt is an earlier write than id, of another identity. One from the future was made before time stepped back. */
-  #wouldPass(id: WriteID, doubt: WriteID): boolean {
-    if (doubt.client === id.client) {
+  /** Whether two writes share a shard, and no owner orders them. An owner orders one identity's writes whose own keys are in its shard. */
+  async #couldCross({ id, ticket: its }: Doubt, ticket: Ticket, identity: string, signal: AbortSignal): Promise<boolean> {
+    if (id.client === identity && its.keys.length === 1 && ticket.keys.length === 1) {
       return false;
     }
+    const shards = id.key === ticket.keys[0] ? 1n : await this.#transport.learnShards(signal);
+    const isOrdered = id.client === identity && its.shards(shards)[0] === ticket.shards(shards)[0];
+    return !isOrdered && its.sharesShard(ticket, shards);
+  }
+
+  /** An id from the future was made before time stepped back. */
+  #isEarlier(doubt: WriteID, id: WriteID): boolean {
     const { clock } = this.#transport;
     const ahead = clock.farAhead(BigInt(doubt.seq));
     return ahead === clock.farAhead(BigInt(id.seq)) ? BigInt(doubt.seq) < BigInt(id.seq) : ahead;
@@ -179,8 +185,8 @@ export class Writer {
 
   async #send(id: WriteID, write: Content, place: Place): Promise<Outcome> {
     const patience = this.#patience(id, place);
-    const outcome = await (this.#doubt(id).overtaken
-      ? settle.cancel(this.#transport, id, patience)
+    const outcome = await (this.#doubt(id, write).overtaken
+      ? settle.cancel(this.#transport, id, patience, write)
       : settle.send(this.#transport, id, write, patience));
     for (const [name, { id: earlier }] of this.#doubts) {
       if (earlier.client === id.client && earlier.key === id.key && BigInt(earlier.seq) <= BigInt(id.seq)) {
@@ -190,19 +196,19 @@ export class Writer {
     return outcome;
   }
 
-  #doubt(id: WriteID): Doubt {
+  #doubt(id: WriteID, write: Content): Doubt {
     const name = JSON.stringify([id.client, id.seq, id.key]);
-    const doubt = this.#doubts.get(name) ?? { id: { ...id }, ticket: new Ticket(id.key, 0), overtaken: false };
+    const doubt = this.#doubts.get(name) ?? { id: { ...id }, ticket: new Ticket(write, 0), overtaken: false };
     this.#doubts.set(name, doubt);
     return doubt;
   }
 
-  /** A write whose time is far off does not keep the turn until then, and one whose shard is stuck keeps only that shard's. */
+  /** A write whose time is far off does not keep the turn until then, and one that is stuck or locked keeps only its shards'. */
   #patience(id: WriteID, place: Place): Patience {
     return {
       signal: place.signal,
       givesUp: async ({ body }) => {
-        if (body.stuck) {
+        if (body.stuck || body.cause === "LOCKED") {
           await place.letOthersPass();
         }
         return body.cause === "CLOCK_AHEAD" && this.#transport.clock.farAhead(BigInt(id.seq));

@@ -1,5 +1,7 @@
 package machine
 
+import "slices"
+
 // The limit grows while batches are answered within the one time, and halves if they take the other.
 const quickBatch, slowBatch = 2 * second, 4 * second
 
@@ -91,7 +93,7 @@ func (m *Machine) fail(f *flight, l *lane, a *Answer) {
 		l.stuck, l.trouble = true, silent
 	default:
 		l.failures++
-		if a.Stuck || a.Cause == "RESTORING" || a.Cause == "QUEUE_FULL" || a.Cause == "CLOCK_AHEAD" || a.Cause == "FORBIDDEN" {
+		if a.Stuck || slices.Contains([]string{"RESTORING", "QUEUE_FULL", "LOCKED", "CLOCK_AHEAD", "FORBIDDEN"}, a.Cause) {
 			l.stuck, l.trouble = true, a
 		} else if f.kind == Look && (a.Cause == "STILL_OPEN" || a.Cause == "NEVER_ARRIVED") {
 			l.stuck = true // It waits for the window to close.

@@ -88,7 +88,7 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 			continue
 		}
 		for _, e := range l.writes[count:min(count+int(room), len(l.writes))] {
-			if e.stream != l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !m.cleared(l, e) {
+			if e.stream != l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !m.cleared(l, e) || m.wouldCross(e) {
 				break
 			}
 			writes = append(writes, e)

@@ -11,17 +11,22 @@ import (
 type scan struct {
 	name, key, stream string
 	size              int64
+	// with has the keys of its parts.
+	with []string
 	// Nodes refuse one that is malformed, and a gateway swallows one that is poison. One that fails has a condition that does not hold.
 	malformed, poison, fails bool
 	followedUp               bool
 	// outOfScope is set while the token does not cover it.
 	outOfScope bool
-	// earlier has those that were unsettled in its file when it was put.
+	// earlier has those that were unsettled in its file when it was put, and share a shard with it.
 	earlier []*scan
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
 	everApplied, mayDouble, cancelled, old bool
 	results                                []*Answer
 }
+
+// keys has those of all records that the scan changes.
+func (w *scan) keys() []string { return append([]string{w.key}, w.with...) }
 
 // record is an entry of a shard's log: a completion record, and a scan or a claim if it applied one.
 type record struct {
@@ -31,6 +36,8 @@ type record struct {
 	answer        Answer
 	scan          *scan
 	stream, event string
+	// place orders the writes that have applied, across all shards.
+	place int
 }
 
 type shard struct {
@@ -57,6 +64,7 @@ type cluster struct {
 	restores, recoveries    int
 	restoredAt, recoveredAt int64
 	lostClaims              bool
+	applied                 int
 	// tables is set if the shards have stream tables, as from format 9 on.
 	tables bool
 	// folded is the seq up to which the tables have folded all streams.
@@ -92,7 +100,7 @@ func (s *shard) cut(at int64) (claims bool) {
 			s.add(r)
 		} else if r.event != "" {
 			claims = true
-		} else if r.scan != nil && r.scan.followedUp {
+		} else if r.scan != nil && (r.scan.followedUp || r.scan.with != nil) {
 			s.orphaned, s.orphans = max(s.orphaned, r.at, r.seq), append(s.orphans, r)
 		}
 	}
@@ -197,11 +205,14 @@ func (c *cluster) write(id Item, w *scan) Answer {
 		return s.add(r)
 	case c.now < s.fullUntil:
 		return refusal(api.Cause_QUEUE_FULL)
+	case slices.ContainsFunc(w.with, func(key string) bool { return c.now < c.shardOf(key).downUntil }):
+		return refusal(api.Cause_LOCKED)
 	case w.fails:
 		r.answer = refusal(api.Cause_CONDITION_FAILED)
 		return s.add(r)
 	default:
-		r.answer, r.scan, w.everApplied = Answer{Outcome: "APPLIED"}, w, true
+		c.applied++
+		r.answer, r.scan, r.place, w.everApplied = Answer{Outcome: "APPLIED"}, w, c.applied, true
 		return s.add(r)
 	}
 }

@@ -24,6 +24,8 @@
 //     For a write of 1.1.0, the owner also looks for its event (older.go).
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).
+//  8. A write with parts keeps its place in each shard that it changes. For that, no write gets an id while an earlier
+//     one shares a shard with it, unless their own keys are in the same shard (parts.go).
 //
 // A write waits for a token with its name and role. But one that is out of its token's scope would wait for ever, so it is cancelled as any
 // invalid one is. The cancel tells whether a copy has applied under a wider token.

@@ -15,6 +15,9 @@ const weightBytes = 512
 type entry struct {
 	Write
 	stream *stream
+	// home is the shard of its key, and visits has the other shards that its parts are in.
+	home   int64
+	visits []int64
 	// isNew says that its put is not yet known to be on disk.
 	isNew bool
 	// claimed says that a claim for it is under way. listed is the last id that its stream's record is known to have for it.
@@ -106,7 +109,8 @@ func (m *Machine) enqueue(e *entry) {
 		m.lanes[shard] = &lane{shard: shard}
 	}
 	m.lanes[shard].writes = append(m.lanes[shard].writes, e)
-	m.entries[e.Number] = e
+	m.entries[e.Number], e.home = e, shard
+	m.visit(e)
 }
 
 // regroup is for when the number of shards is learnt. Calls for the old lanes are given up.
@@ -116,7 +120,7 @@ func (m *Machine) regroup(shards int64) {
 			m.land(id)
 		}
 	}
-	m.shards, m.lanes = shards, map[int64]*lane{}
+	m.shards, m.lanes, m.visitors = shards, map[int64]*lane{}, map[int64][]*entry{}
 	for _, e := range slices.SortedFunc(maps.Values(m.entries), byNumber) {
 		m.enqueue(e)
 	}

@@ -13,6 +13,8 @@ type Machine struct {
 	// entries has the unsettled writes, by number. lanes has the same by shard, and no lane is empty after a step.
 	entries map[int64]*entry
 	lanes   map[int64]*lane
+	// visitors has, by shard and oldest first, the unsettled writes that have a part there and another home.
+	visitors map[int64][]*entry
 	// own is the stream of new writes.
 	own *stream
 
@@ -35,7 +37,7 @@ func New(config Config, writes []Write) *Machine {
 	m := &Machine{
 		config: config, limit: min(firstLimit, config.MaxInFlight),
 		entries: map[int64]*entry{}, lanes: map[int64]*lane{}, flights: map[int64]*flight{}, changed: map[int64]*entry{},
-		contact: contact{shards: 1, patience: firstPatience, recorded: config.Heard},
+		visitors: map[int64][]*entry{}, contact: contact{shards: 1, patience: firstPatience, recorded: config.Heard},
 	}
 	m.own = m.newStream()
 	streams := map[string]*stream{}
@@ -97,7 +99,7 @@ func (m *Machine) Unsaved() {
 			m.changed[e.Number] = e
 			continue
 		}
-		delete(m.entries, e.Number)
+		m.forget(e)
 		l := m.lanes[m.shardOf(e.Key)]
 		if l.writes = slices.DeleteFunc(l.writes, func(other *entry) bool { return other == e }); len(l.writes) == 0 {
 			delete(m.lanes, l.shard)

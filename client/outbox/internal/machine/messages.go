@@ -26,6 +26,8 @@ type Config struct {
 type Write struct {
 	Number int64  `json:"number"`
 	Key    string `json:"key"`
+	// With has the keys of its parts.
+	With []string `json:"with,omitempty"`
 	// Size is about how many bytes the write takes in a request.
 	Size int64 `json:"size"`
 	// Stream is its identity. One that 1.0.0 queued may have none yet.

@@ -24,8 +24,8 @@ func (m *Machine) ShouldWait(now int64, key string) bool {
 	return m.greeting == nil || now-m.greeting.sentAt < PutWait
 }
 
-// Put queues a write. The next step saves it.
-func (m *Machine) Put(now, number int64, key string, size int64) {
+// Put queues a write, whose parts have the keys in with. The next step saves it.
+func (m *Machine) Put(now, number int64, key string, with []string, size int64) {
 	m.now = now
 	// If the record's shard is dead, only the writes that are queued already need wait for it.
 	if m.own.claims >= maxClaims || m.own.trouble != nil && m.own.trouble.Stuck {
@@ -33,18 +33,19 @@ func (m *Machine) Put(now, number int64, key string, size int64) {
 	}
 	shard := m.shardOf(key)
 	e := &entry{stream: m.own, isNew: true, Write: Write{
-		Number: number, Key: key, Size: size, Stream: m.own.name, Lineage: m.lineage,
+		Number: number, Key: key, With: with, Size: size, Stream: m.own.name, Lineage: m.lineage,
 		Floor: m.own.floors[shard], Since: m.config.Epoch + now, Heard: m.recorded,
 	}}
+	mayHaveID := false
 	if m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
 		l := m.lanes[shard]
-		if l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l) {
-			e.Seq = m.nextSeq()
-			m.high = e.Seq
-			m.used += e.weight()
-		}
+		mayHaveID = l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l)
 	}
-	m.enqueue(e)
+	if m.enqueue(e); mayHaveID && !m.wouldCross(e) {
+		e.Seq = m.nextSeq()
+		m.high = e.Seq
+		m.used += e.weight()
+	}
 	m.changed[number] = e
 }
 

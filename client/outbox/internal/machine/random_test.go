@@ -31,6 +31,9 @@ var mixes = []string{
 	"copy late sleep recover fast",
 	"copy late sleep forget recover restore fast",
 	"copy late sleep forget recover restore tables fast",
+	"copy late sleep forget cancel tables parts",
+	"late sleep forget recover restore cancel tables parts",
+	"copy late sleep recover undo tables parts",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -72,6 +75,9 @@ func (w *world) randomScan() *scan {
 	s := w.newScan(pick(w, randomKeys...))
 	s.size, s.malformed, s.fails = pick[int64](w, 200, 200, 200, 3000, 200_000), w.chance(4), w.chance(4)
 	s.followedUp = len(w.scans)%3 == 0
+	for w.parts > 0 && w.chance(w.parts) {
+		s.with = append(s.with, pick(w, randomKeys...))
+	}
 	return s
 }
 
@@ -88,6 +94,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 	}
 	if has("fast") {
 		w.fast = pick(w, 5, 30)
+	}
+	if has("parts") {
+		w.parts = pick(w, 10, 50)
 	}
 	w.tables = has("tables")
 	first := w.newDevice(file{})

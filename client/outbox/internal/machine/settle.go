@@ -52,7 +52,7 @@ func (m *Machine) settle(l *lane) {
 
 func (m *Machine) finish(e *entry, result *Answer) {
 	e.result = result
-	delete(m.entries, e.Number)
+	m.forget(e)
 	m.changed[e.Number] = e
 }
 

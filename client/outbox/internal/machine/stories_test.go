@@ -34,6 +34,13 @@ func (d *device) scanOffline(keys ...string) {
 	d.offline = false
 }
 
+// scanWith puts a write with parts.
+func (d *device) scanWith(key string, with ...string) {
+	s := d.newScan(key)
+	s.with = with
+	d.put(s)
+}
+
 func (d *device) keyApartFromClaims() (key string, claims *shard) {
 	if claims = d.shardOf(api.ClaimKey(d.life.machine.own.name)); claims == d.shardOf(here) {
 		return there, claims
@@ -283,6 +290,53 @@ var stories = []story{
 			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
 		}
 	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"hand-over-offline", "A backlog has a write whose part is in the shard of earlier and later writes. It keeps its place there, though that shard is slow.", func(w *world, d *device) {
+		w.offline, w.shardOf(here).fullUntil = true, w.now+5*second
+		d.scan(here, here)
+		d.scanWith(there, here)
+		d.scan(here, there)
+		w.run(1100 * millisecond)
+		w.offline = false
+		d.open()
+	}, "APPLIED APPLIED APPLIED APPLIED APPLIED"},
+	{"hand-over-online", "A put gets no id while an earlier write has a part in its shard, and gets one once that write has ended.", func(w *world, d *device) {
+		w.shardOf(there).fullUntil = w.now + second
+		d.scanWith(there, here)
+		d.scan(here)
+		w.drain(5 * second)
+		w.expect(Claim, 1)
+		d.scan(here)
+		w.drain(second)
+		w.expect(Claim, 1)
+	}, "APPLIED APPLIED APPLIED"},
+	{"parts-with-one-home", "One owner orders the writes whose own keys are in its shard, wherever their parts are. So they go in one batch.", func(w *world, d *device) {
+		d.scanWith(here, there)
+		d.scanWith(here, here)
+		d.scanWith(here, there)
+		d.scan(here)
+		w.drain(second)
+		w.expect(Send, 1)
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"locked", "A part's shard is dead. The write is set aside as trouble, and its id does not count against the limit.", func(w *world, d *device) {
+		w.shards = newWorld(w.t, 1, 64).shards
+		w.maxInFlight, w.shardOf(there).downUntil = 1, w.now+3*second
+		d.open().scanWith(here, there)
+		d.scan("van/7")
+		if w.run(2 * second); len(d.rows) != 1 || d.trouble.Cause != "LOCKED" {
+			w.t.Fatalf("the file has %v, and the trouble is %v", d.rows, d.trouble)
+		}
+	}, "APPLIED APPLIED"},
+	{"lost-claim-and-home", "A recovery loses a claim and its write, whose part stays in another shard. A backup finds that sign.", func(w *world, d *device) {
+		w.offline = true
+		d.scanWith(here, there)
+		w.run(1100 * millisecond)
+		w.offline = false
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(w.shardOf(api.ClaimKey(backup.rows[1].Stream)), 0)
+		w.recover(w.shardOf(here), 0)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
 	{"dead-shard", "A write gets no id while its shard is known to be dead, so the shard's recovery costs it nothing.", func(w *world, d *device) {
 		w.shardOf(here).downUntil = w.now + hour
 		d.scan(here, there)

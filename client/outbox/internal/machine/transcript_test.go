@@ -103,7 +103,7 @@ func (t *transcript) noteKinds(seen map[string]bool) {
 				if save.Result != nil {
 					seen[fmt.Sprint(cause, save.Result.Outcome, save.Result.Cause, save.Result.Reason)] = true
 				} else {
-					seen[fmt.Sprint(cause, save.Void, save.Seq == 0, save.Lineage == "")] = true
+					seen[fmt.Sprint(cause, save.Void, save.Seq == 0, save.Lineage == "", save.With == nil)] = true
 				}
 			}
 		}
@@ -121,17 +121,18 @@ type opening struct {
 
 // event is any other line.
 type event struct {
-	Event   string  `json:"event"`
-	Now     int64   `json:"now,omitempty"`
-	Number  int64   `json:"number,omitempty"`
-	Key     string  `json:"key,omitempty"`
-	Size    int64   `json:"size,omitempty"`
-	Issued  int64   `json:"issued,omitempty"`
-	Expires int64   `json:"expires,omitempty"`
-	ID      int64   `json:"id,omitempty"`
-	Reply   *Reply  `json:"reply,omitempty"`
-	Wait    bool    `json:"wait,omitempty"`
-	Output  *Output `json:"output,omitempty"`
+	Event   string   `json:"event"`
+	Now     int64    `json:"now,omitempty"`
+	Number  int64    `json:"number,omitempty"`
+	Key     string   `json:"key,omitempty"`
+	With    []string `json:"with,omitempty"`
+	Size    int64    `json:"size,omitempty"`
+	Issued  int64    `json:"issued,omitempty"`
+	Expires int64    `json:"expires,omitempty"`
+	ID      int64    `json:"id,omitempty"`
+	Reply   *Reply   `json:"reply,omitempty"`
+	Wait    bool     `json:"wait,omitempty"`
+	Output  *Output  `json:"output,omitempty"`
 }
 
 // transcript is a machine that notes all that it is told, and all that it says.
@@ -156,7 +157,7 @@ func (t *transcript) do(e event) event {
 	case "shouldWait":
 		e.Wait = m.ShouldWait(e.Now, e.Key)
 	case "put":
-		m.Put(e.Now, e.Number, e.Key, e.Size)
+		m.Put(e.Now, e.Number, e.Key, e.With, e.Size)
 	case "token":
 		m.Token(e.Issued, e.Expires)
 	case "answered":
@@ -174,8 +175,8 @@ func (t *transcript) shouldWait(now int64, key string) bool {
 	return t.do(event{Event: "shouldWait", Now: now, Key: key}).Wait
 }
 
-func (t *transcript) put(now, number int64, key string, size int64) {
-	t.do(event{Event: "put", Now: now, Number: number, Key: key, Size: size})
+func (t *transcript) put(now, number int64, key string, with []string, size int64) {
+	t.do(event{Event: "put", Now: now, Number: number, Key: key, With: with, Size: size})
 }
 
 func (t *transcript) token(issued, expires int64) {

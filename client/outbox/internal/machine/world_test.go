@@ -31,6 +31,8 @@ type world struct {
 	late                                 []func()
 	// fast is the chance that a node tells a time which is ahead by up to ten minutes.
 	fast int
+	// parts is the chance that a random scan gets another part.
+	parts int
 	// refuses is what nodes say to the token, if anything. readOnly tokens may only ask.
 	refuses  api.Cause
 	readOnly bool
@@ -170,14 +172,17 @@ func (d *device) put(scans ...*scan) {
 // queue adds a row as an older library, or an earlier opening, left it.
 func (d *device) queue(s *scan, w Write) {
 	d.last++
-	w.Number, w.Key, w.Size = d.last, s.key, s.size
-	s.stream, s.earlier = w.Stream, d.unsettledOf(s.key)
+	w.Number, w.Key, w.With, w.Size = d.last, s.key, s.with, s.size
+	s.stream, s.earlier = w.Stream, d.unsettledBeside(s)
 	d.rows[d.last] = row{w, s}
 }
 
-func (d *device) unsettledOf(key string) (scans []*scan) {
+func (d *device) unsettledBeside(s *scan) (scans []*scan) {
+	isShared := func(key string) bool {
+		return slices.ContainsFunc(s.keys(), func(own string) bool { return d.shardOf(own) == d.shardOf(key) })
+	}
 	for number := max(d.last-40, 1); number <= d.last; number++ {
-		if r, ok := d.rows[number]; ok && d.shardOf(r.Key) == d.shardOf(key) {
+		if r, ok := d.rows[number]; ok && slices.ContainsFunc(r.scan.keys(), isShared) {
 			scans = append(scans, r.scan)
 		}
 	}
@@ -204,7 +209,7 @@ func (d *device) step() {
 			break
 		}
 		d.waiting, puts = d.waiting[1:], append(puts, p.scan)
-		d.life.put(d.clock(), d.last+int64(len(puts)), p.key, p.size)
+		d.life.put(d.clock(), d.last+int64(len(puts)), p.key, p.with, p.size)
 	}
 	out := d.life.step(d.clock())
 	if len(out.Saves) > 0 && d.chance(d.diskErrors) {
@@ -311,6 +316,23 @@ func (w *world) respond(call Call, scans []*scan) *Reply {
 	return r
 }
 
+// checkOrderAcrossShards is for writes that share a shard by their parts.
+func (w *world) checkOrderAcrossShards(excused bool) {
+	places := map[*scan]int{}
+	for _, s := range w.shards {
+		for _, r := range s.log {
+			places[r.scan] = r.place
+		}
+	}
+	for _, s := range w.scans {
+		for _, earlier := range s.earlier {
+			if places[s] != 0 && places[earlier] > places[s] && !earlier.mayDouble && !excused {
+				w.t.Fatalf("%s applied before %s", s.name, earlier.name)
+			}
+		}
+	}
+}
+
 // check holds the cluster's logs and the results against the promises.
 func (w *world) check() {
 	w.t.Helper()
@@ -341,6 +363,7 @@ func (w *world) check() {
 			seen[r.scan] = true
 		}
 	}
+	w.checkOrderAcrossShards(len(w.devices) > 1 && rewound)
 	for _, s := range w.scans {
 		for _, result := range s.results {
 			// A restore drops refusals, and a copy of the file then sends the write again.

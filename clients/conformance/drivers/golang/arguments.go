@@ -54,6 +54,7 @@ func (o *op) UnmarshalJSON(data []byte) error {
 	var kinds map[string]struct {
 		Field, Event, From, To text
 		Amount, Before         number
+		Min, Max               *number
 		Seconds                number `json:"ttl_seconds"`
 	}
 	if err := json.Unmarshal(data, &kinds); err != nil {
@@ -63,6 +64,8 @@ func (o *op) UnmarshalJSON(data []byte) error {
 		switch field := string(a.Field); {
 		case a.Before < 0 || a.Seconds > math.MaxInt64/number(time.Second):
 			return errNoSuchValue
+		case kind == "add" && a.Min != nil && a.Max != nil:
+			o.made = client.AddWithin(field, int64(a.Amount), int64(*a.Min), int64(*a.Max))
 		case kind == "add":
 			o.made = client.Add(field, int64(a.Amount))
 		case kind == "append":

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 )
@@ -31,7 +32,7 @@ type command struct {
 	TimeoutMillis   int    `json:"timeout_ms"`
 
 	Key, Field, Note, Cursor text
-	Then                     []struct {
+	Then, With               []struct {
 		Key text
 		Ops ops
 	}
@@ -48,6 +49,13 @@ type command struct {
 func (c *command) followUps() (list []client.FollowUp) {
 	for _, f := range c.Then {
 		list = append(list, client.Then(string(f.Key), f.Ops.list()...))
+	}
+	return list
+}
+
+func (c *command) parts() (list []client.Part) {
+	for _, p := range c.With {
+		list = append(list, client.With(string(p.Key), p.Ops.list()...))
 	}
 	return list
 }
@@ -103,11 +111,11 @@ func (d *driver) run(c *command) (any, error) {
 	case "open":
 		return object{}, d.open(c)
 	case "write":
-		return show(d.client.WriteThen(ctx, key, c.Ops.list(), c.followUps()...)), nil
+		return show(d.client.WriteWith(ctx, key, c.Ops.list(), c.parts(), c.followUps()...)), nil
 	case "write_async":
 		done := make(chan object, 1)
 		end := func(receipt client.Receipt, err error) { done <- show(receipt, err) }
-		if err := d.client.WriteThenAsync(context.Background(), key, c.Ops.list(), c.followUps(), end); err != nil {
+		if err := d.client.WriteWithAsync(context.Background(), key, c.Ops.list(), c.parts(), c.followUps(), end); err != nil {
 			end(client.Receipt{}, err)
 		}
 		d.started = append(d.started, sync.OnceValue(func() object { return <-done }))
@@ -115,7 +123,7 @@ func (d *driver) run(c *command) (any, error) {
 	case "wait_async":
 		return d.started[c.Number-1](), nil
 	case "retry":
-		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), Then: c.followUps()})), nil
+		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), With: c.parts(), Then: c.followUps()})), nil
 	case "cancel":
 		return show(d.client.Cancel(ctx, c.ID)), nil
 	case "outcome":
@@ -133,14 +141,14 @@ func (d *driver) run(c *command) (any, error) {
 	case "changes":
 		return d.changes(c)
 	case "put":
-		number, err := d.outbox.Put(outbox.Write{Key: key, Ops: c.Ops.list(), Then: c.followUps(), Note: []byte(c.Note)})
+		number, err := d.outbox.Put(outbox.Write{Key: key, Ops: c.Ops.list(), With: c.parts(), Then: c.followUps(), Note: []byte(c.Note)})
 		return object{"number": number}, err
 	case "last":
 		status, err := d.outbox.Status()
 		return object{"number": status.Last}, err
 	case "wait":
 		result, err := d.outbox.Wait(ctx, c.Number)
-		reply := show(client.Receipt{ID: result.ID, Results: result.Results}, result.Err)
+		reply := show(client.Receipt{ID: result.ID, Results: result.Results, With: result.With}, result.Err)
 		reply["note"] = string(result.Write.Note)
 		return reply, err
 	case "forget":
@@ -194,12 +202,20 @@ func show(receipt client.Receipt, err error) object {
 		}
 	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
-		reply["cause"] = refused.Cause.String()
+		reply["cause"], reply["failedKey"] = refused.Cause.String(), refused.FailedKey
 	} else if errors.Is(err, client.ErrNotSent) {
 		reply["cause"] = "NOT_SENT"
 	}
-	var results []any
-	for _, result := range receipt.Results {
+	var parts [][]any
+	for _, part := range receipt.With {
+		parts = append(parts, showResults(part.Results))
+	}
+	reply["results"], reply["parts"] = showResults(receipt.Results), parts
+	return reply
+}
+
+func showResults(given []*api.Result) (results []any) {
+	for _, result := range given {
 		if result.Result == nil {
 			results = append(results, nil)
 			continue
@@ -207,8 +223,7 @@ func show(receipt client.Receipt, err error) object {
 		message := result.ProtoReflect()
 		results = append(results, fmt.Sprint(message.Get(message.WhichOneof(message.Descriptor().Oneofs().Get(0)))))
 	}
-	reply["results"] = results
-	return reply
+	return results
 }
 
 func showRead(found proto.Message, err error) (any, error) {

@@ -92,7 +92,7 @@ def _fail(m: State, flight: Flight, lane: Lane, answer: Answer | None) -> None:
         lane.stuck, lane.trouble = True, _SILENT
     else:
         lane.failures += 1
-        if answer.stuck or answer.cause in ("RESTORING", "QUEUE_FULL", "CLOCK_AHEAD", "FORBIDDEN"):
+        if answer.stuck or answer.cause in ("RESTORING", "QUEUE_FULL", "LOCKED", "CLOCK_AHEAD", "FORBIDDEN"):
             lane.stuck, lane.trouble = True, answer
         elif looked and answer.cause in ("STILL_OPEN", "NEVER_ARRIVED"):
             lane.stuck = True  # It waits for the window to close.

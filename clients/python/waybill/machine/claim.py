@@ -9,6 +9,7 @@ from .floor import above_floor
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
+from .parts import would_cross
 from .settle import take_id
 from .state import MAX_ITEMS, State
 
@@ -53,7 +54,7 @@ def _claimable(m: State, lane: Lane) -> Iterator[Entry]:
     if len(ids) == len(lane.writes) or not ids and lane.busy or not m.takes_ids(lane, ids):
         return
     for e in islice(lane.writes, len(ids), None):
-        if e.record is not record or e.has_id() or e.is_listed() or e.given_up or not cleared(m, lane, e):
+        if e.record is not record or e.has_id() or e.is_listed() or e.given_up or not cleared(m, lane, e) or would_cross(m, e):
             return
         yield e
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from operator import attrgetter
+from typing import Collection
 
 from .messages import Answer, Call, Item, Save, Write
 
@@ -37,16 +38,19 @@ class Entry(Save):
     """An unsettled write, with what a restart may forget."""
 
     __slots__ = (
-        "record", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
+        "record", "home", "visits", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
         "answer", "invalid", "expired", "cancelled", "resend",
     )
 
     def __init__(self, w: Write, record: Record) -> None:
         super().__init__(
             w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former,
-            w.since, w.release, w.heard,
+            w.since, w.release, w.heard, w.part_keys,
         )
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
+        # The shard of its key, and the other shards that its parts are in.
+        self.home = 0
+        self.visits: Collection[int] = ()
         # Its put is not yet known to be on disk; a claim for it is under way.
         self.is_new = self.claimed = False
         # The last id that its stream's record is known to have for it.
@@ -84,7 +88,7 @@ class Entry(Save):
     def save(self) -> Save:
         return Save(
             self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
-            self.since, self.release, self.heard, self.result,
+            self.since, self.release, self.heard, self.part_keys, self.result,
         )
 
 

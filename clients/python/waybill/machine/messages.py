@@ -1,7 +1,7 @@
 """What goes into the machine, and comes out. All times are in microseconds."""
 
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Any, Literal, Sequence
 
 MILLISECOND, SECOND = 1000, 1_000_000
 Kind = Literal["greet", "send", "look", "cancel", "claim", "read"]
@@ -53,6 +53,8 @@ class Write:
     release: str = ""
     # An id that some shard had recorded before the write got its next id. It bounds the age of a write that has a lineage.
     heard: int = 0
+    # The keys of its parts.
+    part_keys: Sequence[str] = ()
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

@@ -37,7 +37,7 @@ def settle(m: State, lane: Lane) -> None:
 
 def _finish(m: State, e: Entry, result: Answer) -> None:
     e.result = result
-    del m.entries[e.number]
+    m.forget(e)
     m.changed[e.number] = e
 
 

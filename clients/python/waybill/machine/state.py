@@ -1,5 +1,6 @@
 """All that the machine knows, and what follows from that alone."""
 
+from collections import deque
 from typing import Callable
 
 from ..keys import hash_of
@@ -21,6 +22,8 @@ class State:
         # The unsettled writes by number, and by shard. No lane is empty after a step.
         self.entries: dict[int, Entry] = {}
         self.lanes: dict[int, Lane] = {}
+        # By shard and oldest first, the unsettled writes that have a part there and another home.
+        self.visitors: dict[int, deque[Entry]] = {}
         # That of new writes.
         self.own = self.new_stream()
         # The limit bounds the weight of unanswered ids, which is used.
@@ -65,13 +68,24 @@ class State:
             self.lanes[shard] = Lane(shard)
         self.lanes[shard].writes.append(e)
         self.entries[e.number] = e
+        e.home = shard
+        if e.part_keys:
+            e.visits = {self.shard_of(key) for key in e.part_keys} - {shard}
+        for visited in e.visits:
+            self.visitors.setdefault(visited, deque()).append(e)
+
+    def forget(self, e: Entry) -> None:
+        """This is for a write that has ended, or whose put has failed."""
+        del self.entries[e.number]
+        for shard in e.visits:
+            self.visitors[shard].remove(e)
 
     def regroup(self, shards: int) -> None:
         """This is for when the number of shards is learnt. Calls for the old lanes are given up."""
         for flight in list(self.flights.values()):
             if not flight.record:
                 self.land(flight)
-        self.shards, self.lanes = shards, {}
+        self.shards, self.lanes, self.visitors = shards, {}, {}
         for e in sorted(self.entries.values(), key=by_number):
             self.enqueue(e)
 

@@ -1,6 +1,6 @@
 """The events that a driver gives, and the step that follows them."""
 
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Sequence
 
 from . import contact
 from .answers import answers_of, items_answered
@@ -8,6 +8,7 @@ from .claim import claim, claim_answered, read_answered
 from .lanes import Entry, Lane, Record, by_number, weight_of
 from .lookback import needs_search
 from .messages import MILLISECOND, SECOND, Output, Reply, Write
+from .parts import would_cross
 from .send import send
 from .settle import settle
 from .state import State
@@ -68,20 +69,21 @@ class Machine(State):
         self.wanted = True
         return not self.greeting or now - self.greeting.sent_at < PUT_WAIT
 
-    def put(self, now: int, number: int, key: str, size: int) -> None:
+    def put(self, now: int, number: int, key: str, part_keys: Sequence[str], size: int) -> None:
         """Queues a write. The next step saves it."""
         self.now = now
         # If the record's shard is dead, only the writes that are queued already need wait for it.
         if self.own.claims >= _MAX_CLAIMS or self.own.trouble and self.own.trouble.stuck:
             self.own = self.new_stream()
         shard = self.shard_of(key)
-        e = Entry(Write(number, key, size, lineage=self.lineage, since=self.epoch + now, heard=self.recorded), self.own)
+        e = Entry(Write(number, key, size, lineage=self.lineage, since=self.epoch + now, heard=self.recorded, part_keys=part_keys), self.own)
         e.is_new, e.floor = True, self.own.floors.get(shard, 0)
         has_room = self.used - self._late_weight() < self.limit
-        if has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(shard):
+        may_have_id = has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(shard)
+        self.enqueue(e)
+        if may_have_id and not would_cross(self, e):
             self.high = e.seq = self.next_seq()
             self.used += e.weight
-        self.enqueue(e)
         self.changed[number] = e
 
     def answered(self, now: int, call: int, reply: Reply | None) -> None:
@@ -132,7 +134,7 @@ class Machine(State):
             if not e.is_new:
                 self.changed[e.number] = e
                 continue
-            del self.entries[e.number]
+            self.forget(e)
             lane = self.lanes[self.shard_of(e.key)]
             lane.writes.remove(e)
             if not lane.writes:

@@ -98,7 +98,7 @@ function fail(m: Machine, f: Flight, l: Lane, a?: Answer): void {
     [l.stuck, l.trouble] = [true, silent];
   } else {
     l.failures++;
-    if (a.stuck || ["RESTORING", "QUEUE_FULL", "CLOCK_AHEAD", "FORBIDDEN"].includes(a.cause ?? "")) {
+    if (a.stuck || ["RESTORING", "QUEUE_FULL", "LOCKED", "CLOCK_AHEAD", "FORBIDDEN"].includes(a.cause ?? "")) {
       [l.stuck, l.trouble] = [true, a];
     } else if (looked && (a.cause === "STILL_OPEN" || a.cause === "NEVER_ARRIVED")) {
       l.stuck = true; // It waits for the window to close.

@@ -7,6 +7,7 @@ import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.j
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
+import { wouldCross } from "./parts.js";
 import { maxItems } from "./send.js";
 import { isDecision, takeID } from "./settle.js";
 
@@ -63,7 +64,7 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
       continue;
     }
     for (const e of l.writes.slice(count, count + room)) {
-      if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !cleared(m, l, e)) {
+      if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !cleared(m, l, e) || wouldCross(m, e)) {
         break;
       }
       writes.push(e);

@@ -31,9 +31,13 @@ export class Stream {
 export class Entry implements Write {
   readonly number: number;
   readonly key: string;
+  readonly with?: readonly string[];
   readonly size: number;
   readonly state: State;
   readonly weight: number;
+  // The shard of its key, and the other shards that its parts are in.
+  home = 0;
+  visits: readonly number[] = [];
   /** Its put is not yet known to be on disk. */
   isNew = false;
   /** A claim for it is under way. */
@@ -60,6 +64,7 @@ export class Entry implements Write {
   constructor(write: Write, readonly stream: Stream) {
     this.number = write.number;
     this.key = write.key;
+    this.with = write.with;
     this.size = write.size;
     this.state = { ...write.state, stream: stream.name };
     this.weight = 1 + divide(write.size, weightBytes);

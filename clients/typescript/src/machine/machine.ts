@@ -10,6 +10,7 @@ import { byNumber, Entry, Lane, Stream, weightOf } from "./lane.js";
 import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
+import { forget, visit, wouldCross } from "./parts.js";
 import { send } from "./send.js";
 import { settle } from "./settle.js";
 
@@ -30,6 +31,8 @@ export class Machine extends Contact {
   // The unsettled writes, by number and by shard. No lane is empty after a step.
   readonly entries = new Map<number, Entry>();
   readonly lanes = new Map<number, Lane>();
+  /** By shard and oldest first, the unsettled writes that have a part there and another home. */
+  readonly visitors = new Map<number, Set<Entry>>();
   readonly flights = new Map<number, Flight>();
   /** The writes that the next step saves. */
   readonly changed = new Set<Entry>();
@@ -90,7 +93,7 @@ export class Machine extends Contact {
   }
 
   /** Queues a write. The next step saves it. */
-  put(now: number, number: number, key: string, size: number): void {
+  put(now: number, number: number, key: string, partKeys: readonly string[] | undefined, size: number): void {
     this.now = now;
     // If the record's shard is dead, only the writes that are queued already need wait for it.
     if (this.own.claims >= maxClaims || this.own.trouble?.stuck) {
@@ -98,19 +101,19 @@ export class Machine extends Contact {
     }
     const shard = this.#shardOf(key);
     const [floor, since] = [this.own.floors.get(shard) ?? 0, this.config.epoch + now];
-    const e = new Entry({ number, key, size, state: { ...noState, lineage: this.lineage, floor, since } }, this.own);
+    const e = new Entry({ number, key, with: partKeys, size, state: { ...noState, lineage: this.lineage, floor, since } }, this.own);
     e.isNew = true;
     if (this.recorded) {
       e.state.heard = this.recorded;
     }
-    if (this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard)) {
-      const l = this.lanes.get(shard);
-      if (!l || (l.writes[0].stream === this.own && l.ids().length === l.writes.length && takesIDs(this, l))) {
-        this.high = e.state.seq = this.nextSeq();
-        this.used += e.weight;
-      }
-    }
+    const l = this.lanes.get(shard);
+    const mayHaveID = this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard) &&
+      (!l || (l.writes[0].stream === this.own && l.ids().length === l.writes.length && takesIDs(this, l)));
     this.#enqueue(e);
+    if (mayHaveID && !wouldCross(this, e)) {
+      this.high = e.state.seq = this.nextSeq();
+      this.used += e.weight;
+    }
     this.changed.add(e);
   }
 
@@ -160,7 +163,7 @@ export class Machine extends Contact {
     this.#noteTrouble();
     this.#saving = [...this.changed].sort(byNumber);
     this.changed.clear();
-    this.#out.saves = this.#saving.map(({ number, key, size, state, result }) => ({ number, key, size, state: { ...state }, result }));
+    this.#out.saves = this.#saving.map((e) => ({ number: e.number, key: e.key, with: e.with, size: e.size, state: { ...e.state }, result: e.result }));
     return this.#out;
   }
 
@@ -177,7 +180,7 @@ export class Machine extends Contact {
         this.changed.add(e);
         continue;
       }
-      this.entries.delete(e.number);
+      forget(this, e);
       const l = this.lanes.get(this.#shardOf(e.key))!;
       l.writes = l.writes.filter((other) => other !== e);
       if (l.writes.length === 0) {
@@ -231,6 +234,10 @@ export class Machine extends Contact {
     l.writes.push(e);
     this.lanes.set(shard, l);
     this.entries.set(e.number, e);
+    e.home = shard;
+    if (e.with) {
+      visit(this, e, e.with.map((key) => this.#shardOf(key)));
+    }
   }
 
   /** This is for when the number of shards is learnt. Calls for the old lanes are given up. */
@@ -242,6 +249,7 @@ export class Machine extends Contact {
     }
     this.shards = shards;
     this.lanes.clear();
+    this.visitors.clear();
     [...this.entries.values()].sort(byNumber).forEach((e) => this.#enqueue(e));
   }
 

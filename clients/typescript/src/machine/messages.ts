@@ -49,6 +49,8 @@ export const hasID = (state: State): boolean => state.seq !== 0 && !state.void;
 export interface Write {
   number: number;
   key: string;
+  /** The keys of its parts. */
+  with?: readonly string[];
   /** About how many bytes it takes in a request. */
   size: number;
   state: State;
@@ -72,6 +74,8 @@ export interface Answer {
   claimsLost?: number;
   /** The machine passes these on. */
   results?: unknown[];
+  with?: unknown[];
+  failedPart?: number;
 }
 
 /** An id, for the key and the operations of a queued write. */

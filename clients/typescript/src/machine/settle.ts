@@ -5,6 +5,7 @@ import type { Entry, Lane } from "./lane.js";
 import { wasFound } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import type { Answer } from "./messages.js";
+import { forget } from "./parts.js";
 
 const sentElsewhere: Answer = {
   outcome: "EXPIRED",
@@ -62,7 +63,7 @@ export function takeID(m: Machine, e: Entry): void {
 
 function finish(m: Machine, e: Entry, result: Answer): void {
   e.result = result;
-  m.entries.delete(e.number);
+  forget(m, e);
   m.changed.add(e);
 }
 

@@ -43,7 +43,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
 
         Put(Write write) {
             super(write);
-            ticket = new Ticket(write.key);
+            ticket = new Ticket(write.key, write.partKeys);
         }
 
         private int places() {
@@ -129,7 +129,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
             }
             put.number = ++last;
             unsettled.put(last, put);
-            machine.put(now, last, put.write.key, put.size);
+            machine.put(now, last, put.write.key, put.write.partKeys, put.size);
         }
     }
 
@@ -158,7 +158,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         room.change(() -> { });
         completions.execute(() -> {
             for (Put put : puts) {
-                put.future.complete(put.state.result == null ? closedOutcome(put) : new Outcome(WriteId.of(put.state), put.state.result));
+                put.future.complete(put.state.result == null ? closedOutcome(put) : new Outcome(WriteId.of(put.state), put.state.result, put.write));
             }
         });
     }

@@ -83,7 +83,7 @@ public final class Client implements Closeable {
     /** Returns a write's result if it has applied, and otherwise makes sure that it never will. */
     public Outcome cancel(WriteId id) {
         try {
-            return id.refusal() == null ? Settle.cancel(transport, id, new Patience(deadline(), true)) : id.refusal();
+            return id.refusal() == null ? Settle.cancel(transport, id, null, new Patience(deadline(), true)) : id.refusal();
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }
@@ -92,7 +92,7 @@ public final class Client implements Closeable {
     /** Looks up what became of a write, and changes nothing. */
     public Outcome outcome(WriteId id) {
         try {
-            return id.refusal() == null ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline(), true)).body) : id.refusal();
+            return id.refusal() == null ? Outcome.from(id, Settle.lookUp(transport, id, new Patience(deadline(), true)).body, null) : id.refusal();
         } catch (Unavailable e) {
             return Outcome.unknown(id, e);
         }

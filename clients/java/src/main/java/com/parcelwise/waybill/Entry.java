@@ -40,7 +40,7 @@ final class Entry {
     }
 
     Outcome outcome() {
-        return new Outcome(WriteId.of(state), state.result);
+        return new Outcome(WriteId.of(state), state.result, write);
     }
 
     String encode() throws IOException {
@@ -54,7 +54,10 @@ final class Entry {
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
-                json.put("answer", answer.putOpt("results", result.detail));
+                for (String name : new String[] {"results", "with", "failedPart"}) {
+                    answer.putOpt(name, Response.bodyOf(result).opt(name));
+                }
+                json.put("answer", answer);
             }
             // Release 1.0.0 opens a file of any version. It must not find a "write" here, as it would give that a second id.
             return "{\"content\":" + write.json + "," + json.toString().substring(1);
@@ -66,10 +69,11 @@ final class Entry {
     static Entry decode(long number, String text) throws IOException {
         try {
             JSONObject json = new JSONObject(text), content = json.getJSONObject(json.has("content") ? "content" : "write");
-            Write write = new Write(content.getString("key"), content.toString());
+            Write write = Write.stored(content);
             Queued state = json.has("content") ? stateOf(json) : stateOfOlder(json);
             state.number = number;
             state.key = write.key;
+            state.with = write.partKeys;
             state.size = write.size();
             state.result = json.has("answer") ? Response.answerOf(json.getJSONObject("answer")) : null;
             return new Entry(write, json.optString("note"), state, text.getBytes(UTF_8).length);

@@ -185,7 +185,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
             }
             puts.add(put);
             atHand.put(put.number, put.entry);
-            machine.put(now, put.number, put.write.key, put.size);
+            machine.put(now, put.number, put.write.key, put.write.partKeys, put.size);
         }
         putsFailed = !puts.isEmpty();
         Output out = machine.step(now);

@@ -3,7 +3,6 @@ package com.parcelwise.waybill;
 import com.parcelwise.waybill.internal.Answer;
 import java.util.ArrayList;
 import java.util.List;
-import org.json.JSONArray;
 import org.json.JSONObject;
 
 /** How a write ended. */
@@ -29,26 +28,43 @@ public final class Outcome {
      * After a restore, the state of a record that was erased may be null.
      */
     public final List<Object> results = new ArrayList<>();
+    /** The results of each part. From cancel and outcome a part's states are null, and a token for prefixes gets no such results. */
+    public final List<List<Object>> parts = new ArrayList<>();
+    /** That of the record whose condition failed, if the write has parts. Otherwise it is empty. */
+    public final String failedKey;
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
 
     Outcome(Kind kind, WriteId id, String cause, String reason) {
+        this(kind, id, cause, reason, "");
+    }
+
+    private Outcome(Kind kind, WriteId id, String cause, String reason, String failedKey) {
+        this.failedKey = failedKey;
         this.kind = kind;
         this.id = id;
         this.cause = cause;
         this.reason = reason;
     }
 
-    Outcome(WriteId id, Answer answer) {
-        this(kindOf(answer.outcome), id, answer.cause, answer.reason);
-        JSONArray list = (JSONArray) answer.detail;
-        for (int i = 0; list != null && i < list.length(); i++) {
-            results.add(resultOf(list.optJSONObject(i)));
+    /** The answer to a look-up or a cancel lacks the parts' states and the failed key. The write, unless it is null, has those. */
+    Outcome(WriteId id, Answer answer, Write write) {
+        this(kindOf(answer.outcome), id, answer.cause, answer.reason, failedKeyOf(answer, write));
+        JSONObject body = Response.bodyOf(answer);
+        for (JSONObject result : Json.objects(body, "results")) {
+            results.add(resultOf(result));
+        }
+        for (JSONObject part : Json.objects(body, "with")) {
+            List<Object> its = new ArrayList<>();
+            for (JSONObject result : Json.objects(part, "results")) {
+                its.add(result.length() > 0 || write == null ? resultOf(result) : write.stateSetBy(parts.size(), its.size()));
+            }
+            parts.add(its);
         }
     }
 
-    static Outcome from(WriteId id, JSONObject answer) {
-        return new Outcome(id, Response.answerOf(answer));
+    static Outcome from(WriteId id, JSONObject answer, Write write) {
+        return new Outcome(id, Response.answerOf(answer), write);
     }
 
     static Outcome notSent(String reason) {
@@ -67,6 +83,14 @@ public final class Outcome {
     /** Only the shard of its own key knows of an id. Another would apply it again, or say that it never applied. */
     static Outcome misplaced(WriteId id) {
         return new Outcome(Kind.INVALID, id, "ID_REUSED", "the id was made for another key");
+    }
+
+    private static String failedKeyOf(Answer answer, Write write) {
+        if (write == null || write.partKeys.isEmpty() || !answer.cause.equals("CONDITION_FAILED")) {
+            return "";
+        }
+        int part = Response.bodyOf(answer).optInt("failedPart", -1);
+        return part >= 0 && part < write.partKeys.size() ? write.partKeys.get(part) : write.key;
     }
 
     private static Kind kindOf(String name) {

@@ -38,6 +38,8 @@ final class Queue {
     };
     /** Release 1.0.0 wrote version 1, and 1.1.0 version 2. Their rows stay as they are until they change. */
     private static final String VERSION = "3";
+    /** A file has this version from its first write with parts until it is empty. Release 1.3.0 would send such a write out of order. */
+    private static final String PARTS_VERSION = "4";
     /** Python's and TypeScript's files have these tables too. Only Python puts a blank after a name, and TypeScript 1.0.0 began with the number. */
     private static final String OWN_ROW = "SELECT EXISTS (SELECT 1 FROM writes WHERE entry NOT GLOB '*\"note\": *' AND entry NOT GLOB '{\"number\":*')";
     /** The room that is kept for a commit's journal, and for each write's row to grow. */
@@ -228,6 +230,9 @@ final class Queue {
         String number = Long.toString(entry.state.number), settled = entry.isSettled() ? "1" : "0", sum = checksum(number + " " + settled + " " + text);
         if (entry.state.number > head.last) {
             run("INSERT INTO writes VALUES (?, ?, ?, ?)", number, settled, text, sum);
+            if (!entry.write.partKeys.isEmpty()) {
+                run("PRAGMA user_version = " + PARTS_VERSION);
+            }
             return;
         }
         if (entry.rowSize > LARGE_ROW) {
@@ -249,7 +254,7 @@ final class Queue {
         runAll(SETTINGS);
         transact("IMMEDIATE", () -> {
             String version = value("PRAGMA user_version");
-            if (!version.matches("[0-3]") || !value("PRAGMA integrity_check").equals("ok")) {
+            if (!version.matches("[0-4]") || !value("PRAGMA integrity_check").equals("ok")) {
                 throw new Damaged("the outbox is damaged, or is from a later release");
             }
             if (version.equals("0")) {
@@ -259,9 +264,9 @@ final class Queue {
             if (!rows[0].equals("0") && number(OWN_ROW) == 0) {
                 throw new Damaged("the outbox is damaged, or is from another language's library");
             }
-            long last = version.matches("[23]") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
+            long last = version.matches("[2-4]") ? lastInHead(rows[0]) : addHead(Long.parseLong(rows[1]));
             head = new Head(last, Long.parseLong(rows[0]), Processes.name("self"));
-            run("PRAGMA user_version = " + VERSION);
+            run("PRAGMA user_version = " + (version.equals(PARTS_VERSION) ? PARTS_VERSION : VERSION));
             commit(head);
         });
     }
@@ -352,12 +357,15 @@ final class Queue {
     }
 
     private void commit(Head next) throws IOException {
+        if (next.count == 0) {
+            run("PRAGMA user_version = " + VERSION);
+        }
         run("UPDATE head SET head = ?, checksum = ?", next.text, checksum(next.text));
         run("COMMIT");
     }
 
     private void checkHead() throws IOException {
-        if (!value("SELECT head FROM head").equals(head.text) || !value("PRAGMA user_version").equals(VERSION)) {
+        if (!value("SELECT head FROM head").equals(head.text) || value("PRAGMA user_version").compareTo(VERSION) < 0) {
             throw new Locked("another process has taken the outbox, or it has been replaced");
         }
     }

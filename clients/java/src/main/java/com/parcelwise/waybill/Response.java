@@ -78,8 +78,13 @@ final class Response {
         answer.stuck = json.optBoolean("stuck");
         answer.outOfScope = json.optBoolean("outOfScope");
         answer.checksum = json.optString("checksum");
-        answer.detail = json.optJSONArray("results");
+        answer.detail = json;
         return answer;
+    }
+
+    /** Returns what answerOf was given. That is empty for an answer which the machine has made. */
+    static JSONObject bodyOf(Answer answer) {
+        return answer.detail == null ? new JSONObject() : (JSONObject) answer.detail;
     }
 
     /** A node that hangs up as well has too many of this token's connections. */

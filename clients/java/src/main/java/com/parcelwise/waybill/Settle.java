@@ -10,21 +10,22 @@ final class Settle {
     private Settle() {}
 
     static Outcome send(Transport transport, WriteId id, Write write, Patience patience) throws Unavailable {
-        Outcome outcome = post(transport, "/v1/write", id, write.json, patience);
+        Outcome outcome = post(transport, "/v1/write", id, write.json, write, patience);
         if (outcome.kind != Kind.INVALID || outcome.cause.equals("ID_REUSED")) {
             return outcome;
         }
         // INVALID speaks of one copy, and a node of another version may have taken an earlier one.
-        Outcome cancelled = cancel(transport, id, Write.keyForFate(id.key), patience);
+        Outcome cancelled = cancel(transport, id, Write.keyForFate(id.key), write, patience);
         return cancelled.kind != Kind.NOT_APPLIED || cancelled.cause.equals("CONDITION_FAILED") ? cancelled : outcome;
     }
 
-    static Outcome cancel(Transport transport, WriteId id, Patience patience) throws Unavailable {
-        return cancel(transport, id, Write.keyAlone(id.key), patience);
+    /** The write is null if it is not known. */
+    static Outcome cancel(Transport transport, WriteId id, Write write, Patience patience) throws Unavailable {
+        return cancel(transport, id, Write.keyAlone(id.key), write, patience);
     }
 
-    private static Outcome cancel(Transport transport, WriteId id, String content, Patience patience) throws Unavailable {
-        Outcome outcome = post(transport, "/v1/cancel", id, content, patience);
+    private static Outcome cancel(Transport transport, WriteId id, String content, Write write, Patience patience) throws Unavailable {
+        Outcome outcome = post(transport, "/v1/cancel", id, content, write, patience);
         if (outcome.kind == Kind.INVALID) { // That says nothing of the write.
             throw new Unavailable(outcome.cause, outcome.reason);
         }
@@ -40,7 +41,7 @@ final class Settle {
         return found;
     }
 
-    private static Outcome post(Transport transport, String path, WriteId id, String content, Patience patience) throws Unavailable {
+    private static Outcome post(Transport transport, String path, WriteId id, String content, Write write, Patience patience) throws Unavailable {
         Response answer;
         LookingUp looking = new LookingUp(transport, id, patience);
         try {
@@ -57,7 +58,7 @@ final class Settle {
         if (answer.outcome.equals("UNKNOWN")) {
             throw new Unavailable(answer.cause, answer.reason);
         }
-        return Outcome.from(id, answer.body);
+        return Outcome.from(id, answer.body, write);
     }
 
     /**

@@ -3,6 +3,7 @@ package com.parcelwise.waybill;
 import com.parcelwise.waybill.WaybillException.Unavailable;
 import com.parcelwise.waybill.internal.KeyHash;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,14 +26,23 @@ final class Turns {
     /** Where a call stands among all of its client's, plain or asynchronous. */
     static class Ticket {
         final String key;
+        /** Its own comes first, and then those of its parts. */
+        final List<String> keys;
         long number;
 
-        Ticket(String key) {
+        Ticket(String key, List<String> partKeys) {
             this.key = key;
+            keys = new ArrayList<>(partKeys);
+            keys.add(0, key);
         }
 
-        final long shard(long shards) {
-            return KeyHash.shardOf(key, shards);
+        /** One for each key. */
+        final List<Long> shards(long count) {
+            List<Long> shards = new ArrayList<>();
+            for (String each : keys) {
+                shards.add(KeyHash.shardOf(each, count));
+            }
+            return shards;
         }
     }
 
@@ -41,8 +51,8 @@ final class Turns {
         monitor = transport.monitor;
     }
 
-    Place join(String key, boolean isNewWrite) {
-        Place place = new Place(key, isNewWrite);
+    Place join(String key, List<String> partKeys, boolean isNewWrite) {
+        Place place = new Place(key, partKeys, isNewWrite);
         synchronized (monitor) {
             place.number = ++last;
             line.add(place);
@@ -77,12 +87,12 @@ final class Turns {
         private final boolean isNewWrite;
         private volatile boolean dropped, stuck;
 
-        private Place(String key, boolean isNewWrite) {
-            super(key);
+        private Place(String key, List<String> partKeys, boolean isNewWrite) {
+            super(key, partKeys);
             this.isNewWrite = isNewWrite;
         }
 
-        /** Returns when the call has the turn, and the earlier asynchronous writes to its shard have their outcomes. */
+        /** Returns when the call has the turn, and the earlier asynchronous writes to its shards have their outcomes. */
         void await(long deadline) throws Unavailable {
             check(monitor.await(() -> dropped || hasTurn(), deadline));
             // An invalid one may end before an earlier one that needs a new id.
@@ -108,12 +118,16 @@ final class Turns {
             }
         }
 
-        /** Ends the writes to its key that wait behind one that was not sent. */
+        /** Ends the writes to its keys that wait behind one that was not sent. */
         void dropLater() {
             monitor.change(() -> {
                 if (!dropped) { // Else those that came since are issued again, in order.
+                    Set<String> unsent = new HashSet<>(keys);
                     for (Place later : line.subList(line.indexOf(this), line.size())) {
-                        later.dropped |= later.isNewWrite && key.equals(later.key);
+                        if (later.isNewWrite && !Collections.disjoint(unsent, later.keys)) {
+                            later.dropped = true;
+                            unsent.addAll(later.keys);
+                        }
                     }
                 }
             });
@@ -138,13 +152,11 @@ final class Turns {
             long shards = transport.shards;
             Set<Long> stuckShards = new HashSet<>();
             for (Place other : line) {
-                if (!stuckShards.isEmpty() && stuckShards.contains(other.shard(shards))) {
-                    continue;
-                }
-                if (other == this || !other.stuck) {
+                boolean isBehind = !stuckShards.isEmpty() && !Collections.disjoint(stuckShards, other.shards(shards));
+                if (!isBehind && (other == this || !other.stuck)) {
                     return other == this;
                 }
-                stuckShards.add(other.shard(shards));
+                stuckShards.addAll(other.shards(shards));
             }
             return false;
         }
@@ -158,9 +170,10 @@ final class Turns {
             if (all.isEmpty()) {
                 return null;
             }
-            long shards = transport.learnShards(deadline), own = shard(shards);
+            long shards = transport.learnShards(deadline);
+            List<Long> own = shards(shards);
             for (int i = all.size() - 1; i >= 0; i--) {
-                if (all.get(i).number < number && all.get(i).shard(shards) == own) {
+                if (all.get(i).number < number && !Collections.disjoint(own, all.get(i).shards(shards))) {
                     return all.get(i);
                 }
             }

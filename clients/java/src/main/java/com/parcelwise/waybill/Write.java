@@ -2,35 +2,57 @@ package com.parcelwise.waybill;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.json.JSONException;
 import org.json.JSONObject;
 
-/** Operations on one record, which apply all or not at all. It has no id yet, and is immutable. */
+/** Operations on a record, and on those of its parts, which apply all or not at all. It has no id yet, and is immutable. */
 public final class Write {
     /** That fits the largest write, if each of JSON's escapes counts as one byte. */
     private static final int MAX_BYTES = 300_000;
+    private static final int MAX_PARTS = 16;
 
     public final String key;
     /** The body of the request, but for the id. */
     final String json;
+    final List<String> partKeys;
 
-    Write(String key, String json) {
+    private Write(String key, String json, List<String> partKeys) {
         this.key = Checks.key(key);
         this.json = json;
+        this.partKeys = partKeys;
+    }
+
+    /** Returns the write that an outbox has stored. */
+    static Write stored(JSONObject content) throws JSONException {
+        List<String> partKeys = new ArrayList<>();
+        for (JSONObject part : Json.objects(content, "with")) {
+            partKeys.add(part.getString("key"));
+        }
+        return new Write(content.getString("key"), content.toString(), partKeys);
     }
 
     public static Write of(String key, Op... ops) {
-        return checked(key, toJson(key, ops));
+        return checked(key, toJson(key, ops), new ArrayList<>());
     }
 
     /** Returns this write with a follow-up: operations on another record, which apply exactly once if the write does. */
     public Write then(String otherKey, Op... ops) {
-        try {
-            JSONObject write = new JSONObject(json);
-            return checked(key, write.put("then", Json.list(write, "then").put(new JSONObject(toJson(otherKey, ops)))).toString());
-        } catch (JSONException e) {
-            throw new IllegalArgumentException(e);
+        return checked(key, jsonWith("then", otherKey, ops), partKeys);
+    }
+
+    /**
+     * Returns this write with a part: operations on another record, which apply together with the write or not at all.
+     * They may have conditions. Parts need a cluster in format 9. Put the busiest record in the write's own key.
+     */
+    public Write with(String otherKey, Op... ops) {
+        if (partKeys.size() == MAX_PARTS || key.equals(Checks.key(otherKey)) || partKeys.contains(otherKey)) {
+            throw new IllegalArgumentException("a write has up to " + MAX_PARTS + " parts, each with a key of its own");
         }
+        List<String> keys = new ArrayList<>(partKeys);
+        keys.add(otherKey);
+        return checked(key, jsonWith("with", otherKey, ops), keys);
     }
 
     /** About how many bytes it takes in a request. */
@@ -38,12 +60,22 @@ public final class Write {
         return json.getBytes(UTF_8).length;
     }
 
+    /** Each part counts as one more than its operations. */
     int opCount() {
-        try {
-            return new JSONObject(json).getJSONArray("ops").length();
-        } catch (JSONException e) {
-            throw new IllegalArgumentException(e);
+        JSONObject write = parsed(json);
+        int count = Json.list(write, "ops").length();
+        for (JSONObject part : Json.objects(write, "with")) {
+            count += 1 + Json.list(part, "ops").length();
         }
+        return count;
+    }
+
+    /** Returns the state that an operation of a part sets, or null if it sets none. */
+    String stateSetBy(int part, int op) {
+        List<JSONObject> parts = Json.objects(parsed(json), "with");
+        JSONObject found = part < parts.size() ? Json.list(parts.get(part), "ops").optJSONObject(op) : null;
+        JSONObject arguments = found == null ? null : found.optJSONObject(found.has("move") ? "move" : "set");
+        return arguments == null ? null : arguments.optString("to");
     }
 
     /** What a cancel or a look-up has in place of a write. */
@@ -56,12 +88,29 @@ public final class Write {
         return "{\"fateSuffices\":true," + keyAlone(key).substring(1);
     }
 
-    private static Write checked(String key, String json) {
+    private String jsonWith(String list, String otherKey, Op[] ops) {
+        try {
+            JSONObject write = parsed(json);
+            return write.put(list, Json.list(write, list).put(parsed(toJson(otherKey, ops)))).toString();
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    private static JSONObject parsed(String json) {
+        try {
+            return new JSONObject(json);
+        } catch (JSONException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    private static Write checked(String key, String json, List<String> partKeys) {
         // A node may hang up on such a write, or a gateway refuse it, which would look like an outage.
         if (json.length() > MAX_BYTES / 3 && json.replaceAll("\\\\u....|\\\\.", "?").getBytes(UTF_8).length > MAX_BYTES) {
             throw new IllegalArgumentException("a write has at most " + MAX_BYTES + " bytes");
         }
-        return new Write(key, json);
+        return new Write(key, json, partKeys);
     }
 
     private static String toJson(String key, Op[] ops) {

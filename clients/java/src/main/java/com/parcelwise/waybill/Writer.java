@@ -3,9 +3,9 @@ package com.parcelwise.waybill;
 import com.parcelwise.waybill.Turns.Place;
 import com.parcelwise.waybill.Turns.Ticket;
 import com.parcelwise.waybill.WaybillException.Unavailable;
-import com.parcelwise.waybill.internal.KeyHash;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +22,24 @@ final class Writer {
     final Turns turns;
     private final String name;
     private final Transport transport;
-    /** The writes that ended as UNKNOWN, and whether a later one has gone ahead although they could not be cancelled. */
-    private final ConcurrentMap<WriteId, Boolean> doubts = new ConcurrentHashMap<>();
+    private final ConcurrentMap<WriteId, Doubt> doubts = new ConcurrentHashMap<>();
     /** Its keys are the shards whose doubts are being cancelled for asynchronous writes. */
     private final ConcurrentMap<Long, Boolean> clearing = new ConcurrentHashMap<>();
     /** This writer's monitor guards both. */
     private String identity;
     private long lastSeq;
+
+    /** A write that ended as UNKNOWN. As a ticket it only finds the shards. */
+    private static final class Doubt extends Ticket {
+        final WriteId id;
+        /** A later write has gone ahead, although this one could not be cancelled. */
+        volatile boolean overtaken;
+
+        Doubt(WriteId id, Write write) {
+            super(id.key, write.partKeys);
+            this.id = id;
+        }
+    }
 
     Writer(String name, Transport transport) {
         this.name = name;
@@ -43,7 +54,7 @@ final class Writer {
     }
 
     Outcome write(Write write, long deadline) {
-        try (Place place = turns.join(write.key, true)) {
+        try (Place place = turns.join(write.key, write.partKeys, true)) {
             try {
                 place.await(deadline);
                 Outcome outcome = send(stamp(place, deadline), write, place, deadline);
@@ -58,52 +69,63 @@ final class Writer {
     }
 
     WriteId newId(String key, long deadline) throws WaybillException {
-        try (Place place = turns.join(key, false)) {
+        try (Place place = turns.join(key, new ArrayList<>(), false)) {
             place.await(deadline);
             return stamp(place, deadline);
         }
     }
 
     Outcome retry(WriteId id, Write write, long deadline) {
-        try (Place place = turns.join(id.key, false)) {
+        try (Place place = turns.join(id.key, write.partKeys, false)) {
             try {
                 place.await(deadline);
-                for (WriteId doubt : doubts.keySet()) {
-                    if (wouldPass(id, doubt) && sharesShard(doubt, place, deadline)) {
-                        shutOut(doubt, patience(doubt, place, deadline));
+                for (Doubt doubt : doubts.values()) {
+                    if (isEarlier(doubt.id, id) && couldCross(doubt, place, id.client, deadline)) {
+                        shutOut(doubt, patience(doubt.id, place, deadline));
                     }
                 }
             } catch (Unavailable e) {
-                doubts.putIfAbsent(id, false);
+                doubts.putIfAbsent(id, new Doubt(id, write));
                 return Outcome.unknown(id, e);
             }
             return send(id, write, place, deadline);
         }
     }
 
-    /** Tells whether an asynchronous write that was made before it must wait for an earlier plain one to its shard. */
+    /** Tells whether an asynchronous write that was made before it must wait for an earlier plain one to its shards. */
     final class Gate {
         private final long shards = transport.shards;
         private final Map<Long, Long> firsts = new HashMap<>();
-        private final Map<Long, List<WriteId>> doubted = new HashMap<>();
+        private final Map<Long, List<Doubt>> doubted = new HashMap<>();
 
         Gate() {
             for (Place place : turns.line()) {
-                firsts.putIfAbsent(place.shard(shards), place.number);
+                holdLaterWrites(place);
             }
-            doubts.forEach((id, overtaken) -> {
-                if (!overtaken) {
-                    doubted.computeIfAbsent(KeyHash.shardOf(id.key, shards), shard -> new ArrayList<>()).add(id);
+            for (Doubt doubt : doubts.values()) {
+                if (!doubt.overtaken) {
+                    doubt.shards(shards).forEach(shard -> doubted.computeIfAbsent(shard, none -> new ArrayList<>()).add(doubt));
                 }
-            });
+            }
         }
 
         boolean holds(Ticket ticket) {
-            long shard = ticket.shard(shards);
+            if (firsts.isEmpty() && doubted.isEmpty() || ticket.shards(shards).stream().noneMatch(shard -> holdsIn(shard, ticket))) {
+                return false;
+            }
+            holdLaterWrites(ticket);
+            return true;
+        }
+
+        private void holdLaterWrites(Ticket ticket) {
+            ticket.shards(shards).forEach(shard -> firsts.merge(shard, ticket.number, Math::min));
+        }
+
+        private boolean holdsIn(long shard, Ticket ticket) {
             if (firsts.getOrDefault(shard, ticket.number) < ticket.number) {
                 return true;
             }
-            List<WriteId> its = doubted.get(shard);
+            List<Doubt> its = doubted.get(shard);
             if (its != null && clearing.putIfAbsent(shard, true) == null) {
                 Task.THREADS.execute(() -> clear(shard, ticket, its));
             }
@@ -111,11 +133,11 @@ final class Writer {
         }
     }
 
-    private void clear(long shard, Ticket ticket, List<WriteId> ids) {
+    private void clear(long shard, Ticket ticket, List<Doubt> its) {
         try {
-            for (WriteId id : ids) {
-                if (sharesShard(id, ticket, Monitor.NEVER)) {
-                    shutOut(id, new Patience(Monitor.NEVER, true));
+            for (Doubt doubt : its) {
+                if (couldCross(doubt, ticket, "", Monitor.NEVER)) {
+                    shutOut(doubt, new Patience(Monitor.NEVER, true));
                 }
             }
         } catch (Unavailable e) {
@@ -147,49 +169,55 @@ final class Writer {
         }
     }
 
-    /** A new write shuts out the earlier ones of its identity. For those of another, which could apply after it, that takes a cancel. */
+    /** Cancels the earlier writes that could apply after a new one. */
     private void shutOutDoubts(String own, Place place, long deadline) throws WaybillException {
-        for (WriteId id : doubts.keySet()) {
-            boolean inTheWay = !id.client.equals(own) && sharesShard(id, place, deadline) || doubts.size() >= MAX_DOUBTS;
+        for (Doubt doubt : doubts.values()) {
+            boolean inTheWay = couldCross(doubt, place, own, deadline) || doubts.size() >= MAX_DOUBTS;
             if (!inTheWay) {
                 continue;
             }
-            shutOut(id, patience(id, place, deadline));
+            shutOut(doubt, patience(doubt.id, place, deadline));
             transport.refreshClock(new Patience(deadline));
         }
     }
 
-    private boolean sharesShard(WriteId id, Ticket ticket, long deadline) throws Unavailable {
-        long shards = id.key.equals(ticket.key) ? 1 : transport.learnShards(deadline);
-        return KeyHash.shardOf(id.key, shards) == ticket.shard(shards);
-    }
-
-    /** Whether doubt is an earlier write than id, of another identity. One from the future was made before time stepped back. */
-    private boolean wouldPass(WriteId id, WriteId doubt) {
-        if (doubt.client.equals(id.client)) {
+    /** Whether two writes share a shard, and no owner orders them. An owner orders one identity's writes whose own keys are in its shard. */
+    private boolean couldCross(Doubt doubt, Ticket ticket, String client, long deadline) throws Unavailable {
+        boolean sameIdentity = doubt.id.client.equals(client);
+        if (sameIdentity && doubt.keys.size() == 1 && ticket.keys.size() == 1) {
             return false;
         }
+        long shards = doubt.key.equals(ticket.key) ? 1 : transport.learnShards(deadline);
+        List<Long> earlier = doubt.shards(shards);
+        List<Long> later = ticket.shards(shards);
+        boolean isOrdered = sameIdentity && earlier.get(0).equals(later.get(0));
+        return !isOrdered && !Collections.disjoint(earlier, later);
+    }
+
+    /** An id from the future was made before time stepped back. */
+    private boolean isEarlier(WriteId doubt, WriteId id) {
         boolean ahead = transport.clock.farAhead(doubt.seq);
         return ahead == transport.clock.farAhead(id.seq) ? doubt.seq < id.seq : ahead;
     }
 
-    private void shutOut(WriteId id, Patience patience) throws Unavailable {
+    private void shutOut(Doubt doubt, Patience patience) throws Unavailable {
         try {
-            Settle.cancel(transport, id, patience);
-            doubts.remove(id);
+            Settle.cancel(transport, doubt.id, null, patience);
+            doubts.remove(doubt.id);
         } catch (Unavailable e) {
             if (!e.code.equals("FORBIDDEN")) {
                 throw e;
             }
-            doubts.put(id, true);
+            doubt.overtaken = true;
         }
     }
 
     private Outcome send(WriteId id, Write write, Place place, long deadline) {
-        boolean overtaken = Boolean.TRUE.equals(doubts.putIfAbsent(id, false));
+        Doubt known = doubts.putIfAbsent(id, new Doubt(id, write));
+        boolean overtaken = known != null && known.overtaken;
         Patience patience = patience(id, place, deadline);
         try {
-            Outcome outcome = overtaken ? Settle.cancel(transport, id, patience) : Settle.send(transport, id, write, patience);
+            Outcome outcome = overtaken ? Settle.cancel(transport, id, write, patience) : Settle.send(transport, id, write, patience);
             for (WriteId earlier : doubts.keySet()) {
                 if (earlier.client.equals(id.client) && earlier.key.equals(id.key) && earlier.seq <= id.seq) {
                     doubts.remove(earlier);
@@ -201,12 +229,12 @@ final class Writer {
         }
     }
 
-    /** A write whose time is far off does not keep the turn until then, and one whose shard is stuck keeps only that shard's. */
+    /** A write whose time is far off does not keep the turn until then, and one that is stuck or locked keeps only its shards'. */
     private Patience patience(WriteId id, Place place, long deadline) {
         return new Patience(deadline) {
             @Override
             boolean givesUp(Response last) throws Unavailable {
-                if (last.body.optBoolean("stuck")) {
+                if (last.body.optBoolean("stuck") || last.cause.equals("LOCKED")) {
                     place.letOthersPass(deadline);
                 }
                 return last.cause.equals("CLOCK_AHEAD") && transport.clock.farAhead(id.seq);

@@ -101,7 +101,7 @@ final class Answers {
             lane.trouble = SILENT;
         } else {
             lane.failures++;
-            if (answer.stuck || answer.cause.matches("RESTORING|QUEUE_FULL|CLOCK_AHEAD|FORBIDDEN")) {
+            if (answer.stuck || answer.cause.matches("RESTORING|QUEUE_FULL|LOCKED|CLOCK_AHEAD|FORBIDDEN")) {
                 lane.stuck = true;
                 lane.trouble = answer;
             } else if (looked && (answer.because("STILL_OPEN") || answer.because("NEVER_ARRIVED"))) {

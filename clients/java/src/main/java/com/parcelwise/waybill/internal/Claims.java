@@ -114,7 +114,8 @@ final class Claims {
                 continue;
             }
             for (Pending write : lane.writes.subList(ids, (int) Math.min(ids + room, lane.writes.size()))) {
-                if (write.record != lane.first().record || write.hasId() || write.isListed() || write.givenUp || !machine.lookback.isCleared(lane, write)) {
+                if (write.record != lane.first().record || write.hasId() || write.isListed() || write.givenUp || !machine.lookback.isCleared(lane, write)
+                        || machine.visitors.wouldCross(write)) {
                     break;
                 }
                 writes.add(write);

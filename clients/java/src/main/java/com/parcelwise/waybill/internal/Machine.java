@@ -31,6 +31,7 @@ public final class Machine {
     final Contact contact = new Contact(this);
     final Lookback lookback = new Lookback(this);
     final Settling settling = new Settling(this);
+    final Visitors visitors = new Visitors(this);
     private final Claims claims = new Claims(this);
     private final Sending sending = new Sending(this);
     private final Answers answers = new Answers(this);
@@ -109,7 +110,7 @@ public final class Machine {
     }
 
     /** Queues a write. The next step saves it. */
-    public void put(long time, long number, String key, long size) {
+    public void put(long time, long number, String key, List<String> partKeys, long size) {
         now = time;
         // If the record's shard is dead, only the writes that are queued already need wait for it.
         if (own.claims >= MAX_CLAIMS || own.trouble != null && own.trouble.stuck) {
@@ -118,6 +119,7 @@ public final class Machine {
         Pending write = new Pending(new Queued(), own);
         write.number = number;
         write.key = key;
+        write.with = partKeys;
         write.size = size;
         write.lineage = contact.lineage;
         long shard = shardOf(key);
@@ -125,14 +127,15 @@ public final class Machine {
         write.since = epoch + now;
         write.heard = recorded;
         write.isNew = true;
-        if (contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)) {
-            Lane lane = lanes.get(shard);
-            if (lane == null || lane.first().record == own && lane.ids().size() == lane.writes.size() && takesIds(lane)) {
-                write.seq = contact.high = contact.nextSeq();
-                used += write.weight();
-            }
-        }
+        Lane lane = lanes.get(shard);
+        boolean mayHaveId = contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)
+                && (lane == null || lane.first().record == own && lane.ids().size() == lane.writes.size() && takesIds(lane));
         enqueue(write);
+        if (mayHaveId && !visitors.wouldCross(write)) {
+            contact.high = contact.nextSeq();
+            write.seq = contact.high;
+            used += write.weight();
+        }
         save(write);
     }
 
@@ -213,7 +216,7 @@ public final class Machine {
                 save(write);
                 continue;
             }
-            pending.remove(write.number);
+            forget(write);
             Lane lane = lanes.get(shardOf(write.key));
             lane.writes.remove(write);
             if (lane.writes.isEmpty()) {
@@ -235,6 +238,12 @@ public final class Machine {
         if (contact.farAhead(recorded)) {
             recorded = 0;
         }
+    }
+
+    /** This is for a write that has ended, or whose put has failed. */
+    void forget(Pending write) {
+        pending.remove(write.number);
+        visitors.remove(write);
     }
 
     /** Has the next step save a write. */
@@ -276,6 +285,7 @@ public final class Machine {
             }
         }
         lanes.clear();
+        visitors.clear();
         for (Pending write : new TreeMap<>(pending).values()) {
             enqueue(write);
         }
@@ -355,9 +365,11 @@ public final class Machine {
         }
         lanes.get(shard).writes.add(write);
         pending.put(write.number, write);
+        write.home = shard;
+        visitors.add(write);
     }
 
-    private long shardOf(String key) {
+    long shardOf(String key) {
         return KeyHash.shardOf(key, contact.shards);
     }
 

@@ -1,5 +1,6 @@
 package com.parcelwise.waybill.internal;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -11,6 +12,10 @@ final class Pending extends Queued {
 
     /** What is known of its stream's record. */
     final Stream record;
+    /** The shard of its key. */
+    long home;
+    /** The other shards that its parts are in. */
+    final List<Long> visits = new ArrayList<>();
     /** Its put is not yet known to be on disk. */
     boolean isNew;
     /** A claim for it is under way. */

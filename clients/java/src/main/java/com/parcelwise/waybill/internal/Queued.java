@@ -1,9 +1,14 @@
 package com.parcelwise.waybill.internal;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** What the machine knows of a queued write. The file keeps all of it. */
 public class Queued {
     public long number;
     public String key = "";
+    /** The keys of its parts. */
+    public List<String> with = new ArrayList<>();
     /** About how many bytes it takes in a request. */
     public long size;
     /** Its identity. One that 1.0.0 queued may have none yet. */
@@ -34,6 +39,7 @@ public class Queued {
     Queued(Queued other) {
         number = other.number;
         key = other.key;
+        with = other.with;
         size = other.size;
         stream = other.stream;
         client = other.client;

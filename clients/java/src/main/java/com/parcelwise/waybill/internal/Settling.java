@@ -51,7 +51,7 @@ final class Settling {
 
     private void finish(Pending write, Answer result) {
         write.result = result;
-        machine.pending.remove(write.number);
+        machine.forget(write);
         machine.save(write);
     }
 
