@@ -33,6 +33,8 @@ const (
 	// each of them is that of a node of the cluster.
 	AddressesHeader = "Waybill-Addresses"
 	ListedHeader    = "Waybill-Listed"
+	// UnrelatedHeader is in an answer if the request's LineageHeader is that of another cluster, which this one has not replaced by a restore.
+	UnrelatedHeader = "Waybill-Unrelated"
 	// HintsHeader asks for notices that hold nothing but a Hint, one for each change of owner that the node hears of.
 	HintsHeader = "Waybill-Hints"
 

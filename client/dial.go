@@ -173,7 +173,7 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
 		}
 		dial.Cluster, dial.Lineage = response.Header.Get(api.ClusterHeader), response.Header.Get(api.LineageHeader)
-		dial.Listed = response.Header.Get(api.ListedHeader) != ""
+		dial.Listed, dial.Unrelated = response.Header.Get(api.ListedHeader) != "", response.Header.Get(api.UnrelatedHeader) != ""
 		if reader.Buffered() > 0 {
 			c.early, _ = reader.Peek(reader.Buffered())
 		}

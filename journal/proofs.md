@@ -54,7 +54,7 @@ These are the ones about a loss or a wrong answer.
 | [catalog-forgets-an-edit](bugs/catalog-forgets-an-edit.md) | An operator does without the only node that has an edit of the catalog. | Two histories, with a script |
 | [long-paused-node-passes-for-dead](bugs/long-paused-node-passes-for-dead.md) | A firewall that rejects connections makes a running node look dead to `do-without`. | Fixed, unless it answers every port with a reset. That is two histories, with a script. |
 | [saved-onto-what-is-cut-short](bugs/saved-onto-what-is-cut-short.md) | Damage at the destination that keeps an object's size shows only when that is read. | One more case was found and fixed. The rest is two histories, with a script. |
-| [clients-leave-a-cluster-that-answers](bugs/clients-leave-a-cluster-that-answers.md) | Another cluster answers at most of a client's addresses while the rest are down. | Listed |
+| [clients-leave-a-cluster-that-answers](bugs/clients-leave-a-cluster-that-answers.md) | Another cluster answers at most of a client's addresses while the rest are down. | Fixed for an unrelated cluster. The rest has two histories, and a script. |
 | [old-machines-serve-beside-a-survivor](bugs/old-machines-serve-beside-a-survivor.md) | Old machines acknowledge a write in the first round trips after they meet the survivor. | A case of old-disks-serve-after-recovery |
 | [upgrade-after-a-recovery](bugs/upgrade-after-a-recovery.md) | A follow-up that format 5 did leaves no sign. | A case of lost-claim-doubles-a-follow-up |
 | [outbox-goes-back-in-time](bugs/outbox-goes-back-in-time.md) | The outcomes are gone. | The same as old-outbox-backup |

@@ -48,6 +48,8 @@ type Dial struct {
 	Cluster string
 	// Lineage is set likewise.
 	Lineage string
+	// Unrelated is set likewise, if the node says that its cluster has not replaced the one that was named.
+	Unrelated bool
 	// Named is the lineage for the host to name in the request, or "".
 	Named string
 	// Compared and Listed are the host's own. The first has a new client's addresses, and the second is set if

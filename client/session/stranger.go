@@ -11,7 +11,7 @@ func (s *Session) recognize(d *Dial) bool {
 	case d.Cluster == "":
 		return true
 	case m.id == "" || d.Cluster == m.id:
-	case m.hasGoneTo(d.Cluster):
+	case m.hasGoneTo(d.Cluster, d.Unrelated):
 		s.links.cancelDials()
 		for len(s.links.open) > 0 {
 			s.closeLink(s.links.open[0])
@@ -32,8 +32,8 @@ func (s *Session) recognize(d *Dial) bool {
 
 // hasGoneTo reports whether most of the addresses that the program gave lead to a cluster. That is the operator's word
 // if they are gateways or other names. A node's own address may only have been reused, so then most nodes must have gone too.
-// Each of the other addresses must have failed since the client's own cluster last answered.
-func (m *clusterMap) hasGoneTo(cluster string) bool {
+// Each of the other addresses must have failed since the client's own cluster last answered. A cluster that was not restored from that one needs them all.
+func (m *clusterMap) hasGoneTo(cluster string, unrelated bool) bool {
 	var seeds, goneSeeds, goneNames, listed, goneListed int
 	count := func(total *int, counts bool) {
 		if counts {
@@ -50,6 +50,9 @@ func (m *clusterMap) hasGoneTo(cluster string) bool {
 		count(&goneNames, n.seed && gone && !n.wasListed)
 		count(&listed, n.listed)
 		count(&goneListed, n.listed && gone)
+	}
+	if unrelated && goneSeeds < seeds {
+		return false
 	}
 	return 2*goneNames > seeds || 2*goneSeeds > seeds && 2*goneListed > listed
 }

@@ -66,6 +66,7 @@ var ruleCases = []testCase{
 	{"repeated-answers", time.Hour, repeatedAnswers(true)},
 	{"repeated-answers-unnamed", time.Hour, repeatedAnswers(false)},
 	{"another-cluster", time.Minute, anotherCluster},
+	{"unrelated-cluster", time.Minute, unrelatedCluster},
 	{"restored-cluster-loses-an-address", time.Minute, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
@@ -117,7 +118,7 @@ var ruleCases = []testCase{
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5, "mixed-calls-to-a-dead-shard": 5}
 
 // needNewNodes has the cases that nodes of 1.3.0 can't pass.
-var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines"}
+var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster"}
 
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases, partCases)

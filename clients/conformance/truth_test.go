@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,6 +120,37 @@ func restoredClusterLosesAnAddress(t *testing.T, r *rig) {
 		panic(http.ErrAbortHandler)
 	})
 	requireFollows(t, r, d)
+}
+
+// unrelatedCluster gives two addresses to a cluster that was never restored, while the third is dead. The device must wait for its own.
+// Once the other cluster has all addresses, the device takes that for the operator's wish.
+func unrelatedCluster(t *testing.T, r *rig) {
+	stranger, d := proxyTo(t, startOtherCluster(t)), r.start(nil)
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	var answers atomic.Int64
+	giveAwayAllBut := func(dead string) {
+		r.network.change(func() {
+			r.network.meddle = func(w http.ResponseWriter, r *http.Request) bool {
+				if "https://"+r.Host == dead {
+					panic(http.ErrAbortHandler)
+				}
+				answers.Add(1)
+				stranger.ServeHTTP(w, r)
+				return true
+			}
+		})
+		r.network.setOnline(true)
+	}
+	giveAwayAllBut(r.network.urls()[0])
+	read := d.begin("get", object{"key": parcel})
+	// That is three rounds of the addresses. A device that has followed stops asking before then.
+	require.Eventually(t, func() bool { return answers.Load() >= 7 }, patience/2, 10*time.Millisecond)
+	r.network.change(func() { r.network.meddle = nil })
+	require.Equal(t, "4000", read().Counters["cents"])
+	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
+
+	giveAwayAllBut("")
+	require.Nil(t, d.do("get", object{"key": parcel}).Counters)
 }
 
 // requireFollows makes a write, which must be the first in the other cluster.

@@ -210,9 +210,10 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
 		Backend: n, Gather: n.Gather, Lap: n.Lap, Prompt: n.Prompt, Overloaded: n.Overloaded, Halted: n.Halted, Lineage: n.Lineage, Room: n.Room, CallMemory: n.CallMemory(),
-		Lacks:  n.Lacks,
-		News:   n.News,
-		Logger: s.node.Logger, Registry: registry, Changes: n.Changes, List: n.List, Extra: extra, HostNames: s.ownNames(),
+		Lacks:         n.Lacks,
+		IsUnrelatedTo: n.IsUnrelatedTo,
+		News:          n.News,
+		Logger:        s.node.Logger, Registry: registry, Changes: n.Changes, List: n.List, Extra: extra, HostNames: s.ownNames(),
 	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()

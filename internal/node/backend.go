@@ -154,6 +154,12 @@ func (n *Node) Lineage() string {
 	return n.catalog.Map().LineageName().String()
 }
 
+// IsUnrelatedTo reports whether a lineage is that of another cluster, which this one has not replaced by a restore.
+func (n *Node) IsUnrelatedTo(lineage string) bool {
+	name, err := cluster.ParseLineageName([]byte(lineage))
+	return err == nil && n.Cluster() != "" && n.catalog.Map().IsUnrelatedTo(name)
+}
+
 // Lacks reports whether a lineage is this cluster's, with a recovery that the node does not have and that may be real.
 func (n *Node) Lacks(lineage string) bool {
 	name, err := cluster.ParseLineageName([]byte(lineage))

@@ -140,8 +140,8 @@ class Link:
         finally:
             self._give_back(visit, sock, reusable, own)
 
-    def hear(self, visit: int, cluster: str, token: str) -> None:
-        """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none."""
+    def hear(self, visit: int, cluster: str, unrelated: bool, token: str) -> None:
+        """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all."""
         self._begin(self._survey, self.visit, token, self._compass.is_due)
         if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
@@ -149,7 +149,7 @@ class Link:
                 votes, count = self._named.count(cluster), len(self._nodes)
                 # Any address may close the round, as the one that began it may have died.
                 went_round = 2 * votes > count and visit > self._outvoted_at.setdefault(visit % count, visit)
-                if self._cluster in ("", cluster) or votes == count or went_round:
+                if self._cluster in ("", cluster) or votes == count or went_round and not unrelated:
                     self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
 
     def leave(self, visit: int) -> bool:

@@ -192,8 +192,8 @@ export class Link {
     }
   }
 
-  /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. */
-  hear(visit: number, cluster: string, token: string): void {
+  /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all. */
+  hear(visit: number, cluster: string, unrelated: boolean, token: string): void {
     if (!this.#surveying && this.#compass.isDue()) {
       void this.#survey(this.visit, token);
     }
@@ -203,7 +203,7 @@ export class Link {
       const count = this.#nodes.length;
       // Any address may close the round, as the one that began it may have died.
       const wentRound = 2 * votes > count && visit > (this.#outvotedAt[visit % count] ??= visit);
-      if (!this.#cluster || this.#cluster === cluster || votes === count || wentRound) {
+      if (!this.#cluster || this.#cluster === cluster || votes === count || (wentRound && !unrelated)) {
         this.#cluster = cluster;
         this.#named.fill("");
         this.#outvotedAt.length = 0;

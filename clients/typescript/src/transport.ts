@@ -334,7 +334,7 @@ export class Transport {
         checksum: body.includes("INVALID") ? checksumOf(path, data) : undefined,
       };
       if (isFromNode(path, response)) {
-        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""), token);
+        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""), "waybill-unrelated" in head.headers, token);
         if (Number.isInteger(response.body.shards) && response.body.shards > 0) {
           [this.shards, this.#shardsTold] = [BigInt(response.body.shards), true];
         }

@@ -42,3 +42,12 @@ func (p Predecessors) MayHaveMade(lineage LineageName, seq uint64) bool {
 	// A restore extends the lineage, so among the predecessors only the original can have one without a recovery.
 	return seq < p.UnlistedBefore && (lineage.Recovery != 0 || !p.HasOriginal)
 }
+
+// IsUnrelatedTo reports whether a lineage is sure to be that of another cluster, which this one has not replaced.
+// Two clusters that were restored from one backup may know nothing of each other, so neither is sure of a restored one.
+func (m *Map) IsUnrelatedTo(n LineageName) bool {
+	if n.IsZero() || n.Cluster == digestOf(m.ID) || m.Restore != nil && n.Recovery != 0 {
+		return false
+	}
+	return !m.Replaced().MayHaveMade(n, 0)
+}

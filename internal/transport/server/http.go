@@ -76,6 +76,9 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 			w.Header().Set(api.ClusterHeader, cluster)
 		}
 		if meant := r.Header.Get(api.ClusterHeader); meant != "" && meant != cluster {
+			if s.isStranger(r) {
+				w.Header().Set(api.UnrelatedHeader, "true")
+			}
 			// It has no time, which would be the wrong cluster's.
 			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, "this node is not known to be of the cluster that the request names: use another").Response())
 			return

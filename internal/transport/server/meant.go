@@ -22,6 +22,11 @@ func (s *Server) behindClient(r *http.Request) *api.Response {
 		"If the operator has since given up the recovered history, restart the client").Response()
 }
 
+// isStranger reports whether a request comes from the client of an unrelated cluster, which should not take this one for a restored one.
+func (s *Server) isStranger(r *http.Request) bool {
+	return s.unrelated != nil && s.unrelated(r.Header.Get(api.LineageHeader))
+}
+
 // listsAddresses reports whether a request gives its client's addresses, and each of them is that of a node in the map.
 func (s *Server) listsAddresses(r *http.Request) bool {
 	given := r.Header.Get(api.AddressesHeader)

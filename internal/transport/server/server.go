@@ -59,6 +59,8 @@ type Config struct {
 	Lineage func() string
 	// Lacks, if set, reports whether a lineage is this cluster's, with a recovery that the node does not have.
 	Lacks func(lineage string) bool
+	// IsUnrelatedTo, if set, reports whether a lineage is that of another cluster, which this one has not replaced by a restore.
+	IsUnrelatedTo func(lineage string) bool
 	// News, if set, returns the changes of owner for the streams that ask for them: see news.go.
 	News func() *route.News
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
@@ -96,6 +98,7 @@ type Server struct {
 	halted     func() bool
 	lineage    func() string
 	lacks      func(lineage string) bool
+	unrelated  func(lineage string) bool
 	news       func() *route.News
 	changes    Changes
 	list       List
@@ -144,6 +147,7 @@ func New(config Config) *Server {
 		halted:         config.Halted,
 		lineage:        config.Lineage,
 		lacks:          config.Lacks,
+		unrelated:      config.IsUnrelatedTo,
 		news:           config.News,
 		changes:        config.Changes,
 		list:           config.List,

@@ -54,6 +54,9 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 		p.news = s.news()
 	}
 	headers := api.ClusterHeader + ": " + cluster + "\r\n" + api.LineageHeader + ": " + p.lineage + "\r\n"
+	if s.isStranger(r) {
+		headers += api.UnrelatedHeader + ": true\r\n"
+	}
 	if s.listsAddresses(r) {
 		headers += api.ListedHeader + ": true\r\n"
 	}

@@ -154,8 +154,8 @@ final class Link {
         }
     }
 
-    /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. */
-    synchronized void hear(long visit, String told, String token) {
+    /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all. */
+    synchronized void hear(long visit, String told, boolean unrelated, String token) {
         if (!surveying && compass.isDue()) {
             long from = this.visit;
             Task.THREADS.execute(() -> survey(from, token));
@@ -171,7 +171,7 @@ final class Link {
             if (outvoted && before == null) {
                 outvotedAt.put(addressOf(visit), visit);
             }
-            if (cluster.isEmpty() || cluster.equals(told) || votes == named.length || wentRound) {
+            if (cluster.isEmpty() || cluster.equals(told) || votes == named.length || wentRound && !unrelated) {
                 cluster = told;
                 Arrays.fill(named, null);
                 outvotedAt.clear();

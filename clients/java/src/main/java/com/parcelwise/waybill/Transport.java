@@ -288,7 +288,7 @@ final class Transport {
         try {
             Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
             Response response = Response.from(path, data, reply);
-            link.hear(visit, reply.headers.get("waybill-cluster"), shown);
+            link.hear(visit, reply.headers.get("waybill-cluster"), reply.headers.containsKey("waybill-unrelated"), shown);
             if (response.body.optInt("shards") > 0) {
                 shards = response.body.optInt("shards");
                 shardsTold = true;

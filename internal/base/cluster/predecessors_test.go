@@ -1,0 +1,22 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyASureStrangerIsUnrelated(t *testing.T) {
+	name := func(id string, recovery uint64) LineageName { return LineageName{digestOf(id), recovery} }
+	original, restored := &Map{ID: "a"}, &Map{ID: "b", Restore: &Restore{Source: "a", Fence: 9, First: 1}}
+	restoredTwice := &Map{ID: "c", Restore: &Restore{Source: "b", Fence: 9, First: 2}}
+
+	require.False(t, original.IsUnrelatedTo(LineageName{}))
+	require.False(t, original.IsUnrelatedTo(name("a", 7)))
+	require.True(t, original.IsUnrelatedTo(name("x", 0)))
+	require.True(t, original.IsUnrelatedTo(name("x", 7)))
+	require.False(t, restored.IsUnrelatedTo(name("a", 0)))
+	require.True(t, restored.IsUnrelatedTo(name("x", 0)))
+	require.False(t, restored.IsUnrelatedTo(name("x", 7)), "it may be an earlier restore of the same backup")
+	require.False(t, restoredTwice.IsUnrelatedTo(name("a", 0)), "a map of format 8 does not list its source's source")
+}
