@@ -99,7 +99,7 @@ On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in 
   [That was known](bugs/old-disk-forks-from-a-fellow.md) for a node that shares no shard with the disk. Statements widen it to the absent voter, which used to show its mark before the disk went on.
   In seed 15000000004005607, n1 ran for 5 s with only n4 in reach, was put back, and went on without n4 by a statement. Of the other five, two used no statement, two name a node outside shard 0, and one was not read.
   The disk could count as behind if the accuser is one that it has spared, but that needs an argument about copies first. It has no story yet.
-- **The catalog stops** if one of its three seats is dead and another reboots, and so does the rebuild. Five seats would outlast that. Statements must not be used for the member without a model of the catalog.
+- **A catalog of three seats stops** if one is dead and another reboots. [Five seats outlast that](catalog-seats.md). Statements must not be used for the member without a model of the catalog.
 - **A disk that is put back to before it was given a replica** is still set aside as a whole. Beside a dead machine, that costs their shared shards the majority.
 - **No setting lets three nodes trust their disks.**
 - **The keepers do not follow joiners while a node is silent** and not yet gone. A cluster that grows in that time still rests on its old keepers.

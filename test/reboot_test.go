@@ -29,7 +29,11 @@ func startWithMemory(t *testing.T, config devcluster.Config) (c cluster, folder 
 	memory, err := os.MkdirTemp("/dev/shm", "waybill-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	config.Customize = func(_ int, spec *devcluster.Spec) {
+	customize := config.Customize
+	config.Customize = func(i int, spec *devcluster.Spec) {
+		if customize != nil {
+			customize(i, spec)
+		}
 		spec.Flags = append(spec.Flags, "--run-dir", filepath.Join(memory, spec.Name))
 	}
 	return start(t, config), func(node *devcluster.Node) string { return filepath.Join(memory, node.Name) }

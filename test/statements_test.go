@@ -45,11 +45,14 @@ func (c cluster) awaitStatements(dead *devcluster.Node, shards int) {
 	}, patience, 100*time.Millisecond)
 }
 
+// Three of the five nodes share a zone, so the catalog has only three seats.
 func TestShardsServeWhenAMachineRebootsBesideADeadOne(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16, Env: draftFormat})
+	crowd := func(i int, spec *devcluster.Spec) { spec.Zone = []string{"a", "b", "c", "a", "a"}[i] }
+	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16, Env: draftFormat, Customize: crowd})
 	c.awaitKeepers(c.Node("n1"), 5)
 	seats := c.statusAt(c.Node("n1")).Catalog.Seats
+	require.Len(t, seats, 3)
 	dead, rebooted, witness := c.Node(seats[0]), c.Node(seats[1]), c.Node(seats[2])
 	w, original := c.collect(rebooted, parcel)
 

@@ -48,9 +48,13 @@ func (n *Node) vouchForMember() {
 			return
 		}
 	}
-	if n.trusted != nil && n.core.MayJoinCatalog() && !slices.ContainsFunc(n.core.Witnesses(), n.catalog.Awaits) {
+	switch id := n.directory.Identity; {
+	case n.trusted == nil || !n.core.MayJoinCatalog():
+	case n.catalog.ReplacedWaitingMember() || !slices.ContainsFunc(n.core.Witnesses(), n.catalog.Awaits):
 		close(n.trusted)
 		n.trusted = nil
+	case len(id.Spared) > 0 && !id.Doubted():
+		n.catalog.ReplaceWaitingMember()
 	}
 }
 

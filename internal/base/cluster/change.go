@@ -77,6 +77,11 @@ func (m *Map) outlivesAZone(replicas int) bool {
 	return places >= replicas
 }
 
+// SpreadsAsWell reports whether enough nodes stay for a group of a larger size, and that group outlives a zone if a smaller one does.
+func (m *Map) SpreadsAsWell(larger, smaller int) bool {
+	return len(m.staying()) >= larger && (m.outlivesAZone(larger) || !m.outlivesAZone(smaller))
+}
+
 // ReplicasToOpen returns how many replicas a restored or recovered generation is measured against before it serves.
 // That is the fewest that the cluster has wanted since, or to want more would close shards that are serving.
 func (m *Map) ReplicasToOpen(generation uint64) int {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/control/catalog"
@@ -35,11 +36,17 @@ func Run(ctx context.Context, c *catalog.Catalog, cfg Config) {
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	cfg.MovesPerNode = cmp.Or(cfg.MovesPerNode, DefaultMovesPerNode)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	spare := &standby{catalog: c}
+	c.TellAbsences(func() catalog.Absences { return spare.absent.tell(time.Now()) })
+	var looks sync.WaitGroup
+	defer looks.Wait()
+	looks.Go(func() { spare.run(ctx, cfg.idlePause()) })
 	c.Lead(ctx, func(ctx context.Context, office *catalog.Office) {
 		cfg.Logger.Info("this node is now the balancer")
 		defer cfg.Logger.Info("this node is no longer the balancer")
 		b := &balancer{catalog: c, office: office, judge: newJudge(cfg), log: cfg.Logger}
-		b.run(ctx)
+		b.judge.absent = &spare.absent
+		spare.relieve(ctx, func() { b.run(ctx) })
 	})
 }
 
@@ -65,16 +72,20 @@ func (b *balancer) run(ctx context.Context) {
 		}
 		// Small shards finish moving within one pause, and so share a survey, an edit
 		// and their syncs. A survey calls every node, so a larger cluster pauses longer.
-		pause := max(250*time.Millisecond, time.Duration(len(state.Nodes))*2*time.Millisecond)
+		pause := max(shortestPause, time.Duration(len(state.Nodes))*2*time.Millisecond)
 		wait(ctx, pause, nil)
 		if !busy {
-			wait(ctx, max(pause, min(idlePause, b.judge.cfg.ReplaceAfter/4)), newer)
+			wait(ctx, max(pause, b.judge.cfg.idlePause()), newer)
 		}
 	}
 }
 
 // idlePause is the time between surveys while nothing moves and nobody edits.
-const idlePause = 4 * time.Second
+func (cfg Config) idlePause() time.Duration {
+	return max(shortestPause, min(4*time.Second, cfg.ReplaceAfter/4))
+}
+
+const shortestPause = 250 * time.Millisecond
 
 func wait(ctx context.Context, d time.Duration, interrupt <-chan struct{}) {
 	select {

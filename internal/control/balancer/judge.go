@@ -22,10 +22,10 @@ const (
 )
 
 // judge turns surveys into decisions. It does no I/O, and all that it remembers
-// is timed on one balancer's monotonic clock: a successor starts every wait anew.
+// is timed on one balancer's monotonic clock: a successor starts every wait anew, but for those for silent nodes.
 type judge struct {
 	cfg         Config
-	absent      map[cluster.NodeID]absence
+	absent      *absences
 	stuckSince  map[cluster.NodeID]time.Time
 	relapses    map[cluster.NodeID]relapse
 	pinnedSince map[pin]time.Time
@@ -85,13 +85,15 @@ func (d decision) apply(s *catalog.State) {
 	}
 }
 
-func newJudge(cfg Config) *judge { return &judge{cfg: cfg, relapses: map[cluster.NodeID]relapse{}} }
+func newJudge(cfg Config) *judge {
+	return &judge{cfg: cfg, absent: &absences{}, relapses: map[cluster.NodeID]relapse{}}
+}
 
 func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey, voters []cluster.NodeID) decision {
 	j.averageLoads(now, seen)
 	nodes := j.statuses(now, state, seen)
 	if !slices.Equal(nodes, j.nodes) {
-		j.logReplacements(nodes, state)
+		j.logReplacements(now, nodes, state)
 		j.nodes, j.calmSince = nodes, now
 	}
 	view := placement.View{
@@ -145,7 +147,7 @@ func nodesThatSay(seen *survey.Survey, says func(cluster.Report) bool) map[clust
 // statuses says which nodes are up, which may come back, and which are to go.
 func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Survey) []placement.Node {
 	m, needed := seen.Map, seen.Needed()
-	j.noteAbsences(now, seen)
+	j.absent.note(now, m.Nodes, seen.Answered)
 	usable, missed := 0, 0
 	for _, n := range m.Nodes {
 		switch {
@@ -202,12 +204,12 @@ func (j *judge) goneOrBack(now time.Time, seen *survey.Survey) map[cluster.NodeI
 	return changed
 }
 
-func (j *judge) logReplacements(nodes []placement.Node, state *catalog.State) {
+func (j *judge) logReplacements(now time.Time, nodes []placement.Node, state *catalog.State) {
 	for i, n := range nodes {
 		was := func(status placement.Status) bool {
 			return slices.Contains(j.nodes, placement.Node{ID: n.ID, Zone: n.Zone, Status: status})
 		}
-		switch _, silent := j.absent[n.ID]; {
+		switch silent, _ := j.silence(now, n.ID); {
 		case n.Status != placement.Leaving || state.Nodes[i].Draining:
 		case silent && was(placement.Down):
 			j.cfg.Logger.Warn("replacing a node that stays silent", "dead", state.Nodes[i].Name, "after", j.cfg.ReplaceAfter)

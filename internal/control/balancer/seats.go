@@ -15,7 +15,7 @@ func nextSeats(state *catalog.State, nodes []placement.Node, seen *survey.Survey
 	live := func(ids []cluster.NodeID) []cluster.NodeID {
 		return slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return !seen.Answered(id) })
 	}
-	count := placement.SeatCount(state.Replicas)
+	count := placement.SeatCount(&state.Map)
 	// These seats are empty, and keep others out. They stay while a vote is lacking, as only a node with a seat waits for its vote before it is ready.
 	empty := without(state.Seats, slices.Concat(voters, live(state.Seats))...)
 	awaited := state.Seats

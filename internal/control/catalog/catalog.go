@@ -61,6 +61,9 @@ type Catalog struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
+	// absences is set by TellAbsences.
+	absences atomic.Pointer[func() Absences]
+
 	state   atomic.Pointer[State]
 	changed chan struct{}
 	// loaded is the state that the disk held, at began.

@@ -66,6 +66,8 @@ type hello struct {
 	MemberRuns bool
 	// MemberRemembers is true if those files can't have gone back, or have been part of a catalog that worked since they may have.
 	MemberRemembers bool
+	// Absences is as in rollcall.go.
+	Absences *Absences `json:",omitempty"`
 	// proven is true in the first of those cases. It is not sent, but read from the disk that the answer shows.
 	proven bool
 }
@@ -97,6 +99,7 @@ func (c *Catalog) hello() hello {
 	if s := c.State(); s != nil {
 		h.Cluster, h.Charter, h.Revision, h.Series = s.ID, s.Charter.ID, s.Revision, s.stamp().Series
 		h.Digest, h.Stranded = s.Series == 0, c.IsStranded(s)
+		h.Absences = c.absencesToTell(s)
 		if !c.seat.empty.Load() {
 			h.MemberHas, h.MemberRuns = c.seat.has.Load(), c.seat.runs.Load()
 			h.proven = c.cfg.Disks != nil && !c.startedUnproven()
@@ -290,7 +293,7 @@ func (c *Catalog) firstState(roll []hello) *State {
 		s.Placements = append(s.Placements, cluster.Placement{Nodes: nodes})
 	}
 
-	s.Seats = placement.Seats(s.Nodes, nil, placement.SeatCount(s.Replicas))
+	s.Seats = placement.Seats(s.Nodes, nil, placement.SeatCount(&s.Map))
 	s.Charter = Charter{ID: rand.Text(), Revision: s.Revision}
 	var peers []string
 	for _, id := range s.Seats {

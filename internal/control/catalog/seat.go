@@ -53,6 +53,8 @@ type seat struct {
 	reachedAt atomic.Pointer[time.Time]
 	// rebuilding is the id of a charter whose first member this node is to be.
 	rebuilding atomic.Pointer[string]
+	// replaceable is set by ReplaceWaitingMember, and replaced once the member's files are gone.
+	replaceable, replaced atomic.Bool
 	// wake tells a running member's watcher that suspendedUntil has changed.
 	wake chan struct{}
 
@@ -83,6 +85,16 @@ func (c *Catalog) MemberWorks() bool {
 	self, _ := c.self(c.State())
 	return at != nil && time.Since(*at) < 3*checkEvery && c.State().Seated(self.ID)
 }
+
+// ReplaceWaitingMember is for a node whose replicas have gone on without a peer that its member still waits for. The member's
+// files are never trusted without that peer. But as soon as the other members work, they remove this one, and it joins anew.
+func (c *Catalog) ReplaceWaitingMember() { c.seat.replaceable.Store(true) }
+
+// ReplacedWaitingMember reports whether that has happened.
+func (c *Catalog) ReplacedWaitingMember() bool { return c.seat.replaced.Load() }
+
+// HasSeat reports whether this node should run a member.
+func (c *Catalog) HasSeat() bool { return c.seated(c.State()) }
 
 // start notes a member that may not vote before it returns, so that Ready is never early.
 func (s *seat) start() {
@@ -121,6 +133,12 @@ func (s *seat) run() {
 				untrusted = nil
 				s.standBack(ctx)
 				s.keepMending()
+			case <-time.After(time.Second):
+				if s.replaceable.Load() && s.c.seated(state) && s.retire(ctx) == nil {
+					untrusted = nil
+					s.brokenSince.Store(new(time.Now()))
+					s.replaced.Store(true)
+				}
 			case <-newer:
 			case <-ctx.Done():
 			}

@@ -31,13 +31,20 @@ func Seats(candidates []cluster.Node, seated []cluster.NodeID, count int) []clus
 	return seats
 }
 
-// SeatCount is the size of catalog that survives as many failures as a shard.
-func SeatCount(replicas int) int {
-	if replicas >= 5 {
+// SeatCount is the size of catalog that survives as many failures as a shard. From format 9 on, a shard survives a reboot beside a dead
+// machine. A rebooted member can't vote until the dead one is back, so that takes five seats, unless they would put most in one zone.
+// Earlier formats keep three, or a balancer of 1.3.0 would take the other two away again. See journal/catalog-seats.md.
+func SeatCount(m *cluster.Map) int {
+	if m.Replicas >= 5 || m.Formats.Uses(cluster.Format9) && m.SpreadsAsWell(5, 3) {
 		return 5
 	}
 	return 3
 }
 
 // SeatsNeeded is the size below which the catalog is short of a seat. With few replicas it is less than SeatCount, as there need be no more nodes.
-func SeatsNeeded(m *cluster.Map) int { return min(SeatCount(m.Replicas), m.Replicas, len(m.Nodes)) }
+func SeatsNeeded(m *cluster.Map) int {
+	if m.Replicas >= 5 {
+		return min(5, len(m.Nodes))
+	}
+	return min(3, m.Replicas, len(m.Nodes))
+}
