@@ -78,6 +78,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Times abreast](clocks-abreast.md) | Writes waited for as long as the nodes' clocks differed |
 | [No sidelining](no-sidelining.md) | Why a reboot waits for every peer again |
 | [Statements](statements.md) | A reboot beside a dead machine, without either loss of sidelining |
+| [Trusted disks](trusted-disks.md) | A setting with which three machines serve through a death and a reboot, and what it risks |
 | [The catalog beside a dead machine](catalog-seats.md) | Five seats, a waiting member that is replaced, and a wait for a rebuild that outlasts its balancer |
 | [The release that was never published](unpublished-release.md) | Which of its work was kept, and the bugs that it found |
 

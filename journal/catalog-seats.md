@@ -41,7 +41,9 @@ These are tests of real nodes, in `test/five_seats_test.go`.
 | Test | With the change | Without |
 |---|---|---|
 | One of five seats is dead, and two others reboot in turn | The catalog takes an edit during each reboot, and has four voters after each. | With five seats and no replacement, the fourth voter never returns. |
-| The balancer's node is restarted as soon as it is elected, and `--replace-after` is 15 s | The rebuild begins. | If no waits are taken over, the rebuild has not begun after 180 s. |
+| The balancer's node is restarted as soon as it is elected, and `--replace-after` is 15 s | The rebuild begins. | If each balancer starts the wait anew, the rebuild has not begun after 180 s. |
+
+The second test passes even if no waits are taken over, as some seated node runs for all of the 15 s. That part has only the tests of `balancer/absence_test.go` and `catalog/rollcall_test.go`.
 
 ## What is left
 

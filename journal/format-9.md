@@ -48,6 +48,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Coded packs, a dictionary in an index, heads that carry stretches, and a flag for those in the manifest | `storage/store/encode.go`, `carried.go`, `storage/table/index.go` | [coded-tables](coded-tables.md) |
 | Event files with staged origins | `storage/store/event_stage.go` | [staged-runs](staged-runs.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
+| The map's `Trust`, the same in a node's answer to a recovery, and a flag for it in a `Word` | `cluster/trust.go`, `shard/trust.go` | [trusted-disks](trusted-disks.md) |
 | Five seats in the catalog, and `Absences` in a seated node's greeting | `placement/seats.go`, `catalog/rollcall.go` | [catalog-seats](catalog-seats.md) |
 | A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 | Filters in tables of completion records, filters in slices, and a run of event files that lies over the runs that it is being merged from | `storage/store/records.go`, `event_merge.go`, `storage/table/filter.go` | [even-merges](even-merges.md) |

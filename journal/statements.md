@@ -46,6 +46,8 @@ Three things keep their old rules:
 | All lose power, and one stays off | The keepers have forgotten. A statement on disk would not help, as the last moment before the loss of power is not covered. |
 | Half of the keepers are down, counting A and C | A dark third needs about nine nodes. Of 36, four more may be down. |
 
+An operator who [vouches for the disks](trusted-disks.md) is spared all of these waits.
+
 ## What it costs
 
 - **One wait is new.** A link opens only with half of the keepers' own disks. If most keepers lose their disks before the balancer can replace them, a node that restarts can't rejoin. `status` says so, and `shard recover --accept-loss` gives the keepers up.
@@ -101,7 +103,6 @@ On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in 
   The disk could count as behind if the accuser is one that it has spared, but that needs an argument about copies first. It has no story yet.
 - **A catalog of three seats stops** if one is dead and another reboots. [Five seats outlast that](catalog-seats.md). Statements must not be used for the member without a model of the catalog.
 - **A disk that is put back to before it was given a replica** is still set aside as a whole. Beside a dead machine, that costs their shared shards the majority.
-- **No setting lets three nodes trust their disks.**
 - **The keepers do not follow joiners while a node is silent** and not yet gone. A cluster that grows in that time still rests on its old keepers.
 - **A machine whose memory is restored,** as from a snapshot of a running virtual machine, can bring back a withdrawn statement. It defeats the machine's mark in the same way.
 - **Nothing was run on more than 36 nodes,** so the limit of 127 keepers has only a unit test.

@@ -21,6 +21,8 @@ The switches that are left trade one good thing for another, and only their user
 | `backup --unencrypted` | A plain backup beside earlier ones that it can't read | A forgotten key would go unnoticed | [The bug](bugs/plain-backup-passes-the-key-check.md) |
 | `backup --node-rate` | p99 stays at 27 to 35 ms, and not 98 to 167 | A single backup should end soon | [Backups](backup.md#figures) |
 | `shard recover --accept-loss` | A shard without a majority serves again | Writes may be lost | [Backups](backup.md) |
+| `config set trust-disks on` (format 9) | A rebooted machine waits for no dead peer | A disk that is put back then loses writes | [Trusted disks](trusted-disks.md) |
+| `shard recover --old-disks-wiped` (format 9) | A recovery where disks were trusted | Lost disks that boot again would serve | [Trusted disks](trusted-disks.md) |
 | `shard recover --drop-in-doubt` | No refused write turns out applied | Most writes in doubt were acknowledged | [The bug](bugs/recovery-applies-a-refused-write.md) |
 | `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
 | `restore --forget-outcomes` | A shorter window or `--keep-outcomes` | Writes in doubt may stay so | [The bug](bugs/restore-forgets-outcomes.md) |

@@ -39,7 +39,7 @@ func TestCatalogOutlastsRebootsBesideADeadSeat(t *testing.T) {
 	c.awaitStatus("up on n1,n2,n3,n4,n5")
 }
 
-// No balancer stays in office for as long as a dead node is waited for, and nor does any seated node run for that long.
+// No balancer stays in office for as long as a dead node is waited for.
 func TestRebuildBeginsThoughBalancersKeepRestarting(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Nodes: 6, Shards: 4, Env: draftFormat, Customize: func(_ int, spec *devcluster.Spec) {

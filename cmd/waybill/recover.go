@@ -34,6 +34,10 @@ func newShardRecoverCommand() *cobra.Command {
 	// machines that still run would serve on. Give it once they are off: journal/bugs/old-disks-serve-after-recovery.md.
 	oldAreOff := cmd.Flags().Bool("old-machines-off", false, "state that the machines which others have replaced are off")
 	_ = cmd.Flags().SetAnnotation("old-machines-off", onlyTyped, nil) // It fails only for an unknown flag.
+	// This lets a recovery go on in a cluster that has had trust-disks on. It is off because the lost disks would
+	// serve old data if they booted again. Give it once they never can: journal/trusted-disks.md.
+	oldAreWiped := cmd.Flags().Bool("old-disks-wiped", false, "state that the lost disks are wiped or destroyed, as trust-disks demands (format 9)")
+	_ = cmd.Flags().SetAnnotation("old-disks-wiped", onlyTyped, nil)
 	var wasAhead *time.Duration
 	wasAheadFlag(cmd, &wasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -61,7 +65,7 @@ func newShardRecoverCommand() *cobra.Command {
 			fmt.Fprintln(out, "most keepers have lost their disks. --accept-loss chooses new ones, which by itself loses nothing")
 		}
 		printDoubts(out, losses, inDoubt)
-		if err := cmp.Or(backup.CheckOldMachines(losses), keepers.CheckOldMachines()); err != nil && !*oldAreOff {
+		if err := checkGivenUp(losses, keepers, *oldAreOff, *oldAreWiped); err != nil {
 			if *accept {
 				return fmt.Errorf("%w\nNo shard was revived", err)
 			}
@@ -101,6 +105,17 @@ func newShardRecoverCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// checkGivenUp fails unless the operator has stated enough about the disks that the recovery gives up.
+func checkGivenUp(losses []backup.Loss, keepers backup.LostKeepers, areOff, areWiped bool) error {
+	if areWiped || len(losses) == 0 && !keepers.Lost {
+		return nil
+	}
+	if err := keepers.Trusted.CheckOldDisks(); err != nil || areOff {
+		return err
+	}
+	return cmp.Or(backup.CheckOldMachines(losses), keepers.CheckOldMachines())
 }
 
 // reconcileTheRest counts what the revived shards have lost, though others can't be revived.

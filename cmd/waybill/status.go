@@ -104,7 +104,9 @@ func printStatus(w io.Writer, s diagnosedStatus) {
 	if f := s.FollowUps; f.Queued+f.Refused > 0 {
 		fmt.Fprintf(w, "follow-ups\t%d queued, the oldest for %.1f s; %d refused\n", f.Queued, f.Lag, f.Refused)
 	}
-	if k := s.Keepers; k.Count > 0 && k.CoverAReboot() {
+	if s.TrustsDisks {
+		fmt.Fprintln(w, "disks\ttrusted: a machine that reboots waits for no peer. Never put a disk back")
+	} else if k := s.Keepers; k.Count > 0 && k.CoverAReboot() {
 		fmt.Fprintf(w, "keepers\t%d: %d up\n", k.Count, k.Up)
 	} else if k.Count > 0 {
 		fmt.Fprintf(w, "keepers\t%d: %d up. A machine that reboots now may wait for any peer that is down\n", k.Count, k.Up)

@@ -23,7 +23,7 @@ func (t *transfer) sendRemains() error {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)
 		held.FoundingDisk = self.FoundingDisk
-		held.Disk, held.Keepers = t.node.directory.Identity.Disk, c.Map().Keepers
+		held.Disk, held.Keepers, held.Trust = t.node.directory.Identity.Disk, c.Map().Keepers, c.Map().Trust
 		held.Replicas, known = c.Remains()
 		held.PeerRuns = c.PeerRuns()
 		held.Terms = c.WitnessedTerms()

@@ -65,6 +65,8 @@ type Map struct {
 	Predecessors Predecessors `json:"predecessors,omitzero"`
 	// Keepers is zero before format 9.
 	Keepers Keepers `json:"keepers,omitzero"`
+	// Trust is zero before format 9 too.
+	Trust DiskTrust `json:"trust,omitzero"`
 	// Retired closes the cluster to clients, as another takes its place.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -23,10 +23,16 @@ type SetRequest struct {
 }
 
 func (h *handler) settings(*http.Request) (any, error) {
-	s := h.catalog.Map().Settings
+	m := h.catalog.Map()
+	s := m.Settings
 	settings := Settings{"shards": strconv.Itoa(s.Shards), "window": cluster.Spell(s.Window)}
 	for _, o := range cluster.Options {
 		settings[o.Name] = o.Get(&s)
+	}
+	if m.Trust.On {
+		settings[cluster.TrustDisks] = on
+	} else if m.Formats.Uses(cluster.Format9) {
+		settings[cluster.TrustDisks] = off
 	}
 	return settings, nil
 }
@@ -35,6 +41,9 @@ func (h *handler) set(r *http.Request) (any, error) {
 	var req SetRequest
 	if err := decode(r, &req); err != nil {
 		return nil, err
+	}
+	if req.Name == cluster.TrustDisks {
+		return h.setTrust(r, req.Value)
 	}
 	return h.edit(r, func(s *catalog.State) error {
 		if err := s.Configure(req.Name, req.Value, req.KeepLess); err != nil {
@@ -60,6 +69,6 @@ func (c *Client) Set(ctx context.Context, req SetRequest) error {
 		if len(u.Behind) > 0 {
 			return "waiting for " + strings.Join(u.Behind, ", "), false, nil
 		}
-		return "", true, nil
+		return "", true, req.checkSilent(edited, u.Silent)
 	})
 }

@@ -81,6 +81,9 @@ type Status struct {
 	Catalog CatalogStatus `json:"catalog"`
 	Keepers KeepersStatus `json:"keepers,omitzero"`
 
+	// TrustsDisks is true while that setting is on.
+	TrustsDisks bool `json:"trusts_disks,omitempty"`
+
 	// Restoring is true from when a restore begins until its fence has passed.
 	Restoring bool `json:"restoring,omitempty"`
 	// Retired is true if an operator has closed the cluster.
@@ -170,7 +173,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		status.Problems = append(status.Problems, catalog.ErrClosed.Error())
 	}
 	status.Problems = append(status.Problems, lostMembers(state, seen, health)...)
-	status.Keepers = sumUpKeepers(seen)
+	status.Keepers, status.TrustsDisks = sumUpKeepers(seen), state.Trust.On
 	status.Problems = append(status.Problems, status.keeperProblems()...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)

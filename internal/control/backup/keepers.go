@@ -13,9 +13,11 @@ import (
 // machines still run, they hold statements that nobody can withdraw, and a replica that reboots among them would
 // go on by those. So the operator has to say that they are off, as in old_machines.go. See journal/statements.md.
 
-// LostKeepers is zero unless over half of the keepers are not among the disks that the nodes run on.
+// LostKeepers says whether over half of the keepers are not among the disks that the nodes run on.
 type LostKeepers struct {
-	Lost     bool
+	Lost bool
+	// Trusted is set whether or not they are.
+	Trusted  TrustedDisks
 	revision uint64
 }
 
@@ -38,6 +40,9 @@ func FindLostKeepers(ctx context.Context, client *admin.Client) (lost LostKeeper
 	err = r.persist(ctx, func() error {
 		answers, err := r.gatherAnswers(ctx, r.view())
 		lost = countKeepers(answers)
+		for _, held := range answers {
+			lost.Trusted = lost.Trusted || held.Trust.Announced != 0
+		}
 		return err
 	})
 	return lost, err

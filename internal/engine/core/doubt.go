@@ -22,6 +22,9 @@ const (
 	ExcusedWarning = "a peer has lost its disk, so this one is taken on trust: if it has gone back in time as well, writes may be lost"
 )
 
+// TrustedNotice is logged when a replica in doubt first goes on without a peer, because an operator vouches for the disks.
+const TrustedNotice = "a peer is away, and trust-disks is on, so replicas go on without it: if this disk has been put back, writes may be lost"
+
 // AccusedWarning is logged when a peer's mark shows that the disk has forked.
 const AccusedWarning = "this node and a peer ignore each other, and both keep their data"
 
@@ -40,6 +43,8 @@ type doubt struct {
 	waiting error
 	checked time.Duration
 	warned  bool
+	// noticed is set once TrustedNotice has been logged.
+	noticed bool
 }
 
 // doubtDisk is for a log whose end is damaged. The node may have acknowledged what it
@@ -215,6 +220,10 @@ func (c *Core) tendDoubt() {
 		d.warned = true
 		c.config.Logger.Warn(ExcusedWarning)
 	}
+	if !d.noticed && c.WentOnTrust() {
+		d.noticed = true
+		c.config.Logger.Info(TrustedNotice)
+	}
 	if c.now.Mono-d.checked >= timeout.Tick {
 		d.checked = c.now.Mono
 		// The node logs each new error.
@@ -225,6 +234,11 @@ func (c *Core) tendDoubt() {
 		}
 	}
 	c.liftDoubt()
+}
+
+// WentOnTrust reports whether a replica has relied on cluster.TrustDisks in this run.
+func (c *Core) WentOnTrust() bool {
+	return slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.WentOnTrust })
 }
 
 // liftDoubt clears the disk's name once every replica has made up for whatever it may have lost.

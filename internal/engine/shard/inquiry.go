@@ -42,6 +42,8 @@ type verdict struct {
 	early bool
 	// stated has the absent voters' nodes, if statements stand in for their words: see statement.go.
 	stated map[cluster.NodeID]statement.Position
+	// trusted means that no statements were needed for that: see trust.go.
+	trusted bool
 }
 
 func (q inquiry) verdict() verdict {
@@ -84,7 +86,11 @@ func (q inquiry) verdict() verdict {
 	sound := func(m membership.Member) bool {
 		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Identity.InDoubt
 	}
-	early, cut, stated := q.early(), q.cutWithUs(), q.statements(absent)
+	early, cut, stated := q.early(), q.cutWithUs(), q.onTrust(absent)
+	trusted := stated != nil
+	if !trusted {
+		stated = q.statements(absent)
+	}
 	if stated != nil {
 		absent = nil
 	}
@@ -96,7 +102,7 @@ func (q inquiry) verdict() verdict {
 	case len(cut) > 0:
 		return verdict{awaited: cut}
 	case len(gone) == 0 || q.group.HasMajority(sound):
-		return verdict{enough: true, excused: len(gone) > 0, stated: stated}
+		return verdict{enough: true, excused: len(gone) > 0, stated: stated, trusted: trusted}
 	case q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || ours(m) }):
 		return verdict{awaited: gone}
 	}

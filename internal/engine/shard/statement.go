@@ -50,13 +50,7 @@ func digestOf(g *membership.Group) uint64 { return xxhash.Sum64(g.Append(nil)) }
 // A statement covers only what this replica and one absent voter have decided by themselves. For all else the
 // voters that did answer must know. So they must be a majority with this replica, and must have forgotten nothing.
 func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statement.Position {
-	present := func(m membership.Member) bool { return q.spoke(m) || m.ID == q.state.Replica }
-	if len(absent) == 0 || !q.env.Map.Keepers.InForce() || !q.group.HasMajority(present) {
-		return nil
-	}
-	// This disk may have gone on without a member in a copy of the cluster, and only the absent voter may be able to tell.
-	readmitted := func(m membership.Member) bool { return slices.Contains(q.env.Identity.Readmitted, m.Disk) }
-	if slices.ContainsFunc(slices.Concat(q.group.Members, q.state.Group.Members), readmitted) {
+	if len(absent) == 0 || !q.env.Map.Keepers.InForce() || !q.hasMajorityPresent() || q.hasReadmitted() {
 		return nil
 	}
 	var witnesses []cluster.NodeID
@@ -90,6 +84,16 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 		return nil
 	}
 	return found
+}
+
+func (q inquiry) hasMajorityPresent() bool {
+	return q.group.HasMajority(func(m membership.Member) bool { return q.spoke(m) || m.ID == q.state.Replica })
+}
+
+// hasReadmitted reports whether this disk may have gone on without a member in a copy of the cluster. Only an absent voter may be able to tell.
+func (q inquiry) hasReadmitted() bool {
+	readmitted := func(m membership.Member) bool { return slices.Contains(q.env.Identity.Readmitted, m.Disk) }
+	return slices.ContainsFunc(slices.Concat(q.group.Members, q.state.Group.Members), readmitted)
 }
 
 // coverChange is for when a voter has logged a change of members, which may have committed. This replica may then have

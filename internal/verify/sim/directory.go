@@ -65,7 +65,7 @@ func (m *machine) startAfresh() cluster.DiskID {
 
 // spoilIdentity cuts the identity's file short, which the node can see for itself.
 func (w *world) spoilIdentity(m *machine) {
-	if m.disk.used && w.mayHarm(m) {
+	if m.disk.used && w.mayHarmDisk(m.disk) {
 		m.restart(w.anyEnding(), w.outage())
 		m.spoilIdentity()
 	}

@@ -260,7 +260,7 @@ func (w *world) drainIfRoom(m *machine) {
 }
 
 func (w *world) destroyIfRoom(m *machine) {
-	if w.hasSpareNode() && w.mayHarm(m) {
+	if w.hasSpareNode() && w.mayHarmDisk(m.disk) {
 		w.reach(Destroyed)
 		w.destroy(m)
 	}

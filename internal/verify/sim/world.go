@@ -72,6 +72,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds {
 		return runFork(seed, log)
 	}
+	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= TrustSeeds {
+		return runWithTrust(seed, log)
+	}
 	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= SettingSeeds {
 		return runWithSettings(seed, log)
 	}
@@ -153,6 +156,8 @@ type world struct {
 	zombieUntil time.Duration
 	// darkUntil keeps one go-dark from spoiling another.
 	darkUntil time.Duration
+	// trustsDisks is set while the operator is bound by cluster.TrustDisks.
+	trustsDisks bool
 	// recoveryIsDue is set until a forced recovery with follow-ups is over.
 	recoveryIsDue bool
 

@@ -59,9 +59,10 @@ type Held struct {
 	PeerRuns  map[cluster.DiskID]identity.Boot `json:"peer_runs,omitempty"`
 	// FoundingDisk is as in the map.
 	FoundingDisk cluster.DiskID `json:"founding_disk,omitempty"`
-	// Disk is the one that the node runs on, and Keepers are as in the map.
-	Disk    cluster.DiskID  `json:"disk,omitempty"`
-	Keepers cluster.Keepers `json:"keepers,omitzero"`
+	// Disk is the one that the node runs on, and Keepers and Trust are as in the map.
+	Disk    cluster.DiskID    `json:"disk,omitempty"`
+	Keepers cluster.Keepers   `json:"keepers,omitzero"`
+	Trust   cluster.DiskTrust `json:"trust,omitzero"`
 }
 
 // ImageHead says which state of a shard a snapshot holds.
