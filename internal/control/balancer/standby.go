@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog"
+	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
 // standby times the silent nodes while this node has a seat and is not the balancer, whether or not the catalog works.
@@ -32,7 +34,15 @@ func (s *standby) look(ctx context.Context) {
 		return
 	}
 	m := s.catalog.Map()
-	present := s.catalog.CallRoll(ctx, m)
+	present := map[cluster.NodeID]catalog.Absences{}
+	var mu sync.Mutex
+	survey.Ask(ctx, m, func(ctx context.Context, node cluster.Node) {
+		if told, err := s.catalog.CallRoll(ctx, node); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			present[node.ID] = told
+		}
+	})
 	s.absent.noteRoll(time.Now(), m.Nodes, present)
 }
 

@@ -3,11 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
 // Absence is how long a node has been silent, and for how much of that time it has been waited for.
@@ -28,17 +26,12 @@ func (c *Catalog) absencesToTell(s *State) *Absences {
 	return nil
 }
 
-// CallRoll returns the nodes that answer, each with the absences that it tells of.
-// It needs no working catalog, and costs a node far less than a survey does.
-func (c *Catalog) CallRoll(ctx context.Context, m *cluster.Map) map[cluster.NodeID]Absences {
-	present := map[cluster.NodeID]Absences{}
-	var mu sync.Mutex
-	survey.Ask(ctx, m, func(ctx context.Context, n cluster.Node) {
-		if h, err := c.greet(ctx, n.ClientAddr); err == nil && h.Cluster == m.ID && h.Name == n.Name {
-			mu.Lock()
-			defer mu.Unlock()
-			present[n.ID] = *cmp.Or(h.Absences, new(Absences))
-		}
-	})
-	return present
+// CallRoll fails unless a node answers, and returns the absences that it tells of.
+// It needs no working catalog, and costs the node far less than a report does.
+func (c *Catalog) CallRoll(ctx context.Context, node cluster.Node) (Absences, error) {
+	h, err := c.greet(ctx, node.ClientAddr)
+	if err == nil && (h.Cluster != c.State().ID || h.Name != node.Name) {
+		err = errStranger
+	}
+	return *cmp.Or(h.Absences, new(Absences)), err
 }

@@ -18,7 +18,15 @@ func TestRollCallTellsOfAbsencesFromFormat9On(t *testing.T) {
 	nodes[1].TellAbsences(func() Absences { return Absences{} })
 	nodes[2].stop()
 	answers := func(want map[cluster.NodeID]Absences) {
-		eventually(t, func(c *assert.CollectT) { require.Equal(c, want, nodes[1].CallRoll(t.Context(), nodes[1].Map())) })
+		eventually(t, func(c *assert.CollectT) {
+			got := map[cluster.NodeID]Absences{}
+			for _, node := range nodes[1].Map().Nodes {
+				if told, err := nodes[1].CallRoll(t.Context(), node); err == nil {
+					got[node.ID] = told
+				}
+			}
+			require.Equal(c, want, got)
+		})
 	}
 	answers(map[cluster.NodeID]Absences{1: nil, 2: nil})
 
