@@ -14,6 +14,7 @@ The first two apply to format 8 as well.
 | Fewer markings | `event_garbage.go` | They read 22 bytes a write in place of 84. |
 | Wide merges of runs | `event_merge.go` | At the target's size an event is copied twice, not three times. A copy is about 100 bytes a write. |
 | Merges of runs in steps | `event_merge.go` | A restart loses 1.5 GB of work at most. The last tier needs about 10 GB of spare room at the target, by arithmetic. |
+| Dead events wait at a peak | `event_garbage.go` | Where parcels expire after 30 s, sweeps write 4 bytes a write in place of 32. The store is then up to 1,014 MB, not 730. |
 | Merges of runs wait for the end of a peak | `peak.go` | This puts work off, and saves none. |
 
 Bytes a write are those of `BenchmarkTarget`, which [Event files](event-files.md#the-numbers) describes, before and after each change:
@@ -72,6 +73,8 @@ A look-up reads the first segment whose filter admits the client, and then twice
 - The filters take up to a thirtieth of the node's memory, and nearly twice that during their merge. If the filters' budget is short, the store merges 16 at a time again.
 - Below about 16,000 writes a second on a node, 256 checkpoints make too small a segment to be left alone. Records are then merged twice, where it was three times.
 
+The first rule looked only at whether the oldest segment of a group had a filter. But that one loses its filter when it is rewritten for its expired records. With outcomes kept for 45 s it then took 15 others into a merge, for 30 bytes a write. Each segment now counts for itself.
+
 Filters for merged segments too would take a byte for each write of seven days. Merging 64 once, with no filters, would leave four times as many segments for an old id.
 
 ## Merges of runs
@@ -91,6 +94,9 @@ Such a record also showed that choosing the lowest of 4,096 sources by a scan is
 **Peaks.** While a node applies over 16 MB a second, new merges of runs wait, until 4,096 runs are due, or fewer on a node with under 4 GiB. A history then takes a read for each event of the peak.
 So **a benchmark of ten minutes at full speed sees no merge of runs.** To compare it with a store that never rests, add about 100 bytes a write for each of the two tiers.
 
+At a peak, dead events may also grow to half of all, or to a quarter of the free space if that is less, before files are swept for their room. That is a real saving where records are short-lived, as more files die whole.
+The table's figure is of one node at 90,000 writes a second, with `waybill bench --nodes 1 --small-disk --memory 2GiB --duration 200s`, one run each.
+
 ## Markings
 
 A marking came after each tree's weight of writes, or as often as 4 MB a second allowed. It now comes when the cuts since the last one suggest that a sixteenth of the events have died.
@@ -98,3 +104,26 @@ A few cuts can hide any number of events, so a marking also comes when a quarter
 
 The disk's use then swings by about a sixth in the test of a level disk, where it was up to 39%. With one shard and keys in order it is still close to the third that the test allows, as the tree itself swings by a fifth there.
 Our first estimate divided the cuts by all heads in the tree. A record is in two or three segments, so markings came less than half as often as they should.
+
+## On a real disk
+
+Commit 72032cb9 ran the standard load in format 9 at 330,000 writes a second for 230 s, with the nodes on 12 cores of an AMD machine and a window of 30 s.
+It ran once as it is, and once with a switch that turned off the credit, the waiting at a peak and the filters' slices. No answer was wrong.
+
+| | Writes a second | p99 | CPU a write, µs | Bytes a write | Of those, merges of runs | Processor time that the host withheld |
+|---|--:|--:|--:|--:|--:|--:|
+| Switched off | 330,000 | 173 ms | 33.7 | 361 | 50 | 4 s |
+| As it is | 304,000 | 47 s | 34.5 | 321 | 0 | **342 s** |
+
+**The second run says nothing about waits.** It was in overload from its first second, before any merge was due. So no run has yet shown that the credit lowers the p99.
+
+The first run shows that **the disk is no longer the limit at this rate.** It took 300 to 380 MB a second, and a write mostly waited 0.2 to 0.4 ms for it. One sync of the log in 1,000 took over 16 ms.
+The nodes used 10.7 cores in the first 50 s, when the seconds' median p99 was 44 to 50 ms. With merges they used 11.3, and it was 65 to 147 ms.
+So we did not try direct I/O for tables, or another way of writing them back. What is missing for 330,000 at 50 ms is 2 to 3 µs of processor time for each write.
+
+A drill in format 9 passed, with 256 MiB a node, 14,000 writes a second, and 270 s of kills and losses of power. We did not check that a fault fell between two steps of a merge there. The simulator reaches such merges.
+
+## For the manual
+
+In format 9 a very busy node lets some work wait: it merges no event files, and keeps more erased events on its disk, up to a quarter of the free space.
+`waybill_store_compaction_debt_bytes` then grows, and falls again after the peak. `erase-within` holds regardless.

@@ -239,29 +239,26 @@ func (v *survey) addJoin(cells level) {
 // planRecords merges runs of segments of completion records, which keeps Find short. Find reads few of the segments that
 // have filters, so those can wait until one merge does the work of two.
 func (v *survey) planRecords() {
-	limit, due := 4*v.sizes.fullCell(), 0
+	fanIn, limit, due := v.sizes.fanIn, 4*v.sizes.fullCell(), 0
 	for rest := v.records; len(rest) > 1; {
-		fanIn := v.sizes.fanIn
-		least, most := fanIn, fanIn
-		if rest[0].hasClientFilter() {
-			if most *= fanIn; v.filtersFit {
-				least = most
-			}
-		}
-		count, total, largest, capped := 0, 0, 0, false
-		for ; count < min(most, len(rest)) && !rest[count].taken() && rest[count].old == nil; count++ {
+		// A segment without a filter costs as much as fanIn that have one.
+		count, cost, total, largest, capped := 0, 0, 0, 0, false
+		for ; cost < fanIn*fanIn && count < len(rest) && !rest[count].taken() && rest[count].old == nil; count++ {
 			size := max(rest[count].size, v.sizes.minSegment)
 			if capped = total+size > limit; capped {
 				break
 			}
+			if cost++; !v.filtersFit || !rest[count].hasClientFilter() {
+				cost += fanIn - 1
+			}
 			total, largest = total+size, max(largest, size)
 		}
-		if count >= least && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
+		if cost >= fanIn*fanIn && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
 			v.add(rest[:count], recordsLevel, 0)
 			rest, due = rest[count:], due+1
 		} else {
 			rest = rest[1:]
 		}
 	}
-	v.fallBehind(onRecords, 2*(due-1))
+	v.fallBehind(onRecords, min(2*(due-1), maxUrgency/2))
 }

@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // A chore that ran as fast as it could would fill the disk's queue, and the log's syncs would wait behind its writes.
 // So chores spend credit, which the writes earn. Each kind of chore earns the weight that checkpoints add to what it
@@ -122,5 +125,17 @@ func (r *rewrite) rest() {
 			r.pace.rest(a.urgency)
 		}
 		return
+	}
+}
+
+// restUnlessLate is for work that a checkpoint may be waiting for. It only yields once the next checkpoint is as large as that one.
+func (s *Store) restUnlessLate() {
+	s.mu.RLock()
+	saving := s.frozen.size.Load()
+	s.mu.RUnlock()
+	if saving > 0 && s.Buffered() >= saving {
+		runtime.Gosched()
+	} else {
+		time.Sleep(rest)
 	}
 }

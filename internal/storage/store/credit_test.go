@@ -203,3 +203,19 @@ func TestMergesOfRunsWaitUntilAPeakIsOver(t *testing.T) {
 		peak(10 * widest)
 	})
 }
+
+func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
+	const size = 1 << 20
+	files := eventFiles{{census: census{size: size, items: 10}, dead: 3}}
+	for name, c := range map[string]struct {
+		survey
+		swept bool
+	}{
+		"no peak":       {survey{spareRoom: size}, true},
+		"a peak":        {survey{spareRoom: size, atPeak: true}, false},
+		"a narrow disk": {survey{spareRoom: size / 4, atPeak: true}, true},
+	} {
+		c.view = &view{files: files}
+		require.Equal(t, c.swept, files[0].deadShare() >= files.worthSweeping(c.mostGarbage()), name)
+	}
+}

@@ -15,12 +15,16 @@ import (
 //     It waits until a file's taint is overdue, or the room is worth having.
 //     By then most files that have begun to expire have nothing left to copy.
 
-const (
-	// mostGarbage is the share of all events that may be dead before files are swept for their room alone.
-	mostGarbage = 1.0 / 8
-	// mostUnmarked is the share that may have died since the last marking.
-	mostUnmarked = 1.0 / 16
-)
+// mostGarbage is the share of all events that may be dead before files are swept for their room alone. Half as many
+// may have died since the last marking. At a peak of writes the disk's time is worth more than its room, if it has that.
+// More files then die whole.
+func (v *survey) mostGarbage() float64 {
+	const usually, atPeak = 1.0 / 8, 1.0 / 2
+	if !v.atPeak {
+		return usually
+	}
+	return min(max(float64(v.spareRoom)/float64(totalSize(v.files)), usually), atPeak)
+}
 
 // marking says when the next marking is due. Store.writing guards it.
 type marking struct {
@@ -66,7 +70,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 	if v.planWriteBacks(); firstTainted(v.sweepable) == 0 {
 		return
 	}
-	enough := v.sweepable.worthSweeping()
+	enough := v.sweepable.worthSweeping(v.mostGarbage())
 	var due []*segment
 	mustMark := s.markingIsDue(v, all, purge)
 	for _, file := range v.sweepable {
@@ -86,7 +90,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 
 // worthSweeping returns how much of a file must be dead for its room to be worth a sweep. While there is little
 // garbage, it is cheaper to wait for a file to expire altogether. After that the emptiest files go first.
-func (f eventFiles) worthSweeping() float64 {
+func (f eventFiles) worthSweeping(mostGarbage float64) float64 {
 	garbage, emptiest := 0.0, 0.0
 	for _, file := range f {
 		garbage, emptiest = garbage+file.deadShare()*float64(file.size), max(emptiest, file.deadShare())
@@ -112,7 +116,7 @@ func (s *Store) markingIsDue(v *survey, all []*segment, purge deadline) bool {
 	erased := float64(s.marking.cuts) / float64(v.leastRecords()) * float64(events)
 	// A few cuts can hide any number of events, but in the long run no more than come.
 	replaced := s.marking.events > max(events/4, weight)
-	much := replaced || erased > mostUnmarked*float64(max(events, weight))
+	much := replaced || erased > v.mostGarbage()/2*float64(max(events, weight))
 	return s.marking.taintedAt != 0 && (much || early.overdue(s.marking.taintedAt))
 }
 

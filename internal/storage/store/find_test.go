@@ -93,3 +93,15 @@ func TestCompletionRecordsAreMergedSoonIfTheirFiltersDoNotFit(t *testing.T) {
 	t.Parallel()
 	require.Less(t, len(withOutcomes(t, format9, 1, 10*fanIn).view.records), 2*fanIn)
 }
+
+// The oldest segment loses its filter when it is rewritten for the records that have expired.
+func TestOneSegmentWithoutAFilterHastensNoMerge(t *testing.T) {
+	t.Parallel()
+	o := withOutcomes(t, format9, 0, 2*fanIn)
+	oldest := o.view.records[0]
+	require.NoError(t, o.BeginCheckpoint(state.Checkpoint{Formats: format9, Summaries: []state.Summary{{KeptFrom: oldest.highest}}})())
+	o.simulation.FanIn = 2 // That leaves the purge no grace.
+	tidyFully(t, o.Store)
+	require.False(t, o.view.records[0].hasClientFilter())
+	require.Len(t, o.view.records, 2*fanIn)
+}

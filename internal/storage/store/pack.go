@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
@@ -110,7 +108,7 @@ func (s *Store) newPacker(kind packKind) packer {
 	}
 	p := packer{store: s, kind: kind}
 	if s.simulation == nil {
-		p.options.Rest = func() { time.Sleep(rest) }
+		p.options.Rest = s.restUnlessLate
 	}
 	return p
 }
