@@ -118,6 +118,10 @@ None of the rejected options was built.
 `coding_test.go` codes random packs and decodes them to the same bytes, and has a stored sample. It shows that a state, a client and a field are in the dictionaries, erases their parcels, and finds them gone, after a patch and after a copy.
 It spoils a name in each kind of dictionary, and it counts the reads of a head and a history. The tests of erasure search every pack raw, decompressed and decoded.
 
+Six lines of the coding and of [staged runs](staged-runs.md) were broken by hand. Five failed a test at once. The sixth, which checks the key of a remembered head, needed a new test.
+At d9e7bc5e the simulator ran 4,000 fresh seeds of the real store in format 9, and 4,000 with an upgrade. One failed: in seed 3005000000007803769 a disk that had been put back was taken for a fork.
+That seed has no wrong answer and no error of the store. It resembles [what is left of an earlier bug](bugs/old-disk-forks-from-a-fellow.md), but it was not traced.
+
 ## What is left
 
 1. A parcel under way could keep its events in the tree's upper levels, and move them to [runs by deadline](staged-runs.md) when they reach the bottom. It would then read as in format 8, for about one more copy of each event.

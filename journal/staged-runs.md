@@ -42,6 +42,9 @@ These are counts from `BenchmarkTarget`, in which each shard is replaced by its 
 The shards here have only 16 MB, so by estimate a fifteenth of their events stay in the tree. That is why purges and markings still cost something.
 It probably also keeps the heads there from [carrying their pointers](coded-tables.md), which would explain the last row.
 
+Three real nodes passed `waybill drill --shards 2 --rate 8000 --duration 170s --faults empty-disk,kill,flipped-disk,truncated-disk --seed 71` in format 9.
+The two that had been refilled ended with 84 and 106 MB of events in staged runs. Each had only two such files, so real nodes have not yet sorted a snapshot into several ranges.
+
 ## What went wrong on the way
 
 A draft did not yet leave staged runs out of the merges of runs, so a later snapshot's files could overlap a merged run. The model test passed that draft. The simulator found a pointer without events on its sixteenth seed.
