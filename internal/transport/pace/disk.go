@@ -12,7 +12,7 @@ const (
 	// shortFor is long, as only more slow syncs can show that it is still so.
 	shortFor = time.Minute
 	// A batching delay below slightDelay means that the processors have room.
-	slightDelay = maxGather / 8
+	slightDelay = maxDelay / 8
 	// A node whose log takes so many bytes a second writes over 100 MB in all. Virtual disks allow
 	// that in bursts, and their syncs show nothing until it is too late: journal/disk-bytes.md.
 	heavyRate = 32 << 20

@@ -14,11 +14,10 @@ import (
 )
 
 const (
-	// A wait is worth having once the queues that it shortens cost the slowest writes more than it does: journal/busy-rounds.md.
-	// So the delay goes from 0 to maxGather as the processors' use goes from easy to tight, and on to maxDelay at exhausted.
+	// The delay goes from 0 to maxDelay as the processors' use goes from easy to tight.
 	// A hub server sends a node a request every 10 ms or so, and a shorter wait finds little company.
-	maxGather, maxDelay    = 18 * time.Millisecond, 27 * time.Millisecond
-	easy, tight, exhausted = 0.70, 0.92, 0.98
+	maxDelay    = 27 * time.Millisecond
+	easy, tight = 0.70, 0.92
 	// MinRound is the least time between the starts of a busy node's rounds.
 	MinRound = time.Millisecond
 	// A node begins to wait only if it uses busyCores itself, and stops below idleCores. Waiting may save most of that.
@@ -75,10 +74,10 @@ func (p *Pacer) Run(ctx context.Context) {
 
 func (p *Pacer) observe(use use) {
 	if p.Fixed > 0 {
-		p.pacing.Store(&Pacing{Delay: p.Fixed, Round: pacingFor(cores.Count(), min(float64(p.Fixed)/float64(maxGather), 1), 0).Round})
+		p.pacing.Store(&Pacing{Delay: p.Fixed, Round: pacingFor(cores.Count(), min(float64(p.Fixed)/float64(maxDelay), 1)).Round})
 		return
 	}
-	target := between(easy, tight, use.share)
+	target := min(max((use.share-easy)/(tight-easy), 0), 1)
 	if p.thrift.trying() {
 		target = 0 // Any shortage may be the try's own doing, and ends it.
 	}
@@ -90,19 +89,15 @@ func (p *Pacer) observe(use use) {
 	p.thrift.observe(use.share)
 	var pacing Pacing
 	if p.thrift.on && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
-		pacing = pacingFor(cores.Count(), p.pressure, between(tight, exhausted, p.thrift.share))
+		pacing = pacingFor(cores.Count(), p.pressure)
 	}
 	p.pacing.Store(&pacing)
 }
 
-// between returns how far share has gone from low to high, from 0 to 1.
-func between(low, high, share float64) float64 { return min(max((share-low)/(high-low), 0), 1) }
-
-// pacingFor takes the pressure, which follows the peaks of the processors' use, and the strain, which follows its mean.
-func pacingFor(cores int, pressure, strain float64) Pacing {
+func pacingFor(cores int, pressure float64) Pacing {
 	// Rounds follow only a little, as a write waits for three of them. When time runs out, they grow by themselves.
 	shortest := shortestRound(cores)
-	most := Pacing{Delay: maxGather + time.Duration(strain*float64(maxDelay-maxGather)), Round: shortest * 3 / 2}
+	most := Pacing{Delay: maxDelay, Round: shortest * 3 / 2}
 	if cores == 1 {
 		most = mostOnOneCore
 	}
@@ -114,7 +109,7 @@ func pacingFor(cores int, pressure, strain float64) Pacing {
 
 // One core gets too few requests from any client, or for any shard, for the delay to find them company.
 // So it spends most of that time on fewer rounds instead: journal/many-nodes.md.
-var mostOnOneCore = Pacing{Delay: 4 * time.Millisecond, Round: 4500 * time.Microsecond}
+var mostOnOneCore = Pacing{Delay: 6 * time.Millisecond, Round: 4500 * time.Microsecond}
 
 // shortestRound spaces a small machine's rounds out. Each costs a sync and a packet to every
 // peer, however little is in it, and a thousand a second take a third of a core.

@@ -23,10 +23,7 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	if runtime.GOMAXPROCS(0) == 1 {
 		pressed = mostOnOneCore
 	}
-	require.Equal(t, pressed, settle(use{cores: 4, share: 0.99}))
-	nearly := settle(use{cores: 4, share: tight})
-	require.Equal(t, pressed.Gather(), nearly.Gather())
-	require.Zero(t, nearly.Lap(), "shards take turns only as the last resort")
+	require.Equal(t, pressed, settle(use{cores: 4, share: 0.95}))
 	require.Equal(t, Pacing{Round: round.Round(10 * time.Microsecond)}, settle(use{cores: 1, share: 0.6}))
 	require.Zero(t, settle(use{cores: 1, share: 0.2}))
 	require.Zero(t, settle(use{cores: 2, share: 0.5}), "that is what it costs not to wait")
@@ -34,19 +31,6 @@ func TestWaitingFollowsTheShortageOfProcessors(t *testing.T) {
 	require.Equal(t, pressed, settle(use{cores: 0.2, share: 1}), "a node that is starved is not idle")
 	require.Equal(t, pressed, settle(use{cores: 0.1, share: 1}), "nor is one whose waits have made it cheap")
 	require.Zero(t, settle(use{cores: 0.05, share: 1}))
-}
-
-func TestAMomentWithoutRoomStartsNoTurns(t *testing.T) {
-	var p Pacer
-	for i := range 500 {
-		share := 0.85
-		if i%5 == 0 {
-			share = 1
-		}
-		p.observe(use{cores: 4 * share, share: share})
-		require.Zero(t, p.Pacing().Lap())
-	}
-	require.Positive(t, p.Pacing().Gather())
 }
 
 func TestAFixedDelayIgnoresTheLoad(t *testing.T) {
@@ -60,8 +44,8 @@ func TestAFixedDelayIgnoresTheLoad(t *testing.T) {
 }
 
 func TestOneCoreWaitsForRoundsRatherThanForClients(t *testing.T) {
-	require.Equal(t, pacingFor(2, 0, 0), pacingFor(1, 0, 0))
-	one, two := pacingFor(1, 1, 1), pacingFor(2, 1, 1)
+	require.Equal(t, pacingFor(2, 0), pacingFor(1, 0))
+	one, two := pacingFor(1, 1), pacingFor(2, 1)
 	require.Greater(t, one.Round, two.Round)
 	require.Less(t, one.Delay+3*one.Round, two.Delay+3*two.Round)
 }

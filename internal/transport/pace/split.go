@@ -2,8 +2,9 @@ package pace
 
 import "time"
 
-// Gather is the first part of the delay, in which a call waits for others to share its packets.
-func (p Pacing) Gather() time.Duration { return min(p.Delay, maxGather) }
+// Lap is the part of the delay in which a call waits for others to its shard, so that they share a log entry.
+// The first few milliseconds of that save more than the last few of Gather.
+func (p Pacing) Lap() time.Duration { return p.Delay / 3 }
 
-// Lap is the rest, in which a call waits for others to its shard, so that they share a log entry. That saves less for each millisecond.
-func (p Pacing) Lap() time.Duration { return p.Delay - p.Gather() }
+// Gather is the rest, in which it waits for others to share its packets.
+func (p Pacing) Gather() time.Duration { return p.Delay - p.Lap() }
