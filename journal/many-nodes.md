@@ -31,7 +31,7 @@ After a restart of 48 nodes each had 22 sockets, and sent 200 packets a second w
 
 **The rounds read the peers' links** (`peer/lend.go`). A packet that came between paced rounds woke a thread, which woke another, and then waited for the round anyway.
 Now a busy link's socket gets a high `SO_RCVLOWAT`, so that the kernel wakes nobody, and each round begins with one read of it. The end of a connection still wakes its goroutine, so a death is known as soon as before.
-A node that waits for nothing lends no link. Nor does one with over two cores, whose other threads read beside the round.
+A node that waits for nothing lends no link. Nor did one with over two cores, [until that was measured](busy-rounds.md).
 
 By itself, in the table's second column, three runs each in turn on a crowded machine:
 

@@ -13,7 +13,7 @@ The switches that are left trade one good thing for another, and only their user
 | `serve --insecure` | No keys, and that 9% | Anyone could write | [Security](security.md) |
 | `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
 | `serve --upgrade-without` | An upgrade with a dead node | A silent node may only be late | [Upgrades](upgrades.md) |
-| `serve --fixed-delay` | Two builds' CPU a write can be compared: `WAYBILL_FIXED_DELAY=18ms bench/trial 380000 30s` | A light load would wait for nothing | [The waits on a write's way](batching-delay.md) |
+| `serve --fixed-delay` | Two builds' CPU a write can be compared: `WAYBILL_FIXED_DELAY=27ms bench/trial 380000 30s` | A light load would wait for nothing | [The rounds of a busy node](busy-rounds.md) |
 | `WAYBILL_DRAFT_FORMAT=9` | The features of the next format | A draft may change, and no later program need read its data | [Format 9](format-9.md) |
 | `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
 | `backup --job` | Workers share a backup | It needs a name | [Workers](backup-workers.md) |
