@@ -42,6 +42,19 @@ By itself, in the table's second column, three runs each in turn on a crowded ma
 | Thread switches a round | 9.7 to 11.1 | 8.2 to 9.8 |
 | Median, ms | 13.8 to 15.7 | 10.8 to 13.7 |
 
+**The rounds read the quiet links too** (`peer/quiet.go`). In a large cluster most links carry a few forwarded calls a second. While any busy link is lent, the others are lent as one `epoll` set, which each round polls once.
+We ran 60 nodes in [slowed time](news-of-owners.md#the-rig), at the fleet's 2,083 writes a second each. Half of the nodes had a prototype and half did not, and then the halves swapped, so that the machine's noise cancels. Each figure is one such swap.
+
+| How the rounds find a quiet link's packets | CPU, against not lending |
+|---|--:|
+| They read every link that has spoken within 1.5 s | 8% more |
+| **One `epoll` set, while the link's goroutine sleeps** | **3.4 and 3.0% less** |
+| The same, and the socket's input is hidden from Go's own poller | 7.1 and 5.8% less |
+
+We expected the first to save 8%, as an earlier rig on another machine had shown. But it makes about six empty reads for each write, each with cold caches.
+The second still wakes the thread that sleeps in Go's poller. The third avoids that by editing the runtime's own registration, which it finds in `/proc`, so it is only [a patch](runs/hide-links-from-the-runtime.patch).
+To get that gain properly, a link must own its socket, as a client's stream does. The code that was kept was not measured again, and none of this has run on real machines.
+
 **A node keeps waiting once it has begun.** It used to stop below a fifth of a core, which is where waiting brings a node with 2,000 writes a second. It then made thousands of rounds a second until it was over that line again.
 We saw that in the counts, and did not time the mend alone.
 

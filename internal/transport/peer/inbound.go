@@ -83,8 +83,14 @@ func (l *Links) deliver(k *link) error {
 			l.noteReceived(k, packet)
 			l.config.Handler.Received(k.node, packet)
 			before := heardAt
-			if heardAt = time.Now(); heardAt.Sub(before) < l.busyGap && len(packet) < worthWaking/2 && frames.in == source && len(source.unread) == 0 {
-				err = l.lend(k, &frames)
+			if heardAt = time.Now(); len(packet) < worthWaking/2 && frames.in == source && len(source.unread) == 0 {
+				busy := heardAt.Sub(before) < l.busyGap
+				if !busy {
+					busy, err = l.lendQuiet(k, &frames)
+				}
+				if busy && err == nil {
+					err = l.lend(k, &frames)
+				}
 			}
 		}
 		if err == errBraided && l.beginWeaving(k, &frames) {

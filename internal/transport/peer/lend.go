@@ -26,7 +26,9 @@ type loans struct {
 	// open changes only under mu.
 	open atomic.Bool
 	mu   sync.Mutex
-	all  []*loan
+	// all has the busy links. The quiet ones are lent only for as long as it has any: see quiet.go.
+	all   []*loan
+	quiet quietLoans
 }
 
 type loan struct {
@@ -53,6 +55,9 @@ func (l *Links) Borrow(borrow bool) (lent bool) {
 		}
 		ls.all = nil
 	}
+	if len(ls.all) == 0 {
+		ls.quiet.endAll()
+	}
 	return len(ls.all) > 0
 }
 
@@ -65,22 +70,24 @@ func (l *Links) Collect(room int, received func(from cluster.NodeID, packet []by
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	now, share := time.Now(), min(room/max(len(ls.all), 1), worthWaking)
+	now, share := time.Now(), min(room/max(len(ls.all)+ls.quiet.poll(), 1), worthWaking)
 	ls.all = slices.DeleteFunc(ls.all, func(n *loan) bool {
-		keep := l.collect(n, now, share, received)
+		keep := l.collect(n, now, share, received) && now.Sub(n.heardAt) < l.quietGap
 		if !keep {
 			n.socket.interrupt()
 		}
 		return !keep
 	})
+	l.collectQuiet(now, share, received)
 }
 
-func (l *Links) collect(n *loan, now time.Time, share int, received func(cluster.NodeID, []byte)) (keep bool) {
+// collect reports whether it has read all that the link has brought, and met no error.
+func (l *Links) collect(n *loan, now time.Time, share int, received func(cluster.NodeID, []byte)) (emptied bool) {
 	n.socket.drained = false
 	for size := 0; size < share; {
 		packet, err := n.frames.next()
 		if errors.Is(err, errWouldBlock) {
-			return now.Sub(n.heardAt) < l.quietGap
+			return true
 		} else if n.err = err; err != nil {
 			break
 		}
