@@ -36,7 +36,7 @@ A prototype whose news went through shared memory had given 0.30% and 23 ms.
 ## What we got wrong
 
 - **Old victims filled the cap.** A resting node went on to judge itself slow, and that verdict stands for 10 s or two minutes. The first 5 s of a rest now count for nothing in that judgment. This is the step between the last two rows.
-- **The bar followed the round trips**, to spare distant peers. But a node's own stall lengthens its trips, so a node that overlooked one stall overlooked the whole spell. Each peer's least round trip now decides. The table and the real run are from before this mend.
+- **The bar followed the round trips**, to spare distant peers. But a node's own stall lengthens its trips, so a node that overlooked one stall overlooked the whole spell. Each peer's least round trip now decides. All runs on this page are from before this mend and the next.
 - **A stall's backlog passed for a second stall.** Late rounds within 0.3 s of the first are now a part of it.
 - A node with no call waits up to 100 ms for its next round, so it can overlook a stall at light load. We left that.
 
