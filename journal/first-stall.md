@@ -33,6 +33,9 @@ We stopped two of 30 nodes for 60 ms in every 120, with new victims every 4 s, i
 
 A prototype whose news went through shared memory had given 0.30% and 23 ms.
 
+Twelve real nodes on four crowded cores began no rest in 25 s at 30,000 writes a second, which was more than they carried at a p99 of 50 ms. At 12,000 they began two.
+The simulator has a story for each guard (`sim/first_stall_test.go`), and two drills of 12 nodes passed their audits.
+
 ## What we got wrong
 
 - **Old victims filled the cap.** A resting node went on to judge itself slow, and that verdict stands for 10 s or two minutes. The first 5 s of a rest now count for nothing in that judgment. This is the step between the last two rows.
