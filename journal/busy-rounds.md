@@ -19,8 +19,8 @@ in shuffled order and on all nodes at once, under one standard load in format 9.
 
     XP="base D C DC DCG,l=0" WAYBILL_DRAFT_FORMAT=9 WAYBILL_FIXED_DELAY=27ms bench/xp 400000 66s --window 15s --dir /dev/shm/x
 
-The machines had AMD EPYC processors, and their hosts were often crowded. Of 16 runs at 260,000 a second or more, the host withheld over 20 s of processor time in nine,
-and four of those fell seconds behind. A spell also inherits the queue of the one before it. **So trust the stages' times, and not small differences in p99.**
+The machines had AMD EPYC processors, and their hosts were often crowded. Of 17 runs at 260,000 a second or more, the host withheld over 20 s of processor time in nine,
+and six of those had a p99 of over a second. A spell also inherits the queue of the one before it. **So trust the stages' times, and not small differences in p99.**
 A p99 of a setting is that of its median spell, unless all spells are named. Only rows of one run can be compared. No run reported a wrong answer.
 
 ## What each change gains
@@ -38,7 +38,7 @@ These two runs were at 420,000 a second, with data in memory. The cores were 95%
 | Both, and the round yields when it has no time to sleep | 3.4, 3.7 | 0.8, 0.8 | 50, 56 | 99, 127 |
 | Both, and two spare processors | 4.0, 4.7 | 1.4, 1.6 | 56, 64 | 106, 146 |
 
-The first column halves in most runs, and a write passes through it twice. The CPU a write did not change. At 1,000 writes a second on a disk, the median was 1.14 ms with and without the changes.
+With both changes the first column fell by a third to a half in every run that kept up, and a write passes through it twice. The CPU a write did not change. At 1,000 writes a second on a disk, the median was 1.14 ms with and without the changes.
 
 A checkpoint that was behind its schedule never rested, so Go let it hold a processor for 10 ms, along with that processor's timers. With the yield, the p99 of the time between a poller's passes
 went from 15 to 11, 19 to 15 and 12 to 10 ms in three runs. The clients' p99 went from 134 to 113 ms in the least disturbed of them, and the wrong way in the two others.
@@ -58,16 +58,17 @@ An earlier prototype also synced in the round and slept in the kernel, with data
 |---|--:|--:|--:|
 | Before | 34, 45 | 87, 154 | 40, 70 |
 | **The round writes and reads** | 34, 70 | 61, 123 | 37, 71 |
-| And keeps its thread | 31, 40 | 61, 126 | 43, 83 |
-| And syncs by itself | 34, 47 | 61, 104 | 38, 67 |
+| That, and it keeps its thread | 31, 40 | 61, 126 | 43, 83 |
+| That, and it syncs by itself | 34, 47 | 61, 104 | 38, 67 |
 
-The last two columns have the checkpoint's yield too. In the first run the disk stalled now and then, and the p99 of all spells was 153 ms with the sync on its goroutine and 1,119 ms with it in the round.
-So a sync in the round gains 20 ms at best, and makes each stall of the disk stop the node. **A kept thread gained in memory, and not on a disk.** Near the limit a round seldom has time to sleep,
+The last two columns have the checkpoint's yield too. In the first run the disk stalled now and then, and the p99 of all spells was 56 to 695 ms in five settings with the sync on its goroutine, and 1,119 ms with it in the round.
+So a sync in the round gains about 20 ms at best, and makes each stall of the disk stop the node. **A kept thread gained in memory, and not on a disk.** Near the limit a round seldom has time to sleep,
 so that gain may have been chance. Neither was kept.
 
 ## Where the milliseconds go
 
 This is one setting of a run at 360,000 a second, in memory, at the full delay and on a quiet host. The clients' p50 was 29 ms, and the p99 of all spells 52.
+That build also called for help sooner, which was not kept.
 
 | A hub server's write waits | Mean, ms | At most, or p99 | Chosen? | What the wait buys |
 |---|--:|--:|---|---|
@@ -140,3 +141,5 @@ All of these are in the patch. None showed a gain that was larger than the runs'
 
 In one run, of a build whose turns began at 92%, every promise that the drill exercised was kept. The longest waits of three kills were 0.32, 0.33 and **5.9 s**, and 0.51, 0.47 and **7.7 s** once the node was back.
 The host withheld 244 s of processor time during that run and the short one before it, and we do not know when. The limit of 0.5 s is therefore not shown, and the third kill is not explained.
+
+The same drill at 40,000 a second from 1,200 clients, with the nodes and the load on six cores of a shared machine, shows no harm from these changes. In one run each, the longest wait was 0.38 s with them and 0.59 s without.
