@@ -10,10 +10,10 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// A packet that comes between two paced rounds wakes a thread or two, only to wait for the next round. That costs more than
-// all else that is done with it, and grows with the number of peers. And while all processors have work, Go looks at the
-// network only every 10 ms. So the rounds may borrow the busy links, and read them
-// as each begins. A lent link's goroutine sleeps until the link ends, falls quiet or brings much. See journal/many-nodes.md.
+// A packet that comes between two paced rounds wakes a thread or two, only to wait for the next round. That costs more than all else that
+// is done with it, and grows with the number of peers. And while all processors have work, Go looks at the network only every 10 ms. So
+// the rounds may borrow the busy links, and read them as each begins. A lent link's goroutine sleeps until the link ends, falls quiet or
+// brings much. See journal/many-nodes.md and journal/busy-rounds.md.
 const (
 	// A link is lent at a packet that comes within busyGap of the last, and goes back after quietGap without one.
 	busyGap, quietGap = 20 * time.Millisecond, 60 * time.Millisecond
