@@ -17,6 +17,7 @@ A time meets the first duty by itself. It meets the second only while no node te
 - Every put notes the device's wall clock. A write that was saved with its id used to take its age from that id.
 
 Both patches are gone, and one function passes a floor on where two did. One distinction stays: an opening that has heard from no node does not take a write's age from `heard`, as a restore may have set the time back unseen.
+The streams of 1.3.0 also keep their old rule, by which any id is a floor. [Without that, their backlogs expired](bugs/half-sent-backlog-expires.md).
 
 ## The figures
 

@@ -273,6 +273,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
+- [half-sent-backlog-expires](half-sent-backlog-expires.md)
 - [half-written-token-ends-follower](half-written-token-ends-follower.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)

@@ -1,5 +1,7 @@
 package machine
 
+import "github.com/parcelwise/waybill/api"
+
 // A search sees only the ids above a write's floor, so no copy of the file may give the write an id below that floor.
 // A node may tell a time that is fast, and an id that is made from such a time is fast too. So the file keeps neither
 // for a floor. It keeps only an id that the write's own shard has recorded, as the shard then refuses every lower one.
@@ -12,13 +14,22 @@ func (e *entry) recordedSeq() int64 {
 	return e.Seq
 }
 
+// olderFloor returns the floor that e's id stands for, if its stream has no mark and so is that of 1.3.0 or an earlier library.
+// Those did not raise the floor of a write that had an id, so the stream's own records may lie between the two.
+func (m *Machine) olderFloor(e *entry) int64 {
+	if api.IsStream([]byte(e.Stream)) || m.farAhead(e.Seq) {
+		return 0
+	}
+	return e.Seq
+}
+
 // passFloor is for the first count writes of l, which have ended or are about to become void. It returns the floor
 // that they leave to their stream's later writes in that shard, and gives that floor to the next one.
 func (m *Machine) passFloor(l *lane, count int) int64 {
 	s := l.writes[0].stream
 	floor := s.floors[l.shard]
 	for _, e := range l.writes[:count] {
-		floor, m.recorded = max(floor, e.Floor, e.recordedSeq()), max(m.recorded, e.recordedSeq())
+		floor, m.recorded = max(floor, e.Floor, e.recordedSeq(), m.olderFloor(e)), max(m.recorded, e.recordedSeq())
 	}
 	if s == m.own {
 		s.floors[l.shard] = floor

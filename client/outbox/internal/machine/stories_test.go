@@ -813,6 +813,15 @@ var stories = []story{
 		w.shardOf(there).add(record{client: "van/d", seq: seq, answer: done})
 		d.open()
 	}, "APPLIED APPLIED APPLIED APPLIED EXPIRED EXPIRED"},
+	{"half-sent-backlog-of-1.3.0", "1.3.0 has sent a backlog's first write, and has left no floor beside the ids of the others. After a recovery its record is no sign of them.", func(w *world, d *device) {
+		w.shardOf(here).add(record{client: "van/a", seq: w.now, answer: Answer{Outcome: "APPLIED"}})
+		for _, seq := range []int64{w.now + 1, w.now + 2, 0} {
+			d.queue(w.newScan(here), Write{Stream: "van/a", Seq: seq, Lineage: w.lineage(), Since: w.now + skew})
+		}
+		w.sleep(hour)
+		w.recover(w.shardOf(there), w.now)
+		d.open()
+	}, "APPLIED APPLIED APPLIED"},
 	{"sent-long-ago", "1.1.0 has sent a write since the file was saved, and its outcome is about to be forgotten. It is found all the same.", func(w *world, d *device) {
 		sent := w.newScan(here)
 		d.queue(sent, Write{Stream: "van/a", Release: Release11})

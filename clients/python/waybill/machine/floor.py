@@ -12,13 +12,18 @@ def _recorded_seq(e: Entry) -> int:
     return e.seq
 
 
+def _older_floor(m: State, e: Entry) -> int:
+    """A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor."""
+    return 0 if e.record.name.rpartition("/")[2].startswith("~") or m.far_ahead(e.seq) else e.seq
+
+
 def pass_floor(m: State, lane: Lane, count: int) -> int:
     """Returns the floor that the lane's first writes leave to their stream's later ones, and gives that floor to the next."""
     record = lane.writes[0].record
     floor = record.floors.get(lane.shard, 0)
     for e in lane.writes[:count]:
         seq = _recorded_seq(e)
-        floor, m.recorded = max(floor, e.floor, seq), max(m.recorded, seq)
+        floor, m.recorded = max(floor, e.floor, seq, _older_floor(m, e)), max(m.recorded, seq)
     if record is m.own:
         record.floors[lane.shard] = floor
     if count < len(lane.writes) and (following := lane.writes[count]).record is record and floor > following.floor:

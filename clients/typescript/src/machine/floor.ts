@@ -9,12 +9,17 @@ function recordedSeq({ answer: a, cancelled, state }: Entry): number {
   return !a || a.cause === "NEVER_ARRIVED" || (a.outcome === "INVALID" && !cancelled) ? 0 : state.seq;
 }
 
+/** A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor. */
+function olderFloor(m: Machine, { stream, state }: Entry): number {
+  return stream.name.startsWith("/~", stream.name.lastIndexOf("/")) || m.farAhead(state.seq) ? 0 : state.seq;
+}
+
 /** Returns the floor that l's first writes leave to their stream's later ones, and gives that floor to the next. */
 export function passFloor(m: Machine, l: Lane, count: number): number {
   const [{ stream }, next] = [l.writes[0], l.writes.at(count)];
   let floor = stream.floors.get(l.shard) ?? 0;
   for (const e of l.writes.slice(0, count)) {
-    floor = Math.max(floor, e.state.floor, recordedSeq(e));
+    floor = Math.max(floor, e.state.floor, recordedSeq(e), olderFloor(m, e));
     m.recorded = Math.max(m.recorded, recordedSeq(e));
   }
   if (stream === m.own) {

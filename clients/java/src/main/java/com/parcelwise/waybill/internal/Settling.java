@@ -55,6 +55,12 @@ final class Settling {
         machine.save(write);
     }
 
+    /** A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor. */
+    private long olderFloor(Pending write) {
+        String name = write.record.name;
+        return name.startsWith("/~", name.lastIndexOf('/')) || machine.contact.farAhead(write.seq) ? 0 : write.seq;
+    }
+
     /**
      * Returns the floor that the lane's first writes leave to their stream's later ones, and gives that floor to the next.
      * A floor is an id that its shard has recorded, and never a time. A node may tell a time that is fast.
@@ -63,7 +69,7 @@ final class Settling {
         Stream stream = lane.first().record;
         long floor = stream.floorIn(lane.shard);
         for (Pending write : lane.writes.subList(0, count)) {
-            floor = Math.max(Math.max(floor, write.floor), write.recordedSeq());
+            floor = Math.max(Math.max(floor, write.floor), Math.max(write.recordedSeq(), olderFloor(write)));
             machine.recorded = Math.max(machine.recorded, write.recordedSeq());
         }
         if (stream == machine.own) {
