@@ -1,7 +1,8 @@
 # A compact coding for both logs
 
 **In format 9, the shared log and the long log store each entry in about half its bytes.** That takes about 240 bytes
-from each write on each replica, and costs about 4% of a lightly loaded node's processor time. Nothing was measured at peak load.
+from each write on each replica, and costs about 4% of a lightly loaded node's processor time. The figures here are from when each log coded an entry for itself.
+[A later page](borrowed-texts.md) has the one coding for both logs, the long log without its texts, and the figures at peak load.
 
 ## The problem
 
@@ -26,12 +27,12 @@ numbers in a dictionary. Packets, copies of the long log and backups still have 
 
 | | The shared log (`raftlog/compact.go`) | The long log (`longlog/coding.go`) |
 |---|---|---|
-| A dictionary covers | One lane, from one checkpoint to the next | One volume |
-| It is stored | In pieces, each in a record that uses its names | After the volume's blocks |
+| A dictionary covers | One lane, from one checkpoint to the next | The same, as it is the same dictionary. A volume that came with a copy has one of its own. |
+| It is stored | In pieces, each in the next record after its names were added | After the volume's blocks |
 | Its checksum | The log's own | Its own seal |
-| A reader in mid-file | Uses the copy in memory. Recovery starts at a checkpoint. | Reads it with the volume's first block |
-| Damage to it | Is damage to the log, as before | Is a gap in every shard of the volume, and is mended as for a lost volume |
-| A name leaves the disk | With the record of an entry that has it | With the volume |
+| A reader in mid-file | Uses the copy in memory. Recovery starts at a checkpoint. | Reads it with the first block that needs it |
+| Damage to it | Is damage to the log, as before | Is a gap in each of its shards, and is mended as for a lost volume |
+| A name leaves the disk | With the records of its checkpoint | With the volume |
 
 A record names its dictionary by the lane, and not by a position, because a salvage copies records to new positions.
 Each record and each block says how it is stored, so both codings lie side by side after the upgrade.
@@ -104,14 +105,6 @@ is cut after its last `/` or `:`, and an entry is never whole. A test of erasure
 
 ## What is left
 
-1. **Code each entry once.** The long log could take the shared log's coded bytes, which would halve the cost. A volume
-   would then need its lanes' dictionaries, without the names of entries that it does not have.
-2. **Measure at peak load**, and measure catching up, copies, backups and changes. Each read of the long log now
-   decodes whole blocks, and reads a dictionary of up to 68 KB for each volume. A copy of a quiet shard may feel that most.
-3. **Times that do not repeat.** While a shard's horizon stands still, or it has a gap after an outage, each entry's times
+1. **Times that do not repeat.** While a shard's horizon stands still, or it has a gap after an outage, each entry's times
    have a new shape. That costs about 20 to 35 bytes an entry. On small synthetic entries of that kind, S2 did better.
-4. **Follow-ups** keep a whole encoded request, with its client, in a private record.
-5. **The shared log's framing** is about 25 bytes an entry, with the batches' headers and the restated logs.
-6. **Checkpoints by size count coded bytes**, as they count compressed ones in format 8. So the long log's tape and a
-   recovery can hold two to three times as many entries, unless the store's buffer fills first.
-7. When the long log borrows its texts from the event files, `opText` in `Encoder.event` is the place to leave them out.
+2. **Follow-ups** keep a whole encoded request, with its client, in a private record.
