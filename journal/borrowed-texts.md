@@ -76,6 +76,10 @@ The long log by itself takes up to 1.8 times the processor time to read, as it m
 
 The second row took 1,280 ns at first. Half of that went to building a dictionary name by name for each volume and shard. A dictionary is now read in place.
 
+A cold block takes two reads, one after the other. [A prototype](runs/announce-texts.patch) asks for the texts before it reads the block. In two pairs on a crowded machine,
+it took one shard from 117,000–209,000 entries a second to 292,000–313,000, but all shards from 1.3–1.4 million to 0.8–0.9. It probably defeats the kernel's own reading ahead, so we left it out.
+On a disk with slow reads it may be worth having for copies alone.
+
 ## The options
 
 | Question | Chosen | Not chosen, and why |
@@ -86,7 +90,7 @@ The second row took 1,280 ns at first. Half of that went to building a dictionar
 | What if a shard has several blocks? | Each reads the span of its texts. A loan covers only the first 512 KiB of a shard, which bounds that span. | Keeping all texts of such a shard. A shard with one busy counter has many blocks and few texts. |
 | How is a sync's waste cut? | Padding. | Writing sectors of 512 bytes. The kernel would count fewer bytes, but a disk with pages of 4 KiB writes as much, and must first read. |
 
-None of the rejected options was built.
+None of these was built.
 
 ## What went wrong on the way
 
