@@ -63,7 +63,23 @@ Framing and padding matter less at the peak, where an entry has several writes a
 
 ### What readers pay
 
-READERS
+Release 1.3.0 and format 9 ran in turn on four cores of a crowded machine, with a million writes in the long logs. By the medians no reader is more than a quarter slower.
+
+    RATE=25000 MEMORY=1GiB SERVER_CPUS=8-9 LOAD_CPUS=10-11 WAYBILL_DRAFT_FORMAT=9 bench/log-readers ./waybill bin/changes
+
+| | 1.3.0 | Format 9 |
+|---|--:|--:|
+| All changes, thousands a second | 434, 559, 616 | 486, 522, 459 |
+| The nodes' CPU for each, µs | 2.5, 2.2, 1.9 | 2.7, 2.4, 2.8 |
+| Bytes read for each | 220, 219, 202 | 174, 171, 173 |
+| A backup that was 40 s behind caught up in, s | 4.7, 2.7, 2.8 | 3.9, 3.4, 3.5 |
+| The nodes' CPU for each write, µs | 3.2, 2.5, 3.0 | 3.5, 3.1, 3.3 |
+| A node that was away for 40 s caught up in, s | 6.4 | 5.6 |
+
+The last row is one pair of `RATE=15000 FILL=5 AWAY=40 MEMORY=768MiB bench/catch-up`.
+
+Three earlier pairs were worse for format 9. The changes came at 541, 501 and 306 thousand a second against 543, 254 and 235, and the backup took 2.8, 3.0 and 3.6 s against 3.3, 5.6 and 8.1.
+The simulator ran on the same cores during the last of those runs. We can only suppose that other work spoilt the one before, as the consumer's own CPU rose too. So these figures should be taken again on a quiet machine.
 
 The long log by itself takes up to 1.8 times the processor time to read, as it must decode. This is one run of `go test ./internal/storage/longlog -run none -bench Volumes -benchtime 1x`, from a cold cache.
 
@@ -112,7 +128,7 @@ None of these was built.
 - `TestErasedTextsStayInTheLongLogForItsTimeAndNoLongerWhereverItCrashes` runs the real store and long log on one disk. It cuts the power before each write of two checkpoints, a purge and a trimming.
   It searches both raw and decoded, and first shows that the search finds the texts. After the purge the long log still has every entry, and after `keep-log` no file has an erased text.
 - `TestAFollowerAConsumerAndABackupGetBorrowedTextsThatWereErased` does that for the three readers on real nodes.
-- The simulator's seeds of the real store borrow in format 9. SEEDS
+- The simulator's seeds of the real store borrow in format 9. 4,000 fresh ones passed, and 5,500 of other families. Of all these, 6,800 ran in format 9 and 2,700 upgraded to it.
 - Six lines were broken by hand. Five failed a test at once. The sixth showed that a test's two dictionaries were equal by chance, and it now fails too.
 
 ## What is left
