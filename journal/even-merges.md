@@ -21,6 +21,20 @@ Bytes a write are those of `BenchmarkTarget`, which [Event files](event-files.md
 
     go test ./internal/storage/store -run '^$' -bench 'Target$' -benchtime 31250x -aged.shards 12 -aged.segment 32768
 
+Commit ae53df2f has these changes and the coded tables. Its figures leave out both logs, which took 160 bytes a write at 330,000 writes a second.
+
+| Parcels, and what they stand for | 8,000: 0.2 TB | 31,250: 0.8 TB | 125,000: 3.3 TB |
+|---|--:|--:|--:|
+| Checkpoints | 189 | 190 | 191 |
+| Merges of runs | 162 | 202 | 202 |
+| Merges of completion records | 48 | 33 | 33 |
+| Merges and purges of the tree | 16 | 25 | 45 |
+| **Bytes written a write** | **415** | **451** | **471** |
+| Bytes kept a parcel | 5,958 | 5,907 | 5,940 |
+
+Merges of runs read up to 3.5 times what they write there, as each step opens every input anew, and the benchmark's steps are tiny. At real sizes that should add a quarter at most.
+These stores would have had two tiers anyway. That the target has two and not three comes from a test of the planner alone, `TestALargeStoreMergesItsEventsTwice`.
+
 ## Credit
 
 A merge used to work for a quarter of the time, whatever the load, and more as it fell behind. Replicas get the same writes, so their merges begin together.
@@ -108,7 +122,7 @@ Our first estimate divided the cuts by all heads in the tree. A record is in two
 ## On a real disk
 
 Commit 72032cb9 ran the standard load in format 9 at 330,000 writes a second for 230 s, with the nodes on 12 cores of an AMD machine and a window of 30 s.
-It ran once as it is, and once with a switch that turned off the credit, the waiting at a peak and the filters' slices. No answer was wrong.
+It ran once as it is, and once with [a switch](runs/old-pace.patch) that turned off the credit, the waiting at a peak and the filters' slices. No answer was wrong.
 
 | | Writes a second | p99 | CPU a write, µs | Bytes a write | Of those, merges of runs | Processor time that the host withheld |
 |---|--:|--:|--:|--:|--:|--:|
@@ -116,6 +130,7 @@ It ran once as it is, and once with a switch that turned off the credit, the wai
 | As it is | 304,000 | 47 s | 34.5 | 321 | 0 | **342 s** |
 
 **The second run says nothing about waits.** It was in overload from its first second, before any merge was due. So no run has yet shown that the credit lowers the p99.
+Two more pairs ran on one node with two crowded cores, at 110,000 a second. Their p99 were 7.1 and 0.3 s as it is, and 1.0 and 1.2 s switched off, which says nothing either.
 
 The first run shows that **the disk is no longer the limit at this rate.** It took 300 to 380 MB a second, and a write mostly waited 0.2 to 0.4 ms for it. One sync of the log in 1,000 took over 16 ms.
 The nodes used 10.7 cores in the first 50 s, when the seconds' median p99 was 44 to 50 ms. With merges they used 11.3, and it was 65 to 147 ms.
