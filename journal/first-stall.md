@@ -31,7 +31,7 @@ We stopped two of 30 nodes for 60 ms in every 120, with new victims every 4 s, i
 | Both, in the first version | 0.55% | 27 | 6 |
 | **Both** | **0.31%** | **19** | 10 |
 
-A prototype whose news went through shared memory had given 0.30% and 23 ms.
+With the mends below, one more run of both had 0.29% and 16 ms. A prototype whose news went through shared memory had given 0.30% and 23 ms.
 
 Twelve real nodes on four crowded cores began no rest in 25 s at 30,000 writes a second, which was more than they carried at a p99 of 50 ms. At 12,000 they began two.
 The simulator has a story for each guard (`sim/first_stall_test.go`), and two drills of 12 nodes passed their audits.
@@ -39,7 +39,7 @@ The simulator has a story for each guard (`sim/first_stall_test.go`), and two dr
 ## What we got wrong
 
 - **Old victims filled the cap.** A resting node went on to judge itself slow, and that verdict stands for 10 s or two minutes. The first 5 s of a rest now count for nothing in that judgment. This is the step between the last two rows.
-- **The bar followed the round trips**, to spare distant peers. But a node's own stall lengthens its trips, so a node that overlooked one stall overlooked the whole spell. Each peer's least round trip now decides. All runs on this page are from before this mend and the next.
+- **The bar followed the round trips**, to spare distant peers. But a node's own stall lengthens its trips, so a node that overlooked one stall overlooked the whole spell. Each peer's least round trip now decides. The tables' runs are from before this mend and the next.
 - **A stall's backlog passed for a second stall.** Late rounds within 0.3 s of the first are now a part of it.
 - A node with no call waits up to 100 ms for its next round, so it can overlook a stall at light load. We left that.
 
