@@ -129,6 +129,7 @@ None of these was built.
   It searches both raw and decoded, and first shows that the search finds the texts. After the purge the long log still has every entry, and after `keep-log` no file has an erased text.
 - `TestAFollowerAConsumerAndABackupGetBorrowedTextsThatWereErased` does that for the three readers on real nodes.
 - The simulator's seeds of the real store borrow in format 9. 4,000 fresh ones passed, and 5,500 of other families. Of all these, 6,800 ran in format 9 and 2,700 upgraded to it.
+- A drill of 70 s in format 9 kept every promise through 11 kills, losses of power and damaged files. So did the drill of the upgrade from 1.3.0.
 - Six lines were broken by hand. Five failed a test at once. The sixth showed that a test's two dictionaries were equal by chance, and it now fails too.
 
 ## What is left
