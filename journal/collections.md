@@ -22,3 +22,23 @@ A node was collected twice in its first 9 s, and then every 10 s. Each collectio
 The tapes of the store and of the long log were three fifths of the live heap. But they hold no pointers, so a collection does not read them. They are used again, so they make no garbage.
 The node also sets the collector's goal by its budget, and not as a multiple of what is live. To move the tapes out would therefore make collections neither shorter nor rarer within the same budget.
 It would add the risk of a use after free. The cache of heads and the tables' filters were outside the heap already.
+
+## What changed
+
+| Change | Why | What it gains by itself |
+|---|---|---|
+| A node that applies half a checkpoint's bytes within 2 s counts as busy. Its heap's goal is then two fifths of the budget at once, and all huge pages up to that size are made at once (`node/collector.go`). | The goal used to rise in steps, and each step cost a collection and a burst of new pages. | One collection fewer in the first 10 s. |
+| A busy node is collected when its heap is full, or after a minute. | The rule that collects a quiet node every 10 s also applied to a busy one. The minute remains, because only a collection frees the filters of deleted tables. | The rule had started three collections in 40 s at 80,000 writes a second. |
+| The collector is off while the heap's addresses are reserved. | Go took those 768 MiB for the program's pace, and began its next four collections early. | A collection began at 782 of 822 MiB, and not at 598 of 826. |
+| Pages of log places, and a checkpoint's memory for sorting, are used again. A dictionary begins at the size of the last. | Allocation profiles named them first. | They were 14%, about 15% and 6% of the bytes allocated, in two profiles. |
+
+At 85,000 writes a second on four crowded cores, with the data in memory, a node went 54 s between two collections. Before these changes it went 10 to 17 s at 80,000.
+Its resident memory was 930 to 960 MiB of a budget of 2 GiB. At 2,000 writes a second the nodes had 220 to 270 MiB, against 212 to 269 before.
+A cluster was ready in 2.0 to 2.4 s, against 1.2 to 2.4 before, in four starts each on the crowded machine.
+
+## What we did not do
+
+- **Pages are not made before the first request.** That would give every idle node 800 MiB. They are made in the first second or so of heavy traffic, ahead of the heap's growth. An overloaded node still makes them slowly.
+- **The cache of heads gets its huge pages only as it fills.** A node with few keys never fills it.
+- **Collections are no shorter.** A collection reads 46 MiB that holds pointers, of which 17 MiB are there before any client connects. We found no single large part.
+- **We did not find out why a collection delays writes by about as long as it marks.** One guess is that Go's timers wait on the processor that the marking holds, since pollers and rounds sleep on such timers.
