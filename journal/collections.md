@@ -27,7 +27,7 @@ It would add the risk of a use after free. The cache of heads and the tables' fi
 
 | Change | Why | What it gains by itself |
 |---|---|---|
-| A node that applies half a checkpoint's bytes within 2 s counts as busy. Its heap's goal is then two fifths of the budget at once, and all huge pages up to that size are made at once (`node/collector.go`). | The goal used to rise in steps, and each step cost a collection and a burst of new pages. | One collection fewer in the first 10 s. |
+| A node that applies half a checkpoint's bytes within 2 s counts as busy. Its heap's goal is then two fifths of the budget at once, and all huge pages up to that size are made at once (`node/collector.go`). | The goal used to rise in steps, and each step cost a collection and a burst of new pages. | The second collection under load came after 9 to 11 s, and not after 6 to 7. |
 | A busy node is collected when its heap is full, or after a minute. | The rule that collects a quiet node every 10 s also applied to a busy one. The minute remains, because only a collection frees the filters of deleted tables. | The rule had started three collections in 40 s at 80,000 writes a second. |
 | The collector is off while the heap's addresses are reserved. | Go took those 768 MiB for the program's pace, and began its next four collections early. | A collection began at 782 of 822 MiB, and not at 598 of 826. |
 | Pages of log places, and a checkpoint's memory for sorting, are used again. A dictionary begins at the size of the last. | Allocation profiles named them first. | They were 14%, about 15% and 6% of the bytes allocated, in two profiles. |
@@ -36,9 +36,38 @@ At 85,000 writes a second on four crowded cores, with the data in memory, a node
 Its resident memory was 930 to 960 MiB of a budget of 2 GiB. At 2,000 writes a second the nodes had 220 to 270 MiB, against 212 to 269 before.
 A cluster was ready in 2.0 to 2.4 s, against 1.2 to 2.4 before, in four starts each on the crowded machine.
 
+## At the peak
+
+These changes and [the cheaper encoder](cpu-of-format-9.md) ran in turn with the same commit without them, on a quiet machine, with **the data in memory**. The build with them also had [the sleeps that lost](#why-a-collection-delays-writes).
+
+    WAYBILL_DRAFT_FORMAT=9 WAYBILL_FIXED_DELAY=27ms GODEBUG=gctrace=1 SCRATCH=/dev/shm/x AFTER=22 SPAN=8 \
+        bench/profile bin/waybill --rate 400000 --duration 30s --server-cpus 0-11 --load-cpus 12-31
+
+| | Seconds between collections | p99, ms | Making huge pages from 22 to 30 s, µs a write |
+|---|---|---|---|
+| Without | 10, 10, 10 | 73, 79, 69 | 0.07, 0.06, 0.07 |
+| With | 18, 20, 22 | 70, 82, 68 | 0.21, 0.20, 0.14 |
+
+**Collections are half as frequent, and the p99 did not change.** The nodes were about 85% busy or more, and other causes decide the p99 there.
+Pages were still being made after 22 s. About 475 MiB were live, so the heap's goal was twice that, and above the 820 MiB that get their pages at once. We take it that the heap now reaches that last part later than it used to.
+
+## Why a collection delays writes
+
+Each of Go's timers belongs to a processor, and a processor that marks the heap does not look at its timers. Rounds and pollers sleep on such timers.
+[A small program](runs/late-sleep.patch) shows the effect on four processors. These are the longest sleeps of 1 ms in each of 30 collections, as their median and their worst, in ms:
+
+| Goroutines that never rest | On Go's timers | In the kernel |
+|--:|---|---|
+| 0 | 18, 20 | 2, 16 |
+| 1 | 19, 21 | 1, 20 |
+| 2 | 20, 121 | 1, 4 |
+
+So we had the node start each collection itself, and had rounds and pollers sleep in the kernel meanwhile ([the patch](runs/kernel-sleep.patch) applies to 81be3cda). **That lost on real nodes.**
+With a collection forced every 3 s, at 220,000 writes a second for 10 s with a fixed delay of 9 ms and the data in memory, the p99 was 30, 34 and 30 ms against 24, 25 and 24. The longest waits were 65 to 80 ms against 44 to 49.
+We suppose that four sleepers in the kernel idle all four processors until Go takes them back. But that build also had all the changes above, so the early making of pages is not ruled out as the cause. We have not run them apart.
+
 ## What we did not do
 
 - **Pages are not made before the first request.** That would give every idle node 800 MiB. They are made in the first second or so of heavy traffic, ahead of the heap's growth. An overloaded node still makes them slowly.
 - **The cache of heads gets its huge pages only as it fills.** A node with few keys never fills it.
 - **Collections are no shorter.** A collection reads 46 MiB that holds pointers, of which 17 MiB are there before any client connects. We found no single large part.
-- **We did not find out why a collection delays writes by about as long as it marks.** One guess is that Go's timers wait on the processor that the marking holds, since pollers and rounds sleep on such timers.

@@ -5,7 +5,7 @@
 
 ## Why 1.3.0 costs more than 1.1.0
 
-All of the difference is compression. The two versions ran in turn on a machine of 32 cores, with the data on its disk:
+Three compressors take 3.7 µs, which is more than the whole difference. The two versions ran in turn on a machine of 32 cores, with the data on its disk:
 
     AFTER=14 SPAN=15 bench/profile bin/waybill --rate 270000 --duration 30s --server-cpus 0-11 --load-cpus 12-31
 
@@ -15,11 +15,11 @@ All of the difference is compression. The two versions ran in turn on a machine 
 | Compressing the shared log | 0 | 1.3 | +1.3 |
 | The long log, of which 1.2 is compression | 0 | 1.6 | +1.6 |
 | The store and its tables, of which 1.2 is compression in 1.3.0 | 4.1 | 5.2 | +1.1 |
-| The rest of the engine | 8.7 | 8.9 | +0.2 |
+| The rest: the engine, and decoding requests | 10.2 | 10.8 | +0.6 |
 | Clients' sockets and the port | 11.9 | 11.6 | −0.3 |
-| The scheduler, files and links | 4.6 | 3.8 | −0.8 |
+| The scheduler, files and links | 5.0 | 4.1 | −0.9 |
 
-The rows below the first are from the third pair. The host withheld 37 and 22 s of processor time in the first pair, and under 3 s in the others. No run had a wrong answer.
+The rows below the first are from the samples of the third pair, which add up to 31.2 and 34.6. The host withheld 37 and 22 s of processor time in the first pair, and under 3 s in the others. No run had a wrong answer.
 [Compression was chosen](disk-bytes.md) because the disk was the limit. Format 9 replaces it with [the compact coding](compact-coding.md), which then became the largest part of a write outside the kernel, at 4.4 µs.
 
 ## A cheaper encoder
@@ -38,6 +38,29 @@ Each pair ran side by side on a crowded machine, under `perf`. The program was `
 
 **We had expected the first step to halve the encoder.** In the package's own benchmark it gained nothing that we could measure, as interpreting a shape takes about as many branches as building one.
 On a real node much of what remains is waiting for memory, since each of eight lanes has its own dictionary and templates.
+
+On real nodes at 400,000 writes a second, with **the data in memory**, package `compact` took 2.90, 2.95 and 2.86 µs against 3.93, 3.84 and 3.75.
+A whole write took 26.0, 26.3 and 25.4 µs against 26.7, 27.0 and 26.2. Those runs also had [the changes to collections](collections.md#at-the-peak), and that page has the command and the waits.
+The profile that guides the compiler was older than all of this code.
+
+## Where each microsecond goes
+
+These are the samples of the second of those runs, by package, for three nodes. The floors are [the roofline's](roofline.md#where-a-write-goes-now), for 500,000 a second.
+The data was in memory, so syncs cost less than on a disk, and a run of 30 s makes few merges.
+
+| | µs a write | Floor | Its largest parts |
+|---|--:|--:|---|
+| Clients' packets, in the kernel | 6.3 | 5.3 | Sending replies |
+| The port's own code, and decoding requests | 3.1 | 0.5 | `server` 1.8, `api` 0.8 |
+| Deciding and replicating | 7.2 | 1.1 | `owner` 1.5, `core` 1.3, `shard` 1.1, `raftlog` 0.9, `record` 0.7 |
+| The compact coding, for logs and tables | 3.0 | none given | Matching templates 1.2, looking up names 0.8 |
+| Checkpoints, merges and the long log, without that coding | 5.5 | 0.9 | `store` 4.3, `table` 0.6, `longlog` 0.5 |
+| Files, syncs, links and the scheduler | 1.7 | 0.6 | Files 0.6, links 0.5 |
+| Huge pages and the collector | 0.2 | 0 | |
+| **In all** | **27.0** | **8.4** | |
+
+At 460,000 writes a second, 12 cores have 26 µs for a write. If a fifth of that must stay unused for a p99 of 50 ms, about 5 µs must still go.
+Only the kernel's part is near its floor. Outside the kernel and the encoder, no function has more than 0.5 µs. The store does the same work on each of three replicas, and is the largest part that a new design could remove.
 
 ## What an entry costs
 
