@@ -25,6 +25,7 @@ func (n *Node) mayBeMissed() bool {
 
 // awaitOwners keeps the node from being ready until every owner has shown that it does not count on an earlier disk.
 func (n *Node) awaitOwners(ctx context.Context) {
+	first := n.catalog.Map()
 	for n.Ready() != errMissed {
 		if !n.missed.Load() || sleep.For(ctx, timeout.Heartbeat) != nil {
 			return
@@ -36,7 +37,10 @@ func (n *Node) awaitOwners(ctx context.Context) {
 	for {
 		seen := survey.Take(ctx, n.catalog, n.catalog.Map())
 		for i, shard := range seen.Shards {
-			if shard.Owner != 0 && !seen.HasOtherDisk(i, self.ID, n.disks.Own().Disk) {
+			// The earlier disk may have been removed for a refill that a move has since called off.
+			placed := seen.Map.Placements[i].Nodes
+			leftShort := slices.Contains(first.Placements[i].Nodes, self.ID) && !slices.Contains(placed, self.ID) && len(shard.Voters) < len(placed)
+			if shard.Owner != 0 && !leftShort && !seen.HasOtherDisk(i, self.ID, n.disks.Own().Disk) {
 				cleared[i] = true
 			}
 		}

@@ -116,13 +116,6 @@ func (g *Group) On(node cluster.NodeID, disk cluster.DiskID) (Member, bool) {
 	return Member{}, false
 }
 
-// Replaced reports whether a member is a voter whose node has been given a later member, on another disk.
-func (g *Group) Replaced(m Member) bool {
-	return m.Votes() && slices.ContainsFunc(g.Members, func(other Member) bool { return other.replaces(m) })
-}
-
-func (m Member) replaces(old Member) bool { return m.ID.Node() == old.ID.Node() && m.ID > old.ID }
-
 // Nodes returns those of the members.
 func (g *Group) Nodes() (nodes []cluster.NodeID) {
 	for _, m := range g.Members {

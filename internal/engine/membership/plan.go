@@ -19,6 +19,8 @@ type Situation struct {
 	CaughtUp func(Member) bool
 	// Zone returns the zone that a node is in.
 	Zone func(cluster.NodeID) string
+	// SomeNodeIsGone reports whether the map lists a node that is not expected back.
+	SomeNodeIsGone func() bool
 }
 
 // Step is what the owner should do next. The zero Step is to wait.
@@ -60,11 +62,14 @@ func (s *Situation) Plan() Step {
 		switch {
 		case m.Votes() && !s.Wanted(m):
 			surplus = append(surplus, m)
-		case !m.Votes() && (!s.Wanted(m) || m.Disk == lostDisk):
-			return s.change(func(g *Group) { g.dropLearner(m) })
+		case !m.Votes() && !s.Wanted(m):
+			return s.change(func(g *Group) { g.remove(m.ID) })
 		case !m.Votes():
 			learning = true
 		}
+	}
+	if lost, early := s.leavesEarly(surplus); early {
+		return s.change(func(g *Group) { g.remove(lost) })
 	}
 	for _, m := range s.Group.Members {
 		if !m.Votes() && s.CaughtUp(m) {
@@ -96,6 +101,19 @@ func (s *Situation) Plan() Step {
 	}
 }
 
+// leavesEarly returns a voter whose node is to be refilled on another disk, if it should be removed before its successor has caught up.
+// While such a voter is a member, a replica that reboots waits for every node, and would wait for a gone one for good.
+// One voter of an odd number can go without making a majority any smaller. The price is that its disk can never
+// count again, so this is done only beside a gone node. See journal/bugs/long-dead-node-stops-a-refill.md.
+func (s *Situation) leavesEarly(surplus []Member) (ReplicaID, bool) {
+	for _, m := range surplus {
+		if slices.Contains(s.Target().Nodes, m.ID.Node()) && s.Group.voters()%2 == 1 && s.SomeNodeIsGone() {
+			return m.ID, true
+		}
+	}
+	return 0, false
+}
+
 func (s *Situation) leaveJoint() Step {
 	if owner, _ := s.Group.Member(s.Owner); owner.Role == Outgoing {
 		return Step{StepAside: true}
@@ -113,11 +131,13 @@ func (s *Situation) leaveJoint() Step {
 }
 
 // promote swaps a learner for a surplus voter, if there is one. If that is the
-// owner, it steps aside when the group is joint.
+// owner, it steps aside when the group is joint. But the place of a voter that has left early is filled first.
 func (s *Situation) promote(learner Member, surplus []Member) Step {
+	voters := s.Group.voters()
+	vacant := voters%2 == 0 && voters < len(s.Target().Nodes)
 	return s.change(func(g *Group) {
 		g.setRole(learner.ID, Incoming)
-		if len(surplus) > 0 {
+		if len(surplus) > 0 && !vacant {
 			g.setRole(s.firstToGo(g, surplus), Outgoing)
 		}
 	})
@@ -166,20 +186,18 @@ func (s *Situation) change(edit func(*Group)) Step {
 	return Step{Change: next}
 }
 
+func (g *Group) voters() (count int) {
+	for _, m := range g.Members {
+		if m.Votes() {
+			count++
+		}
+	}
+	return count
+}
+
 func (g *Group) addLearner(node cluster.NodeID, disk cluster.DiskID) {
 	g.LastSerial++
 	g.Members = append(g.Members, Member{ID: newReplicaID(g.LastSerial, node), Disk: disk, Role: Learner})
-}
-
-// dropLearner calls a refill off in three changes. A learner on no disk is added first and removed last, and keeps the voter replaced
-// meanwhile. Whoever acknowledges that last change has applied the removal of the real learner, and so no longer tells of a refill.
-func (g *Group) dropLearner(learner Member) {
-	node := learner.ID.Node()
-	if _, added := g.On(node, lostDisk); !added && slices.ContainsFunc(g.Members, learner.replaces) {
-		g.addLearner(node, lostDisk)
-		return
-	}
-	g.remove(learner.ID)
 }
 
 func (g *Group) remove(id ReplicaID) {

@@ -22,6 +22,8 @@ type shard struct {
 	down    map[cluster.NodeID]bool
 	lagging map[cluster.NodeID]bool
 	raft    *raft.RawNode
+	// someGone is set while the map lists a gone node.
+	someGone bool
 	// highest is the highest replica id so far.
 	highest membership.ReplicaID
 }
@@ -43,6 +45,7 @@ func newShard(t *rapid.T, replicas int) *shard {
 	}
 	s.CaughtUp = func(m membership.Member) bool { return s.up(m) && !s.lagging[m.ID.Node()] }
 	s.Zone = func(node cluster.NodeID) string { return string(rune('a' + (node-1)%3)) }
+	s.SomeNodeIsGone = func() bool { return s.someGone }
 
 	storage := raft.NewMemoryStorage()
 	founded := &pb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: group.ConfState()}
@@ -101,6 +104,13 @@ func (s *shard) check(t *rapid.T, next *membership.Group) {
 		}
 	}
 	voters := len(next.ConfState().Voters)
+	for _, m := range s.Group.Members {
+		if m.Role == membership.Voter && next.Removed(m.ID) {
+			require.True(t, s.someGone && s.disks[m.ID.Node()] != m.Disk, "only a lost voter leaves early, and only beside a gone node")
+			require.Equal(t, len(s.Group.ConfState().Voters)/2, voters/2, "a majority takes as many disks as before")
+			voters++
+		}
+	}
 	require.GreaterOrEqual(t, voters, min(len(s.Group.ConfState().Voters), len(s.Placement.Nodes)), "a move never thins the shard out")
 }
 
@@ -128,6 +138,7 @@ func TestPlanIsSafeAndArrives(t *testing.T) {
 				s.Placement = cluster.Placement{Nodes: nodes, Revision: s.Placement.Revision + 1}
 			},
 			"lag":           func(t *rapid.T) { s.lagging[anyNode.Draw(t, "node")] = rapid.Bool().Draw(t, "lags") },
+			"list as gone":  func(t *rapid.T) { s.someGone = rapid.Bool().Draw(t, "gone") },
 			"stop or start": func(t *rapid.T) { harm(t, toggle, toggle) },
 			"wipe": func(t *rapid.T) {
 				harm(t, func(node cluster.NodeID) { s.disks[node] += 10 }, func(node cluster.NodeID) { s.disks[node] -= 10 })

@@ -67,7 +67,6 @@ func (h host) applyChange(e *raftlog.Entry) error {
 	}
 	before := h.state.Group
 	h.state.Group = group
-	h.refilling = h.roster.hasReplacedVoter()
 	h.roster.env.Regrouped = true
 	h.strangers.movedOn = false
 	if h.raft.Leads() {

@@ -148,40 +148,10 @@ func (q inquiry) unmet() (disks []cluster.DiskID) {
 // that is gone may have been the only other one to know better. The shard may then be on any node, even one that so old a catalog lists as gone.
 func (q inquiry) mayKnowOfAMove() []cluster.NodeID {
 	nodes := slices.Clone(q.env.Map.Placements[q.state.Shard].Nodes)
-	unseen := q.mayHaveMovedUnseen()
 	for _, node := range q.env.Map.Nodes {
-		if unseen || !node.Gone {
-			nodes = append(nodes, node.ID)
-		}
+		nodes = append(nodes, node.ID)
 	}
 	return nodes
-}
-
-// mayHaveMovedUnseen reports whether the shard could have gone to a new voter with no trace in the words of the others.
-// That takes two changes of members, each acknowledged by a majority of the voters that stay, and whoever has acknowledged
-// the second has applied the first. A lost voter has no part in a change that is later than the start of its node's refill,
-// even if its disk runs again: see replaced.go.
-func (q inquiry) mayHaveMovedUnseen() bool {
-	lead := 0
-	for _, m := range q.group.Members {
-		switch w := q.words[m.ID.Node()]; {
-		case !m.Votes() || m.Role == membership.Outgoing:
-		case q.spoke(m) && !w.Cut && !w.Lost, q.isRefilled(m):
-			lead--
-		case q.forgot(m):
-			return true // It may have made the move with two disks that have both gone back.
-		default:
-			lead++
-		}
-	}
-	return lead > 0
-}
-
-// isRefilled reports whether a member's node runs on another disk, for which the group has a later member.
-func (q inquiry) isRefilled(m membership.Member) bool {
-	node := m.ID.Node()
-	successor, _ := q.group.On(node, q.env.Peers.Mark(node).Disk)
-	return successor.ID > m.ID && node != q.state.Replica.Node()
 }
 
 // cutWithUs returns the other voters whose logs were cut, if ours was too and together we are a majority.

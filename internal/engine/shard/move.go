@@ -85,6 +85,9 @@ func (m *move) plan() membership.Step {
 			node, _ := m.env.Map.Node(id)
 			return node.Zone
 		},
+		SomeNodeIsGone: func() bool {
+			return slices.ContainsFunc(m.env.Map.Nodes, func(n cluster.Node) bool { return n.Gone })
+		},
 	}
 	return situation.Plan()
 }

@@ -13,7 +13,7 @@ func init() {
 	plantedBugs = append(plantedBugs, plantedBug{
 		name: "reboot-passes-over-any-gone-node", breaks: SameEntries, script: "TestDiskGoesBackAndAFormerMemberIsEmpty",
 		file: "engine/shard/inquiry.go",
-		old:  "unseen := q.mayHaveMovedUnseen()", new: "unseen := false",
+		old:  "range q.env.Map.Nodes {", new: "range q.env.Map.Present(0) {",
 	})
 }
 
@@ -26,7 +26,10 @@ func (s script) beginRefill(refilled *machine, others ...*machine) (resume func(
 	s.wipe(refilled)
 	refilled.start()
 	s.until("the refill has begun", func() bool {
-		return !slices.ContainsFunc(others, func(m *machine) bool { return len(m.process.core.Replica(0).Summary().Group.Members) < 4 })
+		return !slices.ContainsFunc(others, func(m *machine) bool {
+			_, begun := m.process.core.Replica(0).Summary().Group.On(refilled.id, refilled.disk.id)
+			return !begun
+		})
 	})
 	return func() { held = false }
 }
@@ -58,9 +61,9 @@ func TestRebootDuringARefillWaitsForAGoneNodeIfNoOtherVoterAnswers(t *testing.T)
 		holder := s.others()[0]
 		s.beginRefill(refilled, victim, away)
 		holder.stop(powerCut)
+		away.stop(powerCut) // So the lost voter can't be removed.
 		s.listAsGone(holder, true)
 		s.runFor(15 * time.Second)
-		away.stop(powerCut)
 		victim.restart(powerCut, time.Second)
 		s.staysOwnerless()
 		victim.process.core.DoWithout(away.id)

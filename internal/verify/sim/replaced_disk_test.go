@@ -10,18 +10,6 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 )
 
-func init() {
-	plantedBugs = append(plantedBugs, plantedBug{
-		name: "replaced-disk-is-heard", breaks: SameEntries, script: "TestReplacedDiskHelpsNoMoveThatARebootCouldMiss",
-		file: "engine/shard/replica.go",
-		old:  "r.refilling && r.roster.ignoresReplaced(", new: "false && r.roster.ignoresReplaced(",
-	}, plantedBug{
-		name: "refill-is-called-off-in-one-change", breaks: SameEntries, script: "TestReplacedDiskHelpsNoMoveThatARebootCouldMiss",
-		file: "engine/membership/plan.go",
-		old:  "!added && slices", new: "!added && false && slices",
-	})
-}
-
 // replaceAndKeep begins a node's refill, and keeps its old machine. Each call of swap stops the node and gives it the other of its two disks.
 func (s script) replaceAndKeep(m *machine, others ...*machine) (swap func()) {
 	m.stop(killed)
@@ -36,11 +24,11 @@ func (s script) replaceAndKeep(m *machine, others ...*machine) (swap func()) {
 	}
 }
 
-// The replaced disk runs again, and the shard is told to leave it. If a write is confirmed after that move, the owner's disk and the
-// catalog are put back, and the replaced disk gives way to the new one again. The third voter misses all but the move's first changes.
+// The replaced disk runs again, and the shard leaves it. A write is confirmed after that move. Then the owner's disk and the catalog
+// are put back, the replaced disk gives way to the new one again, and the third voter starts on a disk that has missed the move.
 func TestReplacedDiskHelpsNoMoveThatARebootCouldMiss(t *testing.T) {
-	for name, logged := range map[string]int{"no change": 0, "one change": 1, "two changes": 2, "three changes": 3} {
-		t.Run("the third voter logs "+name, func(t *testing.T) {
+	for _, fate := range []string{"is away", "logs a change", "is done without", "is emptied"} {
+		t.Run("the third voter "+fate, func(t *testing.T) {
 			shape := calmShape(4)
 			shape.window = 5 * time.Minute
 			tellOn(t, shape, func(s script) {
@@ -48,23 +36,28 @@ func TestReplacedDiskHelpsNoMoveThatARebootCouldMiss(t *testing.T) {
 				holder := s.others()[0]
 				swap := s.replaceAndKeep(swapped, victim, away)
 				stale := *s.layout()
-				if swap(); logged > 0 {
+				if swap(); fate == "logs a change" {
 					swapped.start()
-					s.untilAcknowledged(logged, victim, away)
+					s.untilAcknowledged(victim, away)
 				}
 				away.stop(powerCut)
 				victim.backUp()
 				swapped.start()
-				s.place(0, victim.id, away.id, holder.id)
-				s.runFor(10 * timeout.Longest)
-				if swapped.process.core.Replica(0) != nil {
-					s.Less(logged, 3)
-					s.Nil(s.owner(0))
-					s.Equal([]cluster.Wait{{For: away.id, Shards: []uint32{0}, Silent: true}}, victim.process.core.Report().Waits)
+				s.runFor(2 * timeout.Longest)
+				old, latest := away.disk, away.disk
+				switch fate {
+				case "is done without":
+					s.doWithout(func(m *machine) bool { return m == away })
+				case "is emptied":
+					victim.holdsStream = nil
+					s.wipe(away)
 					away.start()
-					s.insist(s.keys[0])
-					return
+					s.runFor(2 * timeout.Longest)
+					away.stop(powerCut)
+					away.disk, latest, old.gone = old, away.disk, false
 				}
+				s.place(0, victim.id, away.id, holder.id)
+				s.until("the shard has left the replaced disk", func() bool { return swapped.process.core.Replica(0) == nil })
 
 				wr := s.apply(victim)
 				s.cutPower()
@@ -78,47 +71,65 @@ func TestReplacedDiskHelpsNoMoveThatARebootCouldMiss(t *testing.T) {
 					m.start()
 				}
 				s.staysOwnerless()
-				mend()
+				if mend(); latest != old {
+					away.stop(powerCut)
+					away.disk, old.gone = latest, true
+				}
 				s.waitsForHolder(wr, holder)
 			})
 		})
 	}
 }
 
-// untilAcknowledged runs until the owner has applied some changes of members, of which the follower has only logged the last.
-func (s script) untilAcknowledged(changes int, owner, follower *machine) {
+// untilAcknowledged runs until the owner has applied a change of members that the follower has only logged.
+func (s script) untilAcknowledged(owner, follower *machine) {
 	replica := owner.process.core.Replica(0)
-	for ; changes > 0 && len(replica.Summary().Group.Members) > 3; changes-- {
-		before := replica.Summary().Group.Members
-		s.until("the owner has applied a change", func() bool { return !slices.Equal(replica.Summary().Group.Members, before) })
-	}
+	before := replica.Summary().Group.Members
+	s.until("the owner has applied a change", func() bool { return !slices.Equal(replica.Summary().Group.Members, before) })
 	s.True(slices.ContainsFunc(follower.process.core.Replica(0).Log().Unapplied(), raftlog.Entry.ChangesMembers))
 }
 
 // A node dies during another's refill, and the replaced disk is the way back to a majority.
-func TestReplacedDiskCountsAgainOnceTheThirdVoterIsGivenUp(t *testing.T) {
-	for name, giveUp := range map[string]func(script, *machine){
-		"done without": func(s script, dead *machine) { s.True(s.doWithout(func(m *machine) bool { return m == dead })) },
-		"removed":      func(s script, dead *machine) { s.destroy(dead) },
-		"emptied":      func(s script, dead *machine) { s.wipe(dead); dead.start() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			shape := calmShape(4)
-			shape.window = 5 * time.Minute
-			tellOn(t, shape, func(s script) {
-				owner, swapped, dead := s.cast()
-				swap := s.replaceAndKeep(swapped, owner, dead)
-				wr := s.apply(owner)
-				dead.stop(powerCut)
-				swap()
-				swapped.start()
-				s.staysOwnerless()
-				giveUp(s, dead)
-				s.awaitOwner()
-				s.replays(swapped, wr)
-			})
-		})
-	}
+func TestReplacedDiskStandsInForADeadVoter(t *testing.T) {
+	shape := calmShape(4)
+	shape.window = 5 * time.Minute
+	tellOn(t, shape, func(s script) {
+		owner, swapped, dead := s.cast()
+		swap := s.replaceAndKeep(swapped, owner, dead)
+		wr := s.apply(owner)
+		dead.stop(powerCut)
+		swap()
+		swapped.start()
+		s.runFor(2 * timeout.Longest)
+		s.insist(s.keys[0])
+		s.replays(swapped, wr)
+	})
+}
+
+// Beside a gone node the refill begins with the removal of the lost voter, and a reboot then waits for nobody else.
+// So the replaced disk must make no majority with the owner.
+func TestDiskThatWasReplacedBesideAGoneNodeNeverCountsAgain(t *testing.T) {
+	shape := calmShape(4)
+	shape.window = 5 * time.Minute
+	tellOn(t, shape, func(s script) {
+		owner, swapped, away := s.cast()
+		dead := s.others()[0]
+		dead.stop(powerCut)
+		s.listAsGone(dead, true)
+		s.runFor(15 * time.Second)
+		swap := s.replaceAndKeep(swapped, owner, away)
+		wr := s.apply(owner)
+		away.stop(powerCut)
+		swap()
+		swapped.start()
+		s.staysOwnerless()
+		s.doWithout(func(m *machine) bool { return m == away })
+		s.staysOwnerless()
+		away.start()
+		s.until("the shard has all its copies", func() bool { return s.lacksCopies() == nil })
+		s.replays(swapped, wr)
+		s.listAsGone(dead, false)
+	})
 }
 
 // The node was started on an empty disk by mistake. Its own replica is kept, and needs no snapshot.
