@@ -44,6 +44,7 @@ Each of the three planted bugs in `planted_trust_test.go` loses a write in its s
     go test ./internal/verify/sim -run 'PlantedBugs/^trust-' -planted -v
 
 On three real nodes with one dead, all shards and the catalog served again 2.2 s after one reboot, and 4.6 s after both of the others had rebooted. That is one run of `TestTrustedDisksServeBesideADeadMachine`, with no load.
+We also ran the same faults once with a retrying client on each of 64 shards, on two busy cores. Of 13,766 writes none was answered wrongly, and the longest wait was 6.9 s, which includes a second of being off.
 
 ## What is left
 

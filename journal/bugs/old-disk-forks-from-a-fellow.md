@@ -39,6 +39,10 @@ It was not kept. It took about 190 lines, a new part of the packet and two lists
 
 Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged.
 
+**In format 9** the accuser may also be a voter that the disk has [gone on without by a statement](../statements.md#what-is-left). Seed 7750000000001001397 showed a false fork at commit 279686b68.
+It would not be safe simply to let the second fix cover such a voter. That fix rests on the shared replicas having stood still, and these have served. If the accuser is from a copy, both histories then have writes.
+The two would first have to compare their logs while they still ignore each other. That is not built.
+
 **Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/repair/copies.md#a-disk-has-forked).
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
