@@ -14,7 +14,7 @@ A time meets the first duty by itself. It meets the second only while no node te
 
 - An opening has a floor for each shard that it has written to. A write that ends passes its id to the next write of its stream in that shard, unless the id never arrived.
 - The file's `heard` is the highest recorded id in any shard. It bounds a write's age, and starts [the second search](stream-table.md#what-the-libraries-do). A recorded id may be a minute ahead, so the age allows for that.
-- Every put notes the device's wall clock. A write that was saved with its id used to take its age from that id.
+- Every put notes the device's wall clock. A write that was saved with its id used to take its age from that id. That id [still limits how young the clock can make it](bugs/void-id-looks-young.md).
 
 Both patches are gone, and one function passes a floor on where two did. One distinction stays: an opening that has heard from no node does not take a write's age from `heard`, as a restore may have set the time back unseen.
 The streams of 1.3.0 also keep their old rule, by which any id is a floor. [Without that, their backlogs expired](bugs/half-sent-backlog-expires.md).

@@ -757,6 +757,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [verify-condemns-a-sound-backup](verify-condemns-a-sound-backup.md)
 - [verify-hides-a-hole](verify-hides-a-hole.md)
 - [verify-races-pruning](verify-races-pruning.md)
+- [void-id-looks-young](void-id-looks-young.md)
 - [volume-aged-by-a-pause](volume-aged-by-a-pause.md)
 - [vote-kept-for-a-forgotten-term](vote-kept-for-a-forgotten-term.md)
 - [waiting-read-outlasts-its-token](waiting-read-outlasts-its-token.md)

@@ -28,8 +28,9 @@ func (m *Machine) outOfSight(s search, e *entry) bool {
 	}
 	since = max(since-m.lead(), 0)
 	if e.Since != 0 {
-		// Only its age is taken from the device's clock.
-		since = max(since, m.earliest()-(m.config.Epoch+m.now-e.Since))
+		// Only its age is taken from the device's clock, and it is no younger than an id that it has had.
+		queued := m.earliest() - (m.config.Epoch + m.now - e.Since)
+		since = max(since, min(queued, cmp.Or(e.Seq, queued)))
 	}
 	since = cmp.Or(since, e.Seq) // Older libraries noted no age beside an id.
 	return since != 0 && since < s.keptFrom && since < s.claimsLost

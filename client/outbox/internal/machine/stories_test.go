@@ -442,6 +442,25 @@ var stories = []story{
 		w.sleep(w.keep)
 		restored.open()
 	}, "APPLIED,EXPIRED APPLIED"},
+	{"void-id-on-a-clock-set-back", "A backup has an id that never arrived, and the claim of the next is lost. Its clock makes its write look young, but the id shows its age.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		w.intercept = func(call Call) (*Reply, bool) { return nil, call.Kind == Send || call.Kind == Claim }
+		d.scan(key)
+		w.run(second)
+		w.sleep(2 * w.window)
+		w.run(10 * second)
+		backup := d.copy()
+		queued := backup.rows[1]
+		if !queued.Void {
+			w.t.Fatal("the id is not void")
+		}
+		queued.Since += 2 * w.keep
+		backup.rows[1], w.intercept = queued, nil
+		w.drain(minute)
+		w.recover(claims, 0)
+		w.sleep(w.keep + hour)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED"},
 	{"lost-claim-on-a-clock-set-back", "A recovery loses a claim, and a backup is opened by a clock that makes its write look young. The stream table has a sign.", func(w *world, d *device) {
 		w.tables = true
 		key, claims := d.keyApartFromClaims()

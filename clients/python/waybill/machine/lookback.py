@@ -12,8 +12,9 @@ _MIN_SEQ = 1_577_836_800_000_000
 def _out_of_sight(m: State, s: Search, e: Entry) -> bool:
     """Whether e may have been sent with no claim to show for it, and too long ago for the search to find."""
     since = max(max(e.floor, e.heard if e.lineage else 0) - lead(m), 0)
-    if e.since:  # Only its age is taken from the device's clock.
-        since = max(since, m.earliest() - (m.epoch + m.now - e.since))
+    if e.since:  # Only its age is taken from the device's clock, and it is no younger than an id that it has had.
+        queued = m.earliest() - (m.epoch + m.now - e.since)
+        since = max(since, min(queued, e.seq or queued))
     since = since or e.seq  # Older libraries noted no age beside an id.
     return 0 < since < min(s.kept_from, s.claims_lost)
 

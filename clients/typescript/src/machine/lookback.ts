@@ -11,8 +11,9 @@ const minSeq = 1_577_836_800_000_000;
 /** Whether e may have been sent with no claim to show for it, and too long ago for the search to find. */
 function outOfSight(m: Machine, { keptFrom = 0, claimsLost = 0 }: Search, { state }: Entry): boolean {
   const reached = Math.max(state.floor, state.lineage ? state.heard ?? 0 : 0) - lead(m);
-  // Only its age is taken from the device's clock. Older libraries noted no age beside an id.
-  const since = Math.max(0, reached, state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0) || state.seq;
+  // Only its age is taken from the device's clock, and it is no younger than an id that it has had.
+  const queued = state.since ? m.earliest() - (m.config.epoch + m.now - state.since) : 0;
+  const since = Math.max(0, reached, Math.min(queued, state.seq || queued)) || state.seq; // Older libraries noted no age beside an id.
   return since !== 0 && since < keptFrom && since < claimsLost;
 }
 

@@ -29,8 +29,9 @@ final class Lookback {
     /** Whether the write may have been sent with no claim to show for it, and too long ago for the search to find. */
     private boolean isOutOfSight(Search search, Pending write) {
         long reached = Math.max(Math.max(write.floor, write.lineage.isEmpty() ? 0 : write.heard) - contact.lead(), 0);
-        // Only its age is taken from the device's clock.
-        long since = Math.max(reached, write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since));
+        // Only its age is taken from the device's clock, and it is no younger than an id that it has had.
+        long queued = write.since == 0 ? 0 : contact.earliest() - (machine.epoch + machine.now - write.since);
+        long since = Math.max(reached, write.seq == 0 ? queued : Math.min(queued, write.seq));
         since = since == 0 ? write.seq : since; // Older libraries noted no age beside an id.
         return since != 0 && since < search.keptFrom && since < search.claimsLost;
     }
