@@ -460,6 +460,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-room-leaks](outbox-room-leaks.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
+- [overlooked-stall-hides-a-spell](overlooked-stall-hides-a-spell.md)
 - [overruled-jump-ages-an-id](overruled-jump-ages-an-id.md)
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
 - [overtaken-restore-leaves-its-settings](overtaken-restore-leaves-its-settings.md)
