@@ -29,7 +29,6 @@ func newDevCommand() *cobra.Command {
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			config.Flags = withOptionFlags(cmd.Flags(), args)
 			if err := cluster.CheckWindow(config.Window); err != nil {
 				return err
 			}
@@ -40,6 +39,8 @@ func newDevCommand() *cobra.Command {
 			if err := settings.Check(); err != nil {
 				return err
 			}
+			// The flag erase-within shows no less than the other settings allow, so those must be complete by now.
+			config.Flags = withOptionFlags(cmd.Flags(), args)
 			return runDev(cmd.Context(), cmd.OutOrStdout(), config)
 		},
 	}
