@@ -8,6 +8,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
+- [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
@@ -184,6 +185,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
+- [dev-raises-erase-within](dev-raises-erase-within.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
 - [do-without-goes-by-an-old-survey](do-without-goes-by-an-old-survey.md)
