@@ -84,12 +84,13 @@ func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
 		s.Zero(s.owned(victim))
 		s.False(victim.process.core.Report().Slow, "the balancer has no reason to act")
 
+		bounces := victim.process.core.Stats().Bounces
 		// News comes with any reply. The calls that were sent before it must also have left the victim.
 		s.starve(2*starvePeriod, victim)
 		s.readOnEachHub(s.keys[1])
 		s.starve(4*starvePeriod, victim)
 
-		bounces, from := victim.process.core.Stats().Bounces, s.now
+		from := s.now
 		s.starve(6*starvePeriod, victim)
 		s.Equal(bounces, victim.process.core.Stats().Bounces, "other nodes have heard")
 		s.Zero(s.owned(victim))
