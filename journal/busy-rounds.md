@@ -1,7 +1,8 @@
 # The rounds of a busy node
 
 The aim was 400,000 writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** Format 9 cost 27 to 29 µs a write in these runs, so 400,000 a second
-keeps the cores over 90% busy. The best p99 that we saw was 52 ms at 360,000 and 54 ms at 400,000, with data in memory, in a few seconds of a run each.
+keeps the cores over 90% busy. On a real disk and a quiet host, 699be145 had a p99 of 60 ms at 340,000 a second and 101 ms at 400,000, with 30.1 and 27.2 µs a write.
+Those are single runs of `WAYBILL_DRAFT_FORMAT=9 bench/trial RATE 30s`, which is too short for most merges.
 
 We had thought that the waits which a node chooses were the cause of the tail. They are most of the median, but all except one pay for themselves.
 What helped was to take goroutines out of a write's way. While all of Go's processors have work, a goroutine that has just been made ready waits for milliseconds,
@@ -140,6 +141,9 @@ All of these are in the patch. None showed a gain that was larger than the runs'
     waybill drill --rate 200000 --shards 2000 --clients 6000 --duration 25s --faults kill --node-cpus 0-3/4-7/8-11 --load-cpus 12-31
 
 In one run, of a build whose turns began at 92%, every promise that the drill exercised was kept. The longest waits of three kills were 0.32, 0.33 and **5.9 s**, and 0.51, 0.47 and **7.7 s** once the node was back.
-The host withheld 244 s of processor time during that run and the short one before it, and we do not know when. The limit of 0.5 s is therefore not shown, and the third kill is not explained.
+The host withheld 244 s of processor time during that run and the short one before it, and we do not know when. The third kill is not explained.
+
+A second run, of 699be145 with 15 s withheld, kept those promises too. Its kills cost 0.24, 0.50 and 0.52 s, and a node's return up to 0.75 s. **So the limit of 0.5 s is missed at this rate.**
+The longest wait came from a return, which is where to look next.
 
 The same drill at 40,000 a second from 1,200 clients, with the nodes and the load on six cores of a shared machine, shows no harm from these changes. In one run each, the longest wait was 0.38 s with them and 0.59 s without.
