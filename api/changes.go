@@ -33,6 +33,9 @@ func (r *ChangesRequest) Check() *Answer {
 	return c.refusal
 }
 
+// CursorAt returns the cursor that starts with the changes at or after a time.
+func CursorAt(since time.Time) string { return since.UTC().Format(time.RFC3339Nano) }
+
 // Size returns about how many bytes the page may have.
 func (r *ChangesRequest) Size() int {
 	return int(min(cmp.Or(r.MaxBytes, DefaultChangesSize), MaxChangesSize))

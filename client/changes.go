@@ -22,6 +22,8 @@ type ChangeOptions struct {
 	// Cursor is that of the last page that was dealt with. Without one, From says where to start.
 	Cursor string
 	From   api.ChangesRequest_From
+	// Since, if set, starts a consumer without a cursor at that time. From then counts only for AcceptLoss. It needs format 9.
+	Since time.Time
 	// Follow keeps going. Otherwise the pages end once they have every change that was acknowledged before the first.
 	Follow bool
 
@@ -124,6 +126,9 @@ func (c *Client) fetchChanges(ctx context.Context, options *ChangeOptions, take 
 	request := &api.ChangesRequest{
 		Cursor: options.Cursor, From: options.From, Prefix: options.Prefix, Part: options.Part, Parts: options.Parts,
 		Name: options.Name, AcceptLoss: options.AcceptLoss,
+	}
+	if request.Cursor == "" && !options.Since.IsZero() {
+		request.Cursor = api.CursorAt(options.Since)
 	}
 	if refusal := request.Check(); refusal != nil {
 		return refused(refusal)

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +37,8 @@ var cases = []testCase{
 	{"newest-of-large-events", time.Hour, newestOfLargeEvents},
 	{"feed", time.Hour, feed},
 	{"changes", time.Hour, changes},
+	{"changes-from-a-time", time.Hour, changesFromATime},
+	{"old-format-refuses-a-time", time.Hour, oldFormatRefusesATime},
 	{"outbox-offline", window, outboxOffline},
 	{"outbox-misused", time.Hour, outboxMisused},
 	{"outbox-killed", window, outboxKilled},
@@ -129,7 +130,7 @@ func runCases(t *testing.T, language, driver string) {
 		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})
 	}
 	for i, c := range all {
-		if *oldNodes && (slices.Contains(needNewNodes, c.name) || strings.HasPrefix(c.name, needsFormat9)) {
+		if *oldNodes && (slices.Contains(needNewNodes, c.name) || usesFormat9(c.name)) {
 			continue
 		}
 		t.Run(c.name, func(t *testing.T) {

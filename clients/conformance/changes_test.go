@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,6 +79,44 @@ func changes(t *testing.T, r *rig) {
 	require.Len(t, records, 1)
 	require.Equal(t, []any{"RECORD", parcel, 1}, []any{records[0].Kind, records[0].Key, records[0].Counters})
 	require.Equal(t, "MALFORMED", writer.do("changes", changesWith(object{"cursor": cursor})).Cause, "the cursor has a prefix")
+}
+
+// changesFromATime starts between two writes, after the loss of their owner.
+func changesFromATime(t *testing.T, r *rig) {
+	d := r.start(nil)
+	from := func(since time.Time, cursor string) (events []string, next string) {
+		page := d.do("changes", changesWith(object{"start": api.CursorAt(since), "cursor": cursor}))
+		require.NotEmpty(t, page.Cursor, page.Error)
+		for _, c := range page.Changes {
+			events = append(events, c.Event)
+		}
+		return events, page.Cursor
+	}
+	requireApplied(t, d.write(parcel, collect("before")...), collected(1)...)
+	// Cluster time is only near this machine's, and an id shows it.
+	time.Sleep(time.Second)
+	marker := d.write(keyBeside(parcel), object{"move": object{"field": "state", "from": "never", "to": "set"}})
+	micros, err := strconv.ParseInt(marker.ID.Seq, 10, 64)
+	require.NoError(t, err)
+	since := time.UnixMicro(micros).Truncate(time.Millisecond)
+	time.Sleep(time.Second)
+	requireApplied(t, d.write(parcel, collect("after")...), collected(2)...)
+	r.killOwner(parcel)
+
+	events, cursor := from(since, "")
+	require.Equal(t, []string{"after"}, events)
+	_, future := from(since.Add(time.Hour), "")
+	requireApplied(t, d.write(parcel, collect("last")...), collected(3)...)
+	events, _ = from(since, cursor)
+	require.Equal(t, []string{"last"}, events, "a cursor comes before the time")
+	events, _ = from(since, future)
+	require.Empty(t, events)
+	events, _ = from(since.Add(-time.Hour), "")
+	require.Equal(t, []string{"before", "after", "last"}, events, "the logs have all that ever happened")
+}
+
+func oldFormatRefusesATime(t *testing.T, r *rig) {
+	require.Equal(t, "MALFORMED", r.start(nil).do("changes", changesWith(object{"start": "2027-01-09T14:30:00Z"})).Cause)
 }
 
 // askedForChanges returns a request for changes in JSON, and leaves its body to be read again.

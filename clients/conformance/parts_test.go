@@ -36,6 +36,10 @@ var partCases = []testCase{
 
 const needsFormat9 = "parts-"
 
+func usesFormat9(name string) bool {
+	return strings.HasPrefix(name, needsFormat9) || name == "changes-from-a-time"
+}
+
 // keyIn returns a key of that shard, counted from the parcel's.
 func keyIn(offset uint32, prefix string) string {
 	for n := 0; ; n++ {

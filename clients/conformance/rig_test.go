@@ -50,7 +50,7 @@ func newRig(t *testing.T, command string, window time.Duration, nodes int) *rig 
 		keep = window
 	}
 	var env []string
-	if strings.HasPrefix(path.Base(t.Name()), needsFormat9) {
+	if usesFormat9(path.Base(t.Name())) {
 		env = []string{layout.DraftSwitch + "=9"}
 	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{

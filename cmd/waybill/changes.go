@@ -58,7 +58,7 @@ func newChangesCommand() *cobra.Command {
 	flags.StringVar(&c.cursorFile, "cursor-file", "", "a `file` that keeps the place from one run to the next")
 	flags.StringVar(&c.to, "to", "", "a destination's `URL`: postgres://… or kafka://…")
 	flags.BoolVar(&c.options.Follow, "follow", false, "keep going")
-	flags.StringVar(&c.from, "from", "oldest", "where to start without a cursor: oldest, now, or records for each record and then its changes")
+	flags.StringVar(&c.from, "from", "oldest", "where to start without a cursor: oldest, now, a time in RFC 3339 (once the upgrade is finalized), or records for each record and then its changes")
 	flags.StringVar(&c.options.Prefix, "prefix", "", "only the keys that start with this")
 	flags.StringVar(&c.part, "part", "1/1", "only the `i/n`th part of the shards, so that n consumers share the work")
 	flags.StringVar(&c.options.Name, "consumer", "", "the `name` under which metrics show the lag (default: with --to and --follow, one made from the URL)")
@@ -73,7 +73,10 @@ func (c *changesCommand) prepare(cmd *cobra.Command) error {
 	o := &c.options
 	from, known := api.ChangesRequest_From_value[strings.ToUpper(c.from)]
 	if !known {
-		return errors.New("--from must be oldest, now or records")
+		var err error
+		if o.Since, err = time.Parse(time.RFC3339, strings.ToUpper(c.from)); err != nil {
+			return errors.New("--from must be oldest, now or records, or a time such as 2027-01-09T14:30:00Z")
+		}
 	}
 	_, _ = fmt.Sscanf(c.part, "%d/%d", &o.Part, &o.Parts)
 	if fmt.Sprintf("%d/%d", o.Part, o.Parts) != c.part || o.Parts == 0 || o.Part > o.Parts {

@@ -165,7 +165,13 @@ public final class Driver {
     }
 
     private static JSONObject changes(ChangeReader reader, JSONObject command) throws Exception {
-        reader.from(ChangeReader.From.valueOf(command.getString("start").toUpperCase(Locale.ROOT))).part(command.getInt("part"), command.getInt("parts"));
+        String start = command.getString("start");
+        if (start.contains(":")) {
+            reader.from(Date.from(java.time.Instant.parse(start)));
+        } else {
+            reader.from(ChangeReader.From.valueOf(start.toUpperCase(Locale.ROOT)));
+        }
+        reader.part(command.getInt("part"), command.getInt("parts"));
         boolean follow = command.getBoolean("follow");
         if (follow) {
             reader.follow();

@@ -5,6 +5,7 @@ import re
 import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import waybill
@@ -60,6 +61,8 @@ def show_record(record, field=None):
 
 def changes(command):
     shown, options = [], {name: command[name] for name in ("start", "part", "parts", "follow")}
+    if ":" in options["start"]:
+        options["start"] = datetime.fromisoformat(options["start"].replace("Z", "+00:00"))
     for page in client.changes(command["cursor"], prefix=command["key"], **options):
         for c in page.changes:
             more = {"client": c.client, "seq": str(c.seq), "event": c.ops[1]["append"]["event"]} if c.ops else {"counters": len(c.record.counters)}

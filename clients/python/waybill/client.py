@@ -4,6 +4,7 @@ import os
 import ssl
 import threading
 from concurrent.futures import Future
+from datetime import datetime, timezone
 from typing import Callable, Coroutine, Iterable, Iterator
 
 from . import settle
@@ -186,7 +187,7 @@ class Client:
         self,
         cursor: str | None = None,
         *,
-        start: str = "oldest",
+        start: str | datetime = "oldest",
         follow: bool = False,
         prefix: str = "",
         part: int = 1,
@@ -197,9 +198,13 @@ class Client:
     ) -> Iterator[ChangePage]:
         """Yields every applied write, follow-up and expiry once, in order for each key, and waits out any outage.
 
-        Without a saved cursor, start is "oldest", "now" or "records". Without follow, the pages end once they have every change
-        that was acknowledged before the first. docs/clients/changes.md has the rest.
+        Without a saved cursor, start is "oldest", "now", "records" or, in format 9, a time with its zone. Without follow, the pages
+        end once they have every change that was acknowledged before the first. docs/clients/changes.md has the rest.
         """
+        if isinstance(start, datetime):
+            if start.utcoffset() is None:
+                raise ValueError("start must have a time zone")
+            cursor, start = cursor or start.astimezone(timezone.utc).isoformat(), "oldest"
         texts = {"cursor": text(cursor or ""), "from": text(start).upper(), "prefix": text(prefix), "name": text(name)}
         if sum(map(len, texts.values())) > _MAX_CURSOR:
             raise ValueError("the cursor, the prefix or the name is far too long")

@@ -11,8 +11,8 @@ import { bodyOf, type Transport } from "./transport.js";
 export interface ChangeOptions {
   /** That of the last page that was dealt with. */
   cursor?: string;
-  /** Where to start without one. With "records", each record comes as it is, and then its changes. */
-  from?: "oldest" | "now" | "records";
+  /** Where to start without one. With "records", each record comes as it is, and then its changes. A time needs format 9. */
+  from?: "oldest" | "now" | "records" | Date;
   /** Keeps going. Otherwise the pages end once they have every change that was acknowledged before the first. */
   follow?: boolean;
   prefix?: string;
@@ -76,8 +76,9 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
   if (text(cursor).length + text(prefix).length + text(name).length > maxCursor) {
     throw new RangeError("the cursor, the prefix or the name is far too long");
   }
+  const start = from instanceof Date ? { cursor: cursor || from.toISOString(), from: "OLDEST" } : { cursor, from: text(from).toUpperCase() };
   const request: Body = {
-    cursor, from: text(from).toUpperCase(), prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts),
+    ...start, prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts),
   };
   const wanted = count(options.maxBytes) || defaultSize;
   let size = wanted;

@@ -94,19 +94,21 @@ type cursor struct {
 	// stride, unless 0, is how much of each log's time this round covers, and goals and fronts have one for each place. See rounds.go.
 	stride        uint64
 	goals, fronts []uint64
+	// since, unless 0, is the time at which the consumer asked to start. See since.go.
+	since uint64
 	// atEnd is set if the last pass found no more.
 	atEnd bool
 }
 
-// Version 1 had no stride, version 2 no goals, and version 3 no fronts.
-const cursorVersion = 4
+// Version 1 had no stride, version 2 no goals, and version 3 no fronts. Only a cursor with a since has version 5, which needs format 9.
+const versionWithoutSince, cursorVersion = 4, 5
 
 var cursorEncoding = base64.RawURLEncoding
 
 func (c *cursor) shard(i int) uint32 { return uint32(c.first + uint64(i)*c.step) }
 
 func (c *cursor) text() string {
-	buf := append(make([]byte, 0, 128+3*len(c.places)), cursorVersion)
+	buf := append(make([]byte, 0, 128+3*len(c.places)), versionWithoutSince)
 	buf = codec.AppendUints(buf, c.lineage.Cluster, c.lineage.Recovery, c.generation, c.prefix, c.first, c.step, c.through, c.swept, c.began, c.latest)
 	buf = codec.AppendUints(codec.AppendBool(buf, c.atEnd), uint64(c.turn), uint64(c.span), uint64(len(c.places)))
 	neighbour := uint64(0)
@@ -119,6 +121,10 @@ func (c *cursor) text() string {
 		for _, front := range c.fronts {
 			buf, neighbour = binary.AppendVarint(buf, int64(front-neighbour)), front
 		}
+	}
+	if c.since != 0 {
+		buf[0] = cursorVersion
+		buf = codec.AppendUint(buf, c.since)
 	}
 	return cursorEncoding.EncodeToString(binary.LittleEndian.AppendUint32(buf, crc32.ChecksumIEEE(buf)))
 }
@@ -154,6 +160,9 @@ func parseCursor(text string) (c cursor, ok bool) {
 			neighbour += uint64(readVarint(&r))
 			c.fronts = append(c.fronts, neighbour)
 		}
+	}
+	if data[0] > versionWithoutSince {
+		c.since = r.Uint()
 	}
 	return c, r.Err() == nil && !r.More() && c.first < c.step && c.step <= math.MaxUint32 && c.turn < len(c.places)
 }

@@ -20,6 +20,7 @@
 //   - A consumer's oldest places are fixed when it starts, and not at their turns. Entries that are about to be deleted are left out,
 //     or it would lose its place as soon as it had one. So are those of a follower that a gap parts from the other replicas'.
 //     Its first rounds then take all shards away from the trimming at the same pace (rounds.go).
+//   - A start at a time comes just after an entry that is known to be earlier, or at the very beginning of the shard (since.go).
 //   - A shard's records are copied in pieces, in the order of their keys, each piece from another snapshot. Meanwhile only
 //     changes to keys that are already copied are given. A piece is given only when the log has been read exactly up to its snapshot.
 //     So each change is in its key's record or follows it, and never both. Shards that nobody serves leave their turns to others (copies.go).

@@ -29,6 +29,7 @@ const (
 type encoder struct {
 	buf    []byte
 	prefix []byte
+	since  uint64
 	write  entry.Write
 	change record.Change
 }
@@ -43,7 +44,7 @@ func (e *encoder) addEntry(shard uint32, at *place, data []byte) (count int, tim
 	reader.Start(data)
 	w, c := &e.write, &e.change
 	for position := at.next * positionsPerEntry; reader.Next(w); position++ {
-		if !c.Start(w) || !e.wants(c.Key) || at.mode == copying && state.CompareKeys(c.Key, codec.View(at.after)) > 0 {
+		if reader.Times.Time < e.since || !c.Start(w) || !e.wants(c.Key) || at.mode == copying && state.CompareKeys(c.Key, codec.View(at.after)) > 0 {
 			continue
 		}
 		change := e.beginChange(shard, position, reader.Times.Time, c.Key)

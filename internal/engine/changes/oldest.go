@@ -52,9 +52,12 @@ func (s *serving) settle() {
 
 // chooseStarts takes the places that this pass makes exact, whether or not it is their turn.
 func (p *pass) chooseStarts() {
-	left := settledAtOnce * len(p.layout.Nodes)
-	for i := range p.cursor.places {
-		if p.cursor.places[i].mode == oldest && left > 0 {
+	left, first := settledAtOnce*len(p.layout.Nodes), 0
+	if p.cursor.since != 0 {
+		left, first = soughtAtOnce*len(p.layout.Nodes), p.cursor.turn
+	}
+	for n := range p.cursor.places {
+		if i := (first + n) % len(p.cursor.places); p.cursor.places[i].mode == oldest && left > 0 {
 			p.searches[i].settles, left = true, left-1
 		}
 	}
@@ -62,6 +65,9 @@ func (p *pass) chooseStarts() {
 
 // judgeStarts drops the oldest places that may skip changes: another replica may keep earlier ones, or some may have gone since the consumer began.
 func (p *pass) judgeStarts(now uint64) {
+	if p.cursor.since != 0 {
+		return // The replica that found such a place has shown that it skips nothing.
+	}
 	stride := firstStride(p.layout.KeepLog)
 	for i := range p.searches {
 		s := &p.searches[i]

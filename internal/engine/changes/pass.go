@@ -128,7 +128,7 @@ func (p *pass) plan(open []int, room int) (exchanges []*Exchange) {
 		}
 		e := byNode[node]
 		if e == nil {
-			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest, stride: c.stride}}
+			e = &Exchange{Node: node, Query: &Query{lineage: c.lineage, prefix: p.request.Prefix, until: p.request.Until, latest: c.latest, stride: c.stride, since: c.since}}
 			byNode[node], exchanges = e, append(exchanges, e)
 		}
 		e.Query.asks, e.places = append(e.Query.asks, ask{c.places[i], c.shard(i), p.searches[i].copies, p.searches[i].settles, c.goals[i], c.limit(i, p.layout.KeepLog)}), append(e.places, i)
@@ -278,6 +278,9 @@ func (p *pass) miss(i int) *api.Answer {
 		c.atEnd = false // A loss comes before all that its page has of the shard, so this is for the next.
 		return nil
 	case !p.request.AcceptLoss:
+		if at.mode == oldest && c.since != 0 {
+			return api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the time is too old: the log of shard %d does not reach back to it", shard))
+		}
 		return api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the cursor is too old: the next changes of shard %d are no longer kept", shard))
 	case p.request.From == api.ChangesRequest_OLDEST:
 		if at.next, at.follows = s.first, 0; at.mode == oldest {

@@ -12,9 +12,9 @@ type Query struct {
 
 	lineage cluster.LineageName
 	prefix  string
-	// until is the request's, and latest and stride the cursor's.
-	until, latest, stride uint64
-	asks                  []ask
+	// until is the request's, and the others are the cursor's.
+	until, latest, stride, since uint64
+	asks                         []ask
 }
 
 type ask struct {
@@ -81,6 +81,9 @@ func (q *Query) Encode() []byte {
 		a := &q.asks[i]
 		buf = codec.AppendBool(codec.AppendBool(codec.AppendUints(a.append(buf, 0), uint64(a.shard), a.goal, a.limit), a.copies), a.settles)
 	}
+	if q.since != 0 {
+		buf = codec.AppendUint(buf, q.since)
+	}
 	return buf
 }
 
@@ -93,6 +96,9 @@ func DecodeQuery(data []byte) (*Query, error) {
 	}
 	for i := range q.asks {
 		q.asks[i] = ask{place: readPlace(&r, 0), shard: uint32(r.Uint()), goal: r.Uint(), limit: r.Uint(), copies: r.Bool(), settles: r.Bool()}
+	}
+	if r.More() {
+		q.since = r.Uint()
 	}
 	return q, r.Err()
 }

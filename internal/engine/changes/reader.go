@@ -51,13 +51,16 @@ func Open(request *api.ChangesRequest, layout *cluster.Map, now uint64) (*Reader
 	if request.Cursor == "" {
 		return r, nil
 	}
+	if since, err := time.Parse(time.RFC3339, request.Cursor); err == nil {
+		return r, r.startAt(since, layout)
+	}
 	old, ok := parseCursor(request.Cursor)
 	sameCluster := old.lineage.Cluster == c.lineage.Cluster
 	descends := sameCluster && (old.lineage.Recovery == 0 ||
 		slices.ContainsFunc(layout.Recoveries, func(step cluster.Recovery) bool { return step.ID == old.lineage.Recovery }))
 	switch {
 	case !ok || sameCluster && len(old.places) != old.placesAmong(shards):
-		return nil, api.Refusal(api.Cause_MALFORMED, "cursor must be empty, or exactly as a page gave it")
+		return nil, api.Refusal(api.Cause_MALFORMED, "cursor must be empty, or exactly as a page gave it, or a time in RFC 3339")
 	case old.prefix != c.prefix:
 		return nil, api.Refusal(api.Cause_MALFORMED, "the cursor was made with another prefix")
 	case c.step%old.step != 0 || c.first%old.step != old.first:
@@ -99,7 +102,7 @@ func (r *Reader) resume(old *cursor, layout *cluster.Map, descends bool) {
 		}
 	}
 	if descends {
-		c.latest, c.stride = old.latest, old.stride
+		c.latest, c.stride, c.since = old.latest, old.stride, old.since
 	}
 	if c.lineage == old.lineage {
 		c.began = old.began

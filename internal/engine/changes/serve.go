@@ -65,7 +65,7 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 	if q.lineage != layout.LineageName() {
 		return nil, errors.New("the query is of another lineage")
 	}
-	s := &serving{Query: q, layout: layout, source: source, runs: make([]run, len(q.asks)), out: encoder{prefix: []byte(q.prefix)}}
+	s := &serving{Query: q, layout: layout, source: source, runs: make([]run, len(q.asks)), out: encoder{prefix: []byte(q.prefix), since: q.since}}
 	shards := make([]uint32, len(q.asks))
 	var starts []uint32
 	for i := range q.asks {
@@ -86,7 +86,11 @@ func Serve(q *Query, layout *cluster.Map, source Source) (_ *Reply, err error) {
 			return nil, err
 		}
 	}
-	s.settle()
+	if q.since == 0 {
+		s.settle()
+	} else {
+		s.settleSince()
+	}
 	reply := &Reply{runs: s.runs}
 	for i := range s.runs {
 		r, tip := &s.runs[i], &s.tips[i]
@@ -177,12 +181,7 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 	case log.Status == longlog.Rewound:
 		r.status = rewound
 	case log.Status == longlog.Gone:
-		r.status, r.next = gone, log.First
-		if log.Aging {
-			r.keepers = s.tips[i].Keepers(0) // No replica has to keep the place any more.
-		} else {
-			r.keepers = s.tips[i].Keepers(restartTime)
-		}
+		s.lacks(i, log)
 	}
 	var taken *longlog.Entry
 	for n := 0; n < len(log.Entries) && r.next <= last && r.goal != reached && s.hasRoom(); n++ {
@@ -211,6 +210,17 @@ func (s *serving) take(i int, log *longlog.Run, last uint64) error {
 		s.claim(r, start)
 	}
 	return nil
+}
+
+// lacks ends a run whose place the replica's log no longer has.
+func (s *serving) lacks(i int, log *longlog.Run) {
+	r := &s.runs[i]
+	r.status, r.next = gone, log.First
+	if log.Aging {
+		r.keepers = s.tips[i].Keepers(0) // No replica has to keep the place any more.
+	} else {
+		r.keepers = s.tips[i].Keepers(restartTime)
+	}
 }
 
 // claim gives a run what has been encoded from an offset on.

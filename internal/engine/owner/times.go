@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -59,6 +60,8 @@ const (
 	idleParts = 16
 	// Outcomes can wait for longer, as none are added meanwhile.
 	outcomeParts, mostOutcomeIdle = 8, time.Hour
+	// In format 9 every shard logs the time so often, because a consumer can start at a time only if the log still has an earlier entry.
+	mostSilence = time.Hour
 )
 
 func (o *Owner) owesTime() bool {
@@ -71,6 +74,9 @@ func (o *Owner) owesTime() bool {
 		return true
 	}
 	idle := time.Duration(now.Since(o.counted)) * time.Microsecond
+	if idle >= mostSilence && o.env.Formats.Uses(cluster.Format9) {
+		return true
+	}
 	if o.applied.Highest >= last.KeptFrom && (idle >= min(max(policy.Window, policy.KeepOutcomes)/outcomeParts, mostOutcomeIdle) || o.keepsOtherwise()) {
 		return true
 	}

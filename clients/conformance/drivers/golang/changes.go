@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
@@ -12,6 +13,7 @@ import (
 func (d *driver) changes(c *command) (any, error) {
 	options := client.ChangeOptions{Cursor: string(c.Cursor), Prefix: string(c.Key), Part: c.Part, Parts: c.Parts, Follow: c.Follow}
 	options.From = api.ChangesRequest_From(api.ChangesRequest_From_value[strings.ToUpper(c.Start)])
+	options.Since, _ = time.Parse(time.RFC3339, c.Start) // Any other start leaves it unset.
 	var shown []object
 	for page, err := range d.client.Changes(context.Background(), options) {
 		if err != nil {

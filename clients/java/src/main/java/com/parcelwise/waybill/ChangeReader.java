@@ -3,6 +3,10 @@ package com.parcelwise.waybill;
 import static com.parcelwise.waybill.Checks.notNegative;
 
 import com.parcelwise.waybill.WaybillException.Unavailable;
+import java.text.SimpleDateFormat;
+import java.util.Date;
+import java.util.Locale;
+import java.util.TimeZone;
 import org.json.JSONObject;
 
 /** Reads every applied write, follow-up and expiry once, in order for each key. Set it up before the first page. It is for one thread at a time. */
@@ -17,7 +21,7 @@ public final class ChangeReader {
     private static final int DEFAULT_SIZE = 1 << 20, LEAST_SIZE = 16 << 10, QUICK = 3000;
 
     private final Transport transport;
-    private String cursor, prefix = "", name = "";
+    private String cursor, since = "", prefix = "", name = "";
     private From from = From.OLDEST;
     private long part, parts, maxBytes = DEFAULT_SIZE, size = DEFAULT_SIZE, waitMillis, until;
     private boolean follows, acceptsLoss, ended;
@@ -30,6 +34,16 @@ public final class ChangeReader {
     /** Says where to start without a cursor. */
     public ChangeReader from(From from) {
         this.from = from;
+        since = "";
+        return this;
+    }
+
+    /** Without a cursor, starts with the changes at or after a time. It needs format 9. */
+    public ChangeReader from(Date time) {
+        SimpleDateFormat rfc3339 = new SimpleDateFormat("yyyy-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.US);
+        rfc3339.setTimeZone(TimeZone.getTimeZone("UTC"));
+        since = rfc3339.format(time);
+        from = From.OLDEST;
         return this;
     }
 
@@ -114,7 +128,8 @@ public final class ChangeReader {
     }
 
     private String request() {
-        String request = "{\"cursor\":" + JSONObject.quote(cursor) + ",\"prefix\":" + JSONObject.quote(prefix) + ",\"name\":" + JSONObject.quote(name)
+        String request = "{\"cursor\":" + JSONObject.quote(cursor.isEmpty() ? since : cursor)
+                + ",\"prefix\":" + JSONObject.quote(prefix) + ",\"name\":" + JSONObject.quote(name)
                 + ",\"from\":\"" + from + "\",\"part\":" + part + ",\"parts\":" + parts + ",\"maxBytes\":" + size
                 + ",\"waitMillis\":" + waitMillis + ",\"until\":\"" + until + "\",\"acceptLoss\":" + acceptsLoss + "}";
         if (request.length() > MAX_REQUEST) {
