@@ -208,3 +208,19 @@ func TestAVoterThatIsDownGoesFirstWhateverItsZone(t *testing.T) {
 		require.Equal(t, 1, s.Group.Spare(s.up))
 	})
 }
+
+// A move that begins during the refill must not leave the shard on two voters for longer than the refill takes.
+func TestThePlaceOfAVoterThatLeftEarlyIsFilledFirst(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newShard(t, 3)
+		s.someGone, s.disks[2] = true, 12
+		s.advance(t)
+		require.Len(t, s.Group.ConfState().Voters, 2)
+		s.Placement = cluster.Placement{Nodes: []cluster.NodeID{1, 2, 4}, Revision: 1}
+		s.lagging[4] = true
+		for range 10 {
+			s.advance(t)
+		}
+		require.Len(t, s.Group.ConfState().Voters, 3)
+	})
+}
