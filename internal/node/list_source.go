@@ -169,6 +169,12 @@ type sharedCollector struct {
 	through atomic.Value
 }
 
+func (c *sharedCollector) Begin() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Collector.Begin()
+}
+
 func (c *sharedCollector) Through() string { return c.through.Load().(string) }
 
 func (c *sharedCollector) Take(shard uint32, key, head []byte) {

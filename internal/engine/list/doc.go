@@ -8,6 +8,8 @@
 //
 //   - A page has every record from its start through its end. Its end only falls: once it is full, each
 //     further shard is read only as far as the last key that it has. Merged pages end where the first of them does.
+//   - The shards that a node is asked for, and those that it has begun to read, get only their share of the page (share.go), so its end
+//     falls early. A page that is short for that reason is made again without shares. So shares change its cost, and not its records.
 //   - A replica is read only with a proof (see package stale) that it asked for after the query came. What was read counts only
 //     if the same replica is still there afterwards, as the store forgets a shard that has left.
 //   - A shard that one node can't serve is asked of the next. If none can, there is no page.

@@ -27,6 +27,9 @@ type Gathering struct {
 	page  page
 	// tried has, by shard, the nodes that have failed to.
 	tried map[uint32][]cluster.NodeID
+	// shareEnd is the lowest key at which a node has filled its share. If the page ends short there, it is gathered again without shares.
+	shareEnd      string
+	withoutShares bool
 }
 
 // Gather takes a request that has passed its Check.
@@ -35,10 +38,16 @@ func Gather(request *api.ListRequest, layout *cluster.Map) *Gathering {
 		lineage: layout.LineageName(), prefix: request.Prefix, from: max(request.Prefix, request.After+"\x00"),
 		limit: request.Records(), room: api.MaxListSize,
 	}
-	for shard := range uint32(layout.Shards) {
-		q.shards = append(q.shards, shard)
+	g := &Gathering{layout: layout, query: q, tried: map[uint32][]cluster.NodeID{}}
+	g.begin()
+	return g
+}
+
+func (g *Gathering) begin() {
+	g.page, g.shareEnd = g.query.emptyPage(), ""
+	for shard := range uint32(g.layout.Shards) {
+		g.query.shards = append(g.query.shards, shard)
 	}
-	return &Gathering{layout: layout, query: q, page: q.emptyPage(), tried: map[uint32][]cluster.NodeID{}}
 }
 
 // A Guide tells where to ask first. If it is wrong, that costs only time.
@@ -59,6 +68,9 @@ func (g *Gathering) Pass(guide Guide, exchange func([]*Exchange)) bool {
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		q := g.query
 		q.shards, q.room = byNode[node], min(q.room, passRoom/len(byNode))
+		if !g.withoutShares {
+			q.limit = share(q.limit, len(q.shards), g.layout.Shards)
+		}
 		exchanges = append(exchanges, &Exchange{Node: node, Query: &q})
 	}
 	exchange(exchanges)
@@ -68,10 +80,17 @@ func (g *Gathering) Pass(guide Guide, exchange func([]*Exchange)) bool {
 		if e.Reply != nil {
 			g.page.merge(&e.Reply.page)
 			unserved = e.Reply.unserved
+			if e.Reply.more && len(e.Reply.items) == e.Query.limit && e.Reply.through == g.page.through {
+				g.shareEnd = e.Reply.through
+			}
 		}
 		for _, shard := range unserved {
 			g.query.shards, g.tried[shard] = append(g.query.shards, shard), append(g.tried[shard], e.Node)
 		}
+	}
+	if len(g.query.shards) == 0 && !g.withoutShares && g.page.isCutShort(g.shareEnd) {
+		g.withoutShares = true
+		g.begin()
 	}
 	return len(g.query.shards) == 0
 }

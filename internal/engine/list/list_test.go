@@ -2,6 +2,7 @@ package list
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -83,6 +84,7 @@ func (w *world) List(shards []uint32, from string, into state.Collector) error {
 		return nil
 	}
 	for _, shard := range shards {
+		into.Begin()
 		at, _ := slices.BinarySearchFunc(w.shards[shard], from, func(h state.Head, key string) int { return strings.Compare(h.Key, key) })
 		for heads := w.shards[shard][at:]; len(heads) > 0 && heads[0].Key <= into.Through(); heads = heads[1:] {
 			w.taken++
@@ -173,7 +175,32 @@ func TestAPageAsksEachNodeOnceAndTakesFewRecords(t *testing.T) {
 	w := newWorld(t, 2000, heads)
 	require.Len(t, w.page(&api.ListRequest{Limit: 200}).Records, 200)
 	require.Equal(t, 3, w.queries)
-	require.Less(t, w.taken, 3*10*200)
+	require.Less(t, w.taken, 3*200)
+}
+
+func TestAPageIsFullThoughItsKeysAreInFewShards(t *testing.T) {
+	for _, some := range [][]uint32{{0}, {31}, {59}, {0, 1, 2}, {0, 3, 57}} {
+		heads, head := map[string][]byte{}, headOf(1)
+		for n := 0; len(heads) < 500; n++ {
+			if key := fmt.Sprint("parcel/", n); slices.Contains(some, api.ShardOf(key, 60)) {
+				heads[key] = head
+			}
+		}
+		w, request, random := newWorld(t, 60, heads), &api.ListRequest{Limit: 200}, rand.New(rand.NewPCG(1, 0))
+		for _, failing := range []bool{false, true} {
+			w.fails = func() bool { return failing && random.IntN(10) == 0 }
+			for want := range slices.Chunk(slices.Sorted(maps.Keys(heads)), 200) {
+				page := w.page(request)
+				var got []string
+				for _, r := range page.Records {
+					got = append(got, r.Key)
+				}
+				require.Equal(t, want, got, "shards %v", some)
+				request.After = page.Next
+			}
+			require.Empty(t, request.After)
+		}
+	}
 }
 
 func TestAPageAmongErasedRecordsEndsEarlyAndShowsNone(t *testing.T) {

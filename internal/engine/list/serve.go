@@ -38,18 +38,28 @@ func Serve(q *Query, layout *cluster.Map, source Source) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &collector{Reply: Reply{page: q.emptyPage()}, now: now, times: times, passed: map[uint32]passed{}}
-	var proven []uint32
+	var proven, unserved []uint32
 	for _, shard := range q.shards {
 		if _, ok := times[shard]; ok {
 			proven = append(proven, shard)
 		} else {
-			c.unserved = append(c.unserved, shard)
+			unserved = append(unserved, shard)
 		}
 	}
-	c.mayPass = max(mostPassed/max(len(proven), 1), leastPassed)
+	// read takes so many shards for begun already. If that is all of them, no share applies.
+	read := func(begun int) (*collector, error) {
+		c := &collector{
+			Reply: Reply{page: q.emptyPage(), unserved: unserved}, now: now, times: times, wanted: q.limit, begun: begun, shards: len(proven),
+			passed: map[uint32]passed{}, mayPass: max(mostPassed/max(len(proven), 1), leastPassed),
+		}
+		return c, source.List(proven, q.from, c)
+	}
+	c, err := read(0)
+	if err == nil && c.isCutShort(c.shareEnd) {
+		c, err = read(len(proven))
+	}
 	none := &Reply{page: q.emptyPage(), unserved: q.shards}
-	if err := source.List(proven, q.from, c); err == ErrBusy {
+	if err == ErrBusy {
 		return none, nil
 	} else if err != nil {
 		return nil, err
@@ -73,12 +83,20 @@ type collector struct {
 	times   map[uint32]entry.Times
 	passed  map[uint32]passed
 	mayPass int
+	// The page's limit is the begun shards' share of the wanted records. shareEnd is the key at which the page was last full.
+	wanted, begun, shards int
+	shareEnd              string
 }
 
 // passed counts the records that one shard has passed over. The page will not end before mark.
 type passed struct {
 	count int
 	mark  string
+}
+
+func (c *collector) Begin() {
+	c.begun++
+	c.limit = share(c.wanted, c.begun, c.shards)
 }
 
 func (c *collector) Through() string { return c.through }
@@ -92,6 +110,9 @@ func (c *collector) Take(shard uint32, key, head []byte) {
 		c.add(item{key: string(key)})
 	default:
 		c.add(item{string(key), record.AppendMessage(make([]byte, 0, 2*len(head)), head, times.Skipped)})
+	}
+	if c.more && len(c.items) == c.limit {
+		c.shareEnd = c.through
 	}
 }
 

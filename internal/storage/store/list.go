@@ -34,6 +34,7 @@ func (s *Store) List(shards []uint32, from string, into state.Collector, yield f
 		for len(shards) > 0 && err == nil {
 			shard := shards[0]
 			shards = shards[1:]
+			into.Begin()
 			if err = l.list(shard, from); len(shards)%shardsAtOnce == 0 {
 				yield()
 			}

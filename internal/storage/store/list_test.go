@@ -23,6 +23,8 @@ type firstHeads struct {
 	heads   []state.Head
 }
 
+func (c *firstHeads) Begin() {}
+
 func (c *firstHeads) Through() string { return c.through }
 
 func (c *firstHeads) Take(_ uint32, key, head []byte) {
