@@ -12,12 +12,16 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// appendJSON appends what protojson makes of a message, without spaces. The usual answers to writes are made by hand, for speed.
+// appendJSON appends what protojson makes of a message, without spaces. The usual answers to writes, and pages of lists, are made by hand, for speed.
 func appendJSON(buf []byte, message proto.Message) ([]byte, error) {
 	switch m := message.(type) {
 	case *api.AnswerBatch:
 		if len(m.Answers) > 0 {
 			return appendAnswers(buf, m)
+		}
+	case *api.RecordPage:
+		if whole, usual := appendPage(buf, m); usual {
+			return whole, nil
 		}
 	case *api.Answer:
 		if whole, usual := appendApplied(buf, m); usual {

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// pageEncoder writes a page of a list as JSON.
+type pageEncoder struct {
+	buf     []byte
+	names   []string
+	badText bool
+}
+
+// appendPage reports whether the page has records, and all of them are found, in UTF-8, and without events or a refusal.
+func appendPage(buf []byte, page *api.RecordPage) (_ []byte, usual bool) {
+	e := pageEncoder{buf: append(buf, `{"records":[`...)}
+	for _, r := range page.Records {
+		if r.Key == "" || !r.Found || len(r.Events) > 0 || r.Refusal != nil {
+			return nil, false
+		}
+		e.raw(`{"key":`)
+		e.text(r.Key)
+		e.raw(`,"found":true`)
+		encodeFields(&e, `,"counters":{`, r.Counters, e.signed)
+		encodeFields(&e, `,"states":{`, r.States, e.text)
+		encodeFields(&e, `,"histories":{`, r.Histories, e.unsigned)
+		if r.ExpiresAt != 0 {
+			e.raw(`,"expiresAt":`)
+			e.unsigned(r.ExpiresAt)
+		}
+		e.raw("},")
+	}
+	e.buf[len(e.buf)-1] = ']'
+	if page.Next != "" {
+		e.raw(`,"next":`)
+		e.text(page.Next)
+	}
+	return append(appendStamp(e.buf, page.Now, ""), '}'), len(page.Records) > 0 && !e.badText
+}
+
+// encodeFields writes the fields in the order of their names, as protojson does.
+func encodeFields[V any](e *pageEncoder, opening string, fields map[string]V, value func(V)) {
+	if len(fields) == 0 {
+		return
+	}
+	e.names = e.names[:0]
+	for name := range fields {
+		e.names = append(e.names, name)
+	}
+	slices.Sort(e.names)
+	e.raw(opening)
+	for _, name := range e.names {
+		e.text(name)
+		e.raw(":")
+		value(fields[name])
+		e.raw(",")
+	}
+	e.buf[len(e.buf)-1] = '}'
+}
+
+func (e *pageEncoder) raw(json string) { e.buf = append(e.buf, json...) }
+
+func (e *pageEncoder) text(text string) {
+	var err error
+	e.buf, err = jsontext.AppendQuote(e.buf, text)
+	e.badText = e.badText || err != nil
+}
+
+func (e *pageEncoder) signed(n int64) {
+	e.buf = append(strconv.AppendInt(append(e.buf, '"'), n, 10), '"')
+}
+
+func (e *pageEncoder) unsigned(n uint64) {
+	e.buf = append(strconv.AppendUint(append(e.buf, '"'), n, 10), '"')
+}
