@@ -40,6 +40,27 @@ A write in JSON is turned into protobuf in one pass, by a table made from the sc
 We had guessed that JSON was much of it. In a profile our whole handler was a fifth of a node's time for HTTP, and a tenth for gRPC. Most of the rest is `net/http`, the scheduler and the kernel, and over HTTP/2 a quarter is flushing frames.
 The same load costs 44 to 64 µs on the stream. So a half is within reach only by serving HTTP/1.1 from the stream's pollers, and gRPC on another HTTP/2 server. Neither was built.
 
+**Measured again for 1.4.0**, with 64 shards, the nodes on three cores of a crowded machine, and runs of 4 s. In µs of the nodes' CPU a write:
+
+| | Stream | HTTP |
+|---|--:|--:|
+| 256 clients, one write at a time | 43, 41, 45 | 132, 124, 131 |
+| 3 clients of 256, one run | 22 | 28 |
+
+A lone write over HTTP thus costs three times what one on the stream does. A profile of 15 s on one node found nothing that was both cheap to remove and large enough to measure, so nothing was changed.
+
+| Part | Share of the node's CPU |
+|---|--:|
+| `net/http` outside our handler: reading the request, writing the answer and their system calls | 24% |
+| Turning JSON into protobuf | 3% |
+| Screening and decoding that protobuf, which a batch skips | 3% |
+| Submitting the call and waiting for it | 6% |
+| Making the answer and its headers | 4% |
+| The rest of our handler: reading the body, routing and guards | 12% |
+| Outside the connections' goroutines: the engine, peers, the scheduler and the collector | 48% |
+
+Passing a lone write on in its encoded form would save 3 to 5%, and headers that are made once under 2%. Serving HTTP/1.1 from the stream's pollers could save perhaps a third to a half, but needs a second HTTP parser that faces clients.
+
 ## Stuck shards
 
 A request for a shard without an owner waits 4 s for one. That is right for a failover, and wrong for a shard that is dead: each batch would wait its whole second, and each lone request would hold a connection.

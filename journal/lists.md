@@ -56,6 +56,40 @@ The guess had been a tenth, but the first shards still read far, and the bookkee
 
 **Faults.** Five nodes were paused, killed and had shards moved for a minute, while twelve writers made and deleted keys. None of 4,698 pages omitted an acknowledged record or showed a deleted one.
 
+## Listing a whole store
+
+A million records took 50 s to list and 9 s to export. An export reads each shard once. A list of 1,000 pages proves and visits all 2,000 shards for each page, which is two million visits.
+Each visit also read too far. Every node made a full page although a third of it was wanted, and its first shards were read until they alone had filled that page.
+
+**Shares.** Keys are hashed, so some of the shards hold about their share of a page. A node is now asked for its share and a margin of four standard deviations, which is 410 of 1,000 records for one node of three.
+While it reads, the node applies the same rule to the shards that it has begun. If a page comes out short because of a share, it is made again without shares, so pages hold what they did before.
+In a model of one node's reading, that happened to none of 9,000 queries. Keys that were chosen to lie in a few shards can cost up to four readings and two proofs a page. Messages are unchanged, and an older node obeys the lower limit.
+
+**JSON.** `protojson` took 14% of the asked node's time. A page is now written by hand, with the same bytes.
+
+Three nodes in format 8 and `waybill list` shared four cores of a machine whose load average was near 100, so the waits say little. The store had 2,000 shards and a million bare parcels, in the kernel's cache.
+The builds ran in turn on the same files, and their outputs were identical. Reads are the nodes' read system calls. The nodes' CPU includes 0.17 s for each second, which they use when idle.
+
+| The first 100,000 records | Nodes' CPU, s | Reads | Wait, s |
+|---|--:|--:|--:|
+| Before | 9.3, 9.1, 9.1 | 661,000 | 6.4, 7.0, 6.4 |
+| Shares | 5.5, 5.5, 5.6 | 437,000 | 4.5, 4.6, 4.8 |
+| Shares and JSON by hand | 5.2, 4.6, 5.2 | 436,000 | 4.6, 3.7, 4.7 |
+| Also with `MaxListRecords` at 10,000 (not kept, one run) | 1.7 | 80,000 | 2.2 |
+
+| All million | Nodes' CPU, s | Client's CPU, s | Reads | Wait, s |
+|---|--:|--:|--:|--:|
+| Before | 84 | 11 | 6.9 million | 58 |
+| Now | 48, 49 | 12, 12 | 4.5 million | 45, 54 |
+| Export | 5.1, 6.6 | 2.2, 2.3 | 28,000 | 5.9, 5.9 |
+
+So the gap is narrower, and far from closed. A page with no records still costs the nodes 24 ms, which is half of what a full one does. What is left:
+
+- Pages of 10,000 would cut the nodes' CPU to a third. The manual promises at most 1,000 whatever `limit` says, so a client would have to ask for more in a new way.
+  An older node fills its page by insertion, in a time that grows with the square of the limit, so such pages should wait for a finalized upgrade.
+- The client takes 11 µs a record to decode and print, while the nodes wait. Pages in protobuf might save half of that, which is a guess.
+- A page still makes two reads for each shard, where about one was expected. We did not find out why.
+
 ## What went wrong
 
 - Lists first got a tenth of the processors whenever those ran short. They made them run short by themselves, and a node without writes took 600 ms at p90. It must now have writes too.
