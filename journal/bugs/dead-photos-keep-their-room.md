@@ -12,6 +12,7 @@ Merges of runs copy dead events too. The fix of [long-history-keeps-its-room](lo
 
 So by the code, those bytes wait for the purge. That is 68 minutes for each GiB of the store, up to nine tenths of `erase-within`, or about two minutes for each GiB once the disk is 90% full.
 The same should hold for large events that expire sooner than the small ones beside them. Neither the wait nor that case was run.
+On a disk of 450 MB, 9,600 photos did not stop the node, as the faster purge began in time. But the long log gave way first, and at one point had 1 MB left.
 
 **A possible fix.** Each table has 64 samples at even distances. A marking could note which of them a live pointer covers, and the larger of the two dead shares could count.
 
