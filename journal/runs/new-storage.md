@@ -14,6 +14,7 @@ Most runs had 256 MiB a node, so that checkpoints came every second or two. The 
 |---|---|---|
 | Each write applies once, and reads and changes agree with it | A recorder of all requests and answers, for 100 s on four nodes, with kills, lost log writes, a wiped disk and moves | 361,142 lines broke no promise. |
 | | The same at ed955b3b on five nodes, with a rollback, stalls, a join and drains too | **The verdict was red**, for a fault of the recorder. See below. |
+| | That run's flags and seed at 248e45f4, after a later change to the store's lists | 430,246 lines broke no promise. |
 | Confirmed data outlasts a loss of power and a failing disk | `drill --faults power-loss,power-loss-all,failed-sync,failed-sync-all,full-disk,old-disk,amnesia-image,crash-loop --disk-size 1073741824 --rate 4000 --shards 32 --duration 170s --seed 903` | Passed. |
 | The upgrade from 1.3.0 rolls, and can be undone until it is finalized | `drill --old-program OLD --faults upgrade,kill,kill-all,flipped-disk,truncated-disk,empty-disk,move --nodes 4 --rate 3000 --shards 32 --duration 170s --seed 902` | Passed. |
 | | 208,000 appends, trims and deletions against a model, with a step back, a kill during `finalize`, and then 25 rounds of kills | All 181,356 live events were right, with each node down in turn. |
@@ -26,7 +27,7 @@ Most runs had 256 MiB a node, so that checkpoints came every second or two. The 
 | Repairs and full disks | The tests of salvage, bad blocks, the ballast and refills in `test`, with the draft's switch set | Passed. |
 
 **The red verdict.** The recorder names each write by a random amount of 44 bits. Two of its clients drew the same amount, 38 s apart, for different keys and operations, and the checker took that for one write under two ids.
-Both requests were made by the recorder itself, and no other check failed. The run was not repeated. The recorder should draw amounts that cannot repeat.
+Both requests were made by the recorder itself, and no other check failed. The recorder should draw amounts that cannot repeat.
 
 ## A full disk can cost the whole long log
 
