@@ -155,6 +155,7 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 44a367ed | `TestFollowingWorkersLeaveNoGapWhenOneDies` | [Two leaders had made cuts of one time](bugs/two-cuts-of-one-time.md) |
 | 43a2e0d6 | `TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` | Its rebuild was overruled, and it asked the node while that started again. The rebuild now comes last. |
 | aca921a3 | `TestABraidedLinkTellsOfSilenceAndOfDeath`, raced | [It sent one packet, which a slow dial dropped](bugs/braided-link-test-sends-once.md) |
+| f52851e2 | `TestRecoveryDemandsThatTrustedDisksAreWiped` | It wanted the original answer to a retry 40 s after the write, with a window of 30 s. `EXPIRED` was right. It now allows that only past the window, and also checks the look-up and the total. |
 
 The tests of full disks and of the long log in `./test` passed 90 runs of 90 with nine clusters on one or two busy cores.
 With 27 clusters on one core, 13 runs failed. All 13 failed in their set-up, before any disk was full: `onSmallDisk` restarts a node on an empty disk,

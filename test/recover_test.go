@@ -72,11 +72,7 @@ func TestRecoveryKeepsAllThatTheSurvivorHad(t *testing.T) {
 	check := func() {
 		for _, node := range c.Nodes() {
 			for w, original := range kept {
-				if again := c.write(node, *w); again.Outcome != "EXPIRED" || again.Now < w.Seq+uint64(shortWindow.Microseconds()) {
-					again.Now = original.Now
-					require.Equal(t, original, again)
-				}
-				require.Equal(t, original.Results, c.settle(node, outcomePath(*w), nil).Results)
+				c.requireSurvived(node, *w, original)
 			}
 			for _, w := range lost {
 				require.Equal(t, "EXPIRED", c.write(node, w).Outcome)
@@ -388,4 +384,15 @@ func logOnOwnerAlone(t *testing.T, path string, ops []op) (c cluster, owner *dev
 		require.NoError(t, node.Restart())
 	}
 	return c, owner, others, id
+}
+
+// requireSurvived checks a write from before a recovery, which takes about as long as shortWindow.
+// A retry gets the original answer unless the window has passed, and a look-up gets the original results in any case.
+func (c cluster) requireSurvived(node *devcluster.Node, w write, original reply) {
+	c.t.Helper()
+	if again := c.write(node, w); again.Outcome != "EXPIRED" || again.Now < w.Seq+uint64(shortWindow.Microseconds()) {
+		again.Now = original.Now
+		require.Equal(c.t, original, again)
+	}
+	require.Equal(c.t, original.Results, c.settle(node, outcomePath(w), nil).Results)
 }

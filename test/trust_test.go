@@ -58,7 +58,8 @@ func TestRecoveryDemandsThatTrustedDisksAreWiped(t *testing.T) {
 	c.untilItSays(owner, "give --old-disks-wiped", "shard", "recover")
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).fails("--old-disks-wiped")
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-disks-wiped", c.addr()).succeeds()
-	c.requireOriginal(owner, w, original)
+	c.requireSurvived(owner, w, original)
+	require.Equal(t, "4000", c.record(owner, parcel).Counters["cod_cents"])
 }
 
 func TestDisksAreNotTrustedBeforeTheUpgrade(t *testing.T) {
