@@ -49,6 +49,12 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Cold reads](cold-reads.md) | Table files, filters that follow the keys, and many reads in flight |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |
+| [A store that has grown old](old-store.md) | Merges of bounded size, deadlines without a list, erasure, and conversion |
+| [Event files](event-files.md) | Keeping events by age outside the merge tree, and erasing one parcel by the pack |
+| [Even merges, and fewer of them](even-merges.md) | Credit that the writes earn, a later purge, filters of clients, and merges of runs in steps |
+| [The long log borrows its texts](borrowed-texts.md) | Offsets into the event file in the place of texts, and one coding for both logs |
+| [A compact coding for the tables](coded-tables.md) | A dictionary in each index, heads that carry their pointers, and what histories read |
+| [A refilled replica keeps the ages apart](staged-runs.md) | The receiver of a snapshot sorts events by the deadlines of their records |
 | [The long log](long-log.md) | Two days of entries for followers, backups and changes, for 3% of the processor |
 | [Lists](lists.md) | One query to each node, proofs for its shards, and a page whose end only falls |
 | [Changes](changes.md) | A cursor with an index for each shard, which the destination commits with the changes |
@@ -72,13 +78,15 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
 | [Fair shares](fair-shares.md) | What a request takes is charged to its token's name |
 | [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
+| [Giving way at the first stall](first-stall.md) | A starved machine hands its shards over at once |
+| [News of owners](news-of-owners.md) | Gossip tells nodes and hub servers where shards have gone |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Capacity that was there, and wasted |
 | [Full links](full-links.md) | Overload with no replica to spare |
 | [When all disks are slow](slow-disks.md) | Slow was taken for dead |
 | [The fleet](fleet.md) | What only scale showed |
 | [Times abreast](clocks-abreast.md) | Writes waited for as long as the nodes' clocks differed |
-| [No sidelining](no-sidelining.md) | Why a reboot waits for every peer again |
+| [No sidelining](no-sidelining.md) | Why [sidelining](sidelining.md) went, and a reboot waits for every peer again |
 | [Statements](statements.md) | A reboot beside a dead machine, without either loss of sidelining |
 | [Trusted disks](trusted-disks.md) | A setting with which three machines serve through a death and a reboot, and what it risks |
 | [The catalog beside a dead machine](catalog-seats.md) | Five seats, a waiting member that is replaced, and a wait for a rebuild that outlasts its balancer |
@@ -134,12 +142,6 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The load generator](load-generator.md) | Checking every answer without keeping it |
 | [Light load](light-load.md) | Waiting for company only while processors are short |
 | [The aged load](aged-load.md) | Measuring a store that is far larger than memory, and its roofline |
-| [A store that has grown old](old-store.md) | Merges of bounded size, deadlines without a list, erasure, and conversion |
-| [Event files](event-files.md) | Keeping events by age outside the merge tree, and erasing one parcel by the pack |
-| [Even merges, and fewer of them](even-merges.md) | Credit that the writes earn, a later purge, filters of clients, and merges of runs in steps |
-| [The long log borrows its texts](borrowed-texts.md) | Offsets into the event file in the place of texts, and one coding for both logs |
-| [A compact coding for the tables](coded-tables.md) | A dictionary in each index, heads that carry their pointers, and what histories read |
-| [A refilled replica keeps the ages apart](staged-runs.md) | The receiver of a snapshot sorts events by the deadlines of their records |
 | [Switches, and the size of the tests](switches.md) | What is off by default, and why |
 | [The manual](manual.md) | Fewer facts in more words, and repairs that a test follows |
 | [CI](ci.md) | Stages side by side, and what it used to hide |
@@ -147,8 +149,8 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 
 ## Diaries of runs
 
-Every figure and failure, with its commit and command: [what the fixes cost](runs/bug-fixes.md), [tests of the fixes](runs/fix-tests.md), [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [batches under faults](runs/batches-under-faults.md), [the promises of 1.2.0](runs/promises-1.2.0.md), [those that were weakened](runs/weakened-promises.md), [the fleet](runs/fleet.md), [the fleet before 1.2](runs/fleet-1.2.md), [the speed of 1.2.0](runs/speed-1.2.md) and [audits](runs/audits.md), with those of [version 1.0](runs/audit-1.0.md) and [1.1](runs/audit-1.1.md). An independent test tried [time and the upgrade](runs/time.md). Another tried [the rules of trust](runs/trust.md), and another [the release](runs/release.md).
-They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [pacing and tokens](runs/pacing-and-tokens.md), [time and missed moves](runs/time-and-strangers.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [backups](runs/backups.md), [strangers and recoveries](runs/strangers-and-recoveries.md), [copies and catalogs](runs/copies-and-catalogs.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the storage of format 9](runs/new-storage.md), [wide merges and reused buffers](runs/large-events.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [the stream table](runs/stream-table.md), [backlogs with refused writes](runs/refused-backlogs.md), [an outbox's searches](runs/searches.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). The latest figures are from [a third of the target](runs/target.md), [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
+Every figure and failure, with its commit and command: [what the fixes cost](runs/bug-fixes.md), [tests of the fixes](runs/fix-tests.md), [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [batches under faults](runs/batches-under-faults.md), [the promises of 1.2.0](runs/promises-1.2.0.md), [those that were weakened](runs/weakened-promises.md), [the fleet](runs/fleet.md) with [its summary](runs/fleet-summary.md), [the fleet before 1.2](runs/fleet-1.2.md), [the speed of 1.2.0](runs/speed-1.2.md) and [audits](runs/audits.md), with those of [version 1.0](runs/audit-1.0.md) and [1.1](runs/audit-1.1.md). An independent test tried [time and the upgrade](runs/time.md). Another tried [the rules of trust](runs/trust.md), and another [the release](runs/release.md).
+They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [pacing and tokens](runs/pacing-and-tokens.md), [time and missed moves](runs/time-and-strangers.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [changed tests and disks in doubt](runs/changed-tests-and-doubt.md), [backups](runs/backups.md), [strangers and recoveries](runs/strangers-and-recoveries.md), [copies and catalogs](runs/copies-and-catalogs.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the storage of format 9](runs/new-storage.md), [wide merges and reused buffers](runs/large-events.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [the stream table](runs/stream-table.md), [backlogs with refused writes](runs/refused-backlogs.md), [an outbox's searches](runs/searches.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). The latest figures are from [a third of the target](runs/target.md), [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
 
 ## Bugs
 
@@ -161,8 +163,6 @@ They compare with a *baseline*, which is the first working version: commit e4eaa
   - [A minority's clocks set the time](minority-clocks.md)
   - [No one clock is believed](wrong-clocks.md)
 - [Calls that did not find their owner](finding-the-owner.md)
-- [News of owners](news-of-owners.md): gossip tells nodes and hub servers where shards have gone
-- [Giving way at the first stall](first-stall.md): a starved machine leaves the tail
 - [Bugs at the client's edges](client-bugs.md)
 - [The end of the log](log-end.md): a flipped bit passed for a torn write
 - [Limits that were never hit](limits.md): small writes to large records crashed nodes for good

@@ -1,11 +1,12 @@
 # The catalog beside a dead machine
 
-With [statements](statements.md), shards serve when a machine reboots beside a dead one. The catalog still stopped if both machines had seats, and with it the rebuild of the dead machine's replicas.
+With [statements](statements.md), shards serve when a machine reboots beside a dead one. The catalog still stopped if both machines had seats and shared a shard, and with it the rebuild of the dead machine's replicas.
 In format 9 the catalog now outlasts that, and any number of further reboots in turn. The wait for a rebuild no longer starts again with each balancer.
 
 ## The problem
 
-A rebooted member may be on a disk that was put back, so it runs only once the other seated nodes have shown their marks. One dead seat and one reboot therefore left one member of three.
+A rebooted member may be on a disk that was put back, so it runs only once the seated nodes that share a shard with its node have shown their marks.
+If two seated nodes shared a shard, the death of one and a reboot of the other therefore left one member of three.
 `TestShardsServeWhenAMachineRebootsBesideADeadOne` shows that state. Each new balancer also began the five minutes of `--replace-after` anew.
 
 ## The options
@@ -13,7 +14,7 @@ A rebooted member may be on a disk that was put back, so it runs only once the o
 | Option | Verdict |
 |---|---|
 | Let the member go on by a statement, as replicas do | Not built. A statement tells nothing of etcd's log, and closing a link does not stop etcd's messages. To relax this wait [once split the map](bugs/sidelining-splits-the-map.md). |
-| Five seats | Needed, and not enough. Each rebooted member goes on waiting, so the second reboot leaves two of five. |
+| Five seats | Needed, and not enough. Each rebooted member whose node shares a shard with the dead one goes on waiting, so the second such reboot leaves two of five. |
 | Take a silent node's seat away sooner | Not built. Every reboot would then move a seat, and it does not help on exactly five nodes. |
 | **Five seats, and the others replace a waiting member** | Chosen. No rule of waiting is relaxed, so we built no new model. |
 
@@ -51,7 +52,7 @@ Of 20,759 writes none was answered wrongly, and the longest wait was 4.7 s.
 ## What is left
 
 - Three or four nodes, and five with most in one zone, still have three seats.
-- A dark zone may take two of five seats. One reboot of a third then stops the catalog until the zone is back. Writes go on.
+- A dark zone may take two of five seats. If a third reboots and shares a shard with one of those, the catalog stops until the zone is back. Writes go on.
 - A member is not replaced while its node's replicas wait too, as when a death and a reboot come within 2.5 s. The catalog then runs on three of five until the dead node loses its seat.
 - A node whose disk is stuck or can't be opened answers the roll call, so a new balancer waits for that node anew.
 - A seated node that has long been cut off from one other node replaces that node as soon as it becomes the balancer. It used to do so five minutes later.

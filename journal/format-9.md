@@ -24,12 +24,16 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 
 ## To freeze the format
 
-1. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
-2. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
-3. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
-4. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
-5. Write the manual for each addition below. Most of their pages have a section with the text. The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
-6. Rewrite `docs/operators/upgrade.md`, and take the note about the draft out of the changelog.
+1. Mend [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md), which only format 9 has.
+2. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
+3. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
+4. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
+   Run the other scripts again too, as their clusters will then be in format 9. `write-takes-more-bytes` counts a copy that the long log no longer makes.
+5. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
+6. Write the manual for each addition below. Many of their pages have a section "For the manual", and those of [statements](statements.md#what-is-left) and [writes with parts](atomic-writes.md#what-is-left) list what to change.
+   The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
+7. Measure the README's speeds and the bytes in `docs/operators/sizing.md` again, as they are those of format 8.
+8. Rewrite `docs/operators/upgrade.md`, and take the notes about the draft out of the changelog, `ARCHITECTURE.md` and the known issues.
 
 ## What format 9 adds
 

@@ -10,7 +10,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
-- [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -54,6 +53,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
+- [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [init-returns-before-health](init-returns-before-health.md)
@@ -75,7 +75,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
-- [replaced-disk-runs-again](replaced-disk-runs-again.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
@@ -567,6 +566,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [repeated-answer-goes-to-the-next-write](repeated-answer-goes-to-the-next-write.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)
+- [replaced-disk-runs-again](replaced-disk-runs-again.md)
 - [replaced-machine-fights-its-successor](replaced-machine-fights-its-successor.md)
 - [replaced-nodes-block-restart](replaced-nodes-block-restart.md)
 - [replaced-token-outlasts-its-time](replaced-token-outlasts-its-time.md)

@@ -1,6 +1,6 @@
 # long-history-keeps-its-room
 
-**State.** Fixed, but for a remnant. No release has it.
+**State.** Fixed, but for a remnant, which 1.3.0 has too.
 
 **Found by** [an independent test of the store](../runs/store.md), after 1.1.0.
 

@@ -1,6 +1,6 @@
 # missed-move-waits-for-old-peers
 
-**State.** Fixed if the shard serves when the node returns, or the old peers were drained. No release has it.
+**State.** Fixed if the shard serves when the node returns, or the old peers were drained. 1.3.0 has what is left.
 
 **Found by** [an independent test](../runs/time-and-strangers.md), by reading and then on real processes.
 
