@@ -134,7 +134,7 @@ func (ts *templates) match(out, in []byte, at int, r *run) (_ []byte, ok bool) {
 	return out[:end], differ == 0
 }
 
-// follow is the reverse of Dictionary.DecodePart, for one shape. It changes nothing unless all the shape's bytes match.
+// follow is the reverse of Dictionary.DecodePart, for one shape. It writes nothing unless all the shape's bytes match, though it may give numbers to names.
 func (e *Encoder) follow(g *guess, deadline uint64) (ok bool) {
 	in, at, time, out := e.entry, e.done, e.time, codec.AppendUint(e.out, g.number)
 	for next := g.run; ; next++ {

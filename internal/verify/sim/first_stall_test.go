@@ -147,19 +147,26 @@ func TestOnlyAFifthOfTheShardsMayBeAway(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
 		first, second := s.machines[0], s.machines[zones]
 		share := s.owned(second)
-		s.starve(8*starvePeriod, first) // The cap counts shards once they have their new owners.
+		s.starve(3*starvePeriod, first)
 		s.starve(3*starvePeriod, first, second)
 		s.Equal([]uint64{0, share}, []uint64{s.owned(first), s.owned(second)})
 	})
 }
 
 func TestLoneStallsMoveShardsOnlyOnce(t *testing.T) {
-	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
-		// A node that has no call waits up to a heartbeat for its next round, so it can overlook a shorter stall.
-		stall := func() { s.freeze(s.machines[:1], timeout.Heartbeat+starvePeriod/2) }
-		s.NotZero(s.ownerChanges(stall))
-		s.runFor(5 * time.Second)
-		s.Zero(s.ownerChanges(stall))
-		s.NotZero(s.ownerChanges(stall), "a second stall soon after the first is not a lone one")
-	})
+	// The backlog of the longer stall must not pass for a second stall.
+	for name, stallOnce := range map[string]func(stallStory){
+		"short": func(s stallStory) { s.starve(starvePeriod, s.machines[0]) },
+		"long":  func(s stallStory) { s.freeze(s.machines[:1], timeout.Heartbeat+starvePeriod/2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
+				stall := func() { stallOnce(s) }
+				s.NotZero(s.ownerChanges(stall))
+				s.runFor(5 * time.Second)
+				s.Zero(s.ownerChanges(stall))
+				s.NotZero(s.ownerChanges(stall), "a second stall soon after the first is not a lone one")
+			})
+		})
+	}
 }
