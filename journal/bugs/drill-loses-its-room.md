@@ -17,3 +17,7 @@ To look for room again after a long wait would also excuse a cluster that its fa
 **Cost.** CI takes about three minutes longer.
 
 **Test.** `TestShortDrill`.
+
+**Seen again** at d3a5b68e, though the stage had its 16 cores. The calm spell's p99 was 162 ms, and a kill then cost 32 s. No answer was wrong.
+The same raced drill then ran three times on that commit, beside three runs on 27e18b72. All six had a calm p99 of 5 to 6 ms, a longest wait of about 2 s, and about the same processor time.
+So the machine was probably starved by its host, but nothing had recorded that, and the cause is not proved. CI's table now shows the time that the host withheld during each stage.
