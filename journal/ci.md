@@ -32,6 +32,8 @@ The last two columns are estimates from those figures, and the first whole runs 
 | `--all` at b328761e | 1,855 | Three tests failed: [a test that raced with its node](bugs/removed-node-outruns-its-test.md), [a real bug](bugs/jump-between-owners-expires-a-young-id.md), and [a story that did not wait for a late map](statements.md#a-wait-for-a-late-map). The raced simulator was the last stage to end, after 1,544 s. |
 | Default at 9786f559 | 688 | One case failed in three languages, by [a real bug](bugs/many-records-fill-their-own-link.md) that only the wider lane shows. The stages took 20 s to build, 199 for `readme`, 355 for `slow`, 518 for `conformance`, 348 for `lint` and 668 for `simulator`. |
 | Default at 27e18b72, twice | 868, 861 | Both passed. The simulator took 836 s in the first, and every stage took more processor time than before, probably on a crowded host. |
+| `--all` at d3a5b68e | 1,830 | One test failed: [the raced drill, which was probably starved](bugs/drill-loses-its-room.md). |
+| Default at 5e5a2626 | 521 | Passed. The stages took 211 s for `readme`, 301 for `slow`, 403 for `conformance`, 278 for `lint` and 416 for `simulator`. |
 
 The simulator was the last stage to end, because it runs at idle priority and most of its tests run one after another. Its tests are now dealt to eight processes in turn, where three had shared them by their first letters. Nobody has timed the run on two cores. If a new test makes the run too long, look first for a test of real nodes
 that takes minutes or lacks `t.Parallel`, since no number of cores shortens those.
