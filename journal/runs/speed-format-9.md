@@ -1,14 +1,14 @@
 # The speed of format 9
 
 **Format 9 carries 300,000 standard writes a second for a minute at a p99 of 50 ms, where 1.3.0 does not. It misses every target for a rate.**
-**In its one aged run it fell behind at 60,000 a second, where 1.3.0 kept up with 100,000.** The host was crowded then, so the cause is open. No run saw a wrong answer.
+**In both of its aged runs it fell behind at 60,000 a second, where 1.3.0 kept up with 100,000.** The likely cause is that its live heap does not fit a small node. No run saw a wrong answer.
 
 | | Target | Format 9 | 1.3.0 (aca921a3) |
 |---|--:|---|---|
 | A minute at a p99 of 50 ms | 400,000 a second | **Missed.** 300,000 passed three times, and 330,000 missed three times, at 51 to 56 ms. | 300,000 missed three times, at 116 ms or more. |
-| Bytes a write on one replica | 350 in steady state | 292 to 294 in the first minute, which has no merges of events or of completion records | 663 to 709 |
+| Bytes a write on one replica | 350 in steady state | **Missed.** 392 in a run of 260 s. The first minute has 292 to 294, but no merges of events or of completion records. | 663 to 709 |
 | The aged load at a p99 of 50 ms | 150,000 a second | **Missed.** No rate passed. | No rate passed. 60,000 had 59 ms. |
-| Ten minutes at a p99 of 50 ms | 330,000 a second | Not run. That rate misses in one minute. | Not run |
+| Ten minutes at a p99 of 50 ms | 330,000 a second | Not run. That rate misses in one minute, and 300,000 had a p99 of 145 ms over 260 s. | Not run |
 
 The default, format 8, takes the same CPU and writes the same bytes as 1.3.0. Its p99 varies too much in both builds for three pairs to tell them apart.
 
@@ -49,6 +49,9 @@ Bytes are the kernel's count for one replica, in the second half of the run. Mem
 Of format 9's bytes, checkpoints are 125, the shared log 121, the long log 43 and merges of the tree 5. A store that never rests also pays for [the merges that wait at a peak](../even-merges.md#merges-of-runs).
 At 300,000 a second, format 9 takes 2% more CPU a write than 1.3.0. In format 8 a node holds about 100 MiB more than in those runs of 1.3.0 that kept up.
 
+One longer run, `WAYBILL_DRAFT_FORMAT=9 bench/trial 300000 260s --small-disk`, kept up at a p99 of 145 ms, with 36 µs and 392 bytes a write. The host withheld 5 s.
+Merges of events were 77 of those bytes, although [they should wait at a peak](../even-merges.md#merges-of-runs). Nobody has traced why they ran.
+
 ## The aged load
 
 The new build is ed955b3b, whose profile for the compiler had not yet been renewed. [A patch](aged-steps.patch) to it makes the generator offer five rates for 30 s each, so that one fill serves them all, and adds this script:
@@ -74,3 +77,17 @@ Reads and CPU are of all three nodes, and bytes written are of one. Each build r
 Our time limit ended the run of format 9 after 93 s, so **it had no final check**. Its fill took about 460 s, and left 52,560 MiB of merges due, of which 504 remained when the run began.
 The fill of 1.3.0 took 243 s, and its merges 68 s more. Each of its nodes then held 19 times its memory.
 The host withheld about 450 s before the first run's load began, and 330 s before the second's.
+
+### A second run, on a quiet host
+
+This run is of d3a5b68e in format 9, with [a patch to that commit](aged-steps-second.patch) that also traces the collector and takes two profiles of 4 s. The host withheld 6 s. The fill took 451 s, and the store was 17.6 times a node's memory.
+
+| Offered | Applied | p99, ms | µs a write | Reads a write | Bytes written |
+|--:|--:|--:|--:|--:|--:|
+| 40,000 | 39,967 | 881 | 202 | 0.69 | 499 |
+| 60,000 | **54,628** | 15,000 | 178 | 0.71 | 488 |
+| 80,000 | **49,571** | never | 205 | 0.76 | 552 |
+| 100,000 | **46,580** | never | 219 | 0.82 | 615 |
+
+The live heap was mostly 340 to 408 MB, which is the collector's goal, and there were up to 13 collections a second. Its largest holders were `store.(*shortlist).add` and `store.init.func5`, with about 28 MB each. `Store.rewrite` took 17 to 23% of the processor time.
+Format 9 must not be frozen like this. The same commit has not run the aged load in format 8, so the new pacing of merges may have a part in it.
