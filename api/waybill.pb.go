@@ -232,6 +232,53 @@ func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_waybill_proto_rawDescGZIP(), []int{1}
 }
 
+type HistoryRequest_Order int32
+
+const (
+	HistoryRequest_OLDEST HistoryRequest_Order = 0
+	// Each page has the newest event first, and the next page has older ones. It needs format 9, and goes without last and wait.
+	HistoryRequest_NEWEST HistoryRequest_Order = 1
+)
+
+// Enum value maps for HistoryRequest_Order.
+var (
+	HistoryRequest_Order_name = map[int32]string{
+		0: "OLDEST",
+		1: "NEWEST",
+	}
+	HistoryRequest_Order_value = map[string]int32{
+		"OLDEST": 0,
+		"NEWEST": 1,
+	}
+)
+
+func (x HistoryRequest_Order) Enum() *HistoryRequest_Order {
+	p := new(HistoryRequest_Order)
+	*p = x
+	return p
+}
+
+func (x HistoryRequest_Order) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HistoryRequest_Order) Descriptor() protoreflect.EnumDescriptor {
+	return file_waybill_proto_enumTypes[2].Descriptor()
+}
+
+func (HistoryRequest_Order) Type() protoreflect.EnumType {
+	return &file_waybill_proto_enumTypes[2]
+}
+
+func (x HistoryRequest_Order) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HistoryRequest_Order.Descriptor instead.
+func (HistoryRequest_Order) EnumDescriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{26, 0}
+}
+
 type ChangesRequest_From int32
 
 const (
@@ -268,11 +315,11 @@ func (x ChangesRequest_From) String() string {
 }
 
 func (ChangesRequest_From) Descriptor() protoreflect.EnumDescriptor {
-	return file_waybill_proto_enumTypes[2].Descriptor()
+	return file_waybill_proto_enumTypes[3].Descriptor()
 }
 
 func (ChangesRequest_From) Type() protoreflect.EnumType {
-	return &file_waybill_proto_enumTypes[2]
+	return &file_waybill_proto_enumTypes[3]
 }
 
 func (x ChangesRequest_From) Number() protoreflect.EnumNumber {
@@ -323,11 +370,11 @@ func (x Change_Kind) String() string {
 }
 
 func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_waybill_proto_enumTypes[3].Descriptor()
+	return file_waybill_proto_enumTypes[4].Descriptor()
 }
 
 func (Change_Kind) Type() protoreflect.EnumType {
-	return &file_waybill_proto_enumTypes[3]
+	return &file_waybill_proto_enumTypes[4]
 }
 
 func (x Change_Kind) Number() protoreflect.EnumNumber {
@@ -1510,7 +1557,13 @@ type Answer struct {
 	// With CONDITION_FAILED, in the answer to a write that has parts: the key of the record whose condition failed.
 	FailedKey string `protobuf:"bytes,17,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
 	// With CONDITION_FAILED, if the condition was a part's: the index of that part in `with`. A look-up gets this too.
-	FailedPart    *uint32 `protobuf:"varint,18,opt,name=failed_part,json=failedPart,proto3,oneof" json:"failed_part,omitempty"`
+	FailedPart *uint32 `protobuf:"varint,18,opt,name=failed_part,json=failedPart,proto3,oneof" json:"failed_part,omitempty"`
+	// With CONDITION_FAILED, from format 9 on: the index of the operation that failed, in the write's `ops` or in that part's.
+	FailedOp *uint32 `protobuf:"varint,19,opt,name=failed_op,json=failedOp,proto3,oneof" json:"failed_op,omitempty"`
+	// With failed_op: what that operation's field held when the write was decided, before any of the write's operations.
+	// It is a counter's total, a state, or a history's length as a position. A field that is not there counts as 0 or "".
+	// It is left out for an Expire, where the token may not see the record, and where a backup may not keep the value.
+	Current       *Result `protobuf:"bytes,20,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1708,20 @@ func (x *Answer) GetFailedPart() uint32 {
 		return *x.FailedPart
 	}
 	return 0
+}
+
+func (x *Answer) GetFailedOp() uint32 {
+	if x != nil && x.FailedOp != nil {
+		return *x.FailedOp
+	}
+	return 0
+}
+
+func (x *Answer) GetCurrent() *Result {
+	if x != nil {
+		return x.Current
+	}
+	return nil
 }
 
 // WriteID names a write to cancel or look up. The key finds its shard.
@@ -2294,7 +2361,7 @@ type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Field string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
-	// The first position wanted. Positions count from 1, and 0 means the first that is kept.
+	// The first position wanted. Positions count from 1, and 0 means the first that is kept, or in the order NEWEST the last.
 	From  uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// In place of from and limit: the newest events, up to so many, oldest first.
@@ -2305,7 +2372,8 @@ type HistoryRequest struct {
 	// In place of from: the cursor of an earlier page. Or, with or without from or last, "new" to get one.
 	Cursor string `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in KeyRequest. A read with a cursor or a wait is strong all the same.
-	MaxStaleMillis uint32 `protobuf:"varint,8,opt,name=max_stale_millis,json=maxStaleMillis,proto3" json:"max_stale_millis,omitempty"`
+	MaxStaleMillis uint32               `protobuf:"varint,8,opt,name=max_stale_millis,json=maxStaleMillis,proto3" json:"max_stale_millis,omitempty"`
+	Order          HistoryRequest_Order `protobuf:"varint,9,opt,name=order,proto3,enum=waybill.v1.HistoryRequest_Order" json:"order,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2396,6 +2464,13 @@ func (x *HistoryRequest) GetMaxStaleMillis() uint32 {
 	return 0
 }
 
+func (x *HistoryRequest) GetOrder() HistoryRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return HistoryRequest_OLDEST
+}
+
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2471,7 +2546,7 @@ type HistoryPage struct {
 	// Where the next page starts, or 0 on the last page.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// If the request had a cursor: one for what follows this page. Unlike a position, it
-	// cannot be taken for a place in another history of the same name.
+	// cannot be taken for a place in another history of the same name. In the order NEWEST, the last page has none.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Cluster time, if a request over HTTP had max_stale. It tells an empty page from a gateway's `{}`.
 	Now           uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
@@ -3432,9 +3507,10 @@ type Delivered struct {
 	Sign uint64 `protobuf:"varint,3,opt,name=sign,proto3" json:"sign,omitempty"`
 	// With that: no lower one could have been found.
 	KeptFrom uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
-	// For a prepare: the part's results, or else the index of the operation that failed its condition.
+	// For a prepare: the part's results, or else the index of the operation that failed its condition, and what its field held.
 	Vote          *PartResults `protobuf:"bytes,5,opt,name=vote,proto3" json:"vote,omitempty"`
 	FailedOp      uint32       `protobuf:"varint,6,opt,name=failed_op,json=failedOp,proto3" json:"failed_op,omitempty"`
+	Current       *Result      `protobuf:"bytes,7,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3509,6 +3585,13 @@ func (x *Delivered) GetFailedOp() uint32 {
 		return x.FailedOp
 	}
 	return 0
+}
+
+func (x *Delivered) GetCurrent() *Result {
+	if x != nil {
+		return x.Current
+	}
+	return nil
 }
 
 // RefusedRequest reads a shard's list of the follow-ups that need an operator.
@@ -4758,7 +4841,7 @@ const file_waybill_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\x04H\x00R\texpiresAt\x12\x16\n" +
 	"\x05first\x18\x05 \x01(\x04H\x00R\x05first\x12\x1a\n" +
 	"\aexisted\x18\x06 \x01(\bH\x00R\aexistedB\b\n" +
-	"\x06result\"\xb2\x04\n" +
+	"\x06result\"\x90\x05\n" +
 	"\x06Answer\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.waybill.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -4780,8 +4863,12 @@ const file_waybill_proto_rawDesc = "" +
 	"\n" +
 	"failed_key\x18\x11 \x01(\tR\tfailedKey\x12$\n" +
 	"\vfailed_part\x18\x12 \x01(\rH\x00R\n" +
-	"failedPart\x88\x01\x01B\x0e\n" +
-	"\f_failed_part\"\xdd\x01\n" +
+	"failedPart\x88\x01\x01\x12 \n" +
+	"\tfailed_op\x18\x13 \x01(\rH\x01R\bfailedOp\x88\x01\x01\x12,\n" +
+	"\acurrent\x18\x14 \x01(\v2\x12.waybill.v1.ResultR\acurrentB\x0e\n" +
+	"\f_failed_partB\f\n" +
+	"\n" +
+	"_failed_op\"\xdd\x01\n" +
 	"\aWriteID\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -4850,7 +4937,7 @@ const file_waybill_proto_rawDesc = "" +
 	"RecordPage\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.waybill.v1.KeyedRecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x04R\x03now\"\xd9\x01\n" +
+	"\x03now\x18\x03 \x01(\x04R\x03now\"\xb2\x02\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x12\n" +
@@ -4860,7 +4947,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\vwait_millis\x18\x06 \x01(\rR\n" +
 	"waitMillis\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\tR\x06cursor\x12(\n" +
-	"\x10max_stale_millis\x18\b \x01(\rR\x0emaxStaleMillis\"c\n" +
+	"\x10max_stale_millis\x18\b \x01(\rR\x0emaxStaleMillis\x126\n" +
+	"\x05order\x18\t \x01(\x0e2 .waybill.v1.HistoryRequest.OrderR\x05order\"\x1f\n" +
+	"\x05Order\x12\n" +
+	"\n" +
+	"\x06OLDEST\x10\x00\x12\n" +
+	"\n" +
+	"\x06NEWEST\x10\x01\"c\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\tR\x05event\x12\x16\n" +
@@ -4959,14 +5052,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04ends\x18\t \x01(\bR\x04ends\x124\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1a.waybill.v1.QueuedFollowUpR\aprepare\x12\"\n" +
-	"\x03ask\x18\v \x01(\v2\x10.waybill.v1.LockR\x03ask\"\xc8\x01\n" +
+	"\x03ask\x18\v \x01(\v2\x10.waybill.v1.LockR\x03ask\"\xf6\x01\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
 	"\x04sign\x18\x03 \x01(\x04R\x04sign\x12\x1b\n" +
 	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\x12+\n" +
 	"\x04vote\x18\x05 \x01(\v2\x17.waybill.v1.PartResultsR\x04vote\x12\x1b\n" +
-	"\tfailed_op\x18\x06 \x01(\rR\bfailedOp\"\x91\x01\n" +
+	"\tfailed_op\x18\x06 \x01(\rR\bfailedOp\x12,\n" +
+	"\acurrent\x18\a \x01(\v2\x12.waybill.v1.ResultR\acurrent\"\x91\x01\n" +
 	"\x0eRefusedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
@@ -5123,176 +5217,180 @@ func file_waybill_proto_rawDescGZIP() []byte {
 	return file_waybill_proto_rawDescData
 }
 
-var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_waybill_proto_goTypes = []any{
-	(Outcome)(0),             // 0: waybill.v1.Outcome
-	(Cause)(0),               // 1: waybill.v1.Cause
-	(ChangesRequest_From)(0), // 2: waybill.v1.ChangesRequest.From
-	(Change_Kind)(0),         // 3: waybill.v1.Change.Kind
-	(*WriteRequest)(nil),     // 4: waybill.v1.WriteRequest
-	(*Part)(nil),             // 5: waybill.v1.Part
-	(*PartResults)(nil),      // 6: waybill.v1.PartResults
-	(*WriteBatch)(nil),       // 7: waybill.v1.WriteBatch
-	(*IDBatch)(nil),          // 8: waybill.v1.IDBatch
-	(*AnswerBatch)(nil),      // 9: waybill.v1.AnswerBatch
-	(*FollowUp)(nil),         // 10: waybill.v1.FollowUp
-	(*Op)(nil),               // 11: waybill.v1.Op
-	(*Add)(nil),              // 12: waybill.v1.Add
-	(*Append)(nil),           // 13: waybill.v1.Append
-	(*Move)(nil),             // 14: waybill.v1.Move
-	(*Expire)(nil),           // 15: waybill.v1.Expire
-	(*Trim)(nil),             // 16: waybill.v1.Trim
-	(*Set)(nil),              // 17: waybill.v1.Set
-	(*Delete)(nil),           // 18: waybill.v1.Delete
-	(*Result)(nil),           // 19: waybill.v1.Result
-	(*Answer)(nil),           // 20: waybill.v1.Answer
-	(*WriteID)(nil),          // 21: waybill.v1.WriteID
-	(*Doubted)(nil),          // 22: waybill.v1.Doubted
-	(*KeyRequest)(nil),       // 23: waybill.v1.KeyRequest
-	(*Record)(nil),           // 24: waybill.v1.Record
-	(*RecordsRequest)(nil),   // 25: waybill.v1.RecordsRequest
-	(*KeyedRecord)(nil),      // 26: waybill.v1.KeyedRecord
-	(*RecordBatch)(nil),      // 27: waybill.v1.RecordBatch
-	(*ListRequest)(nil),      // 28: waybill.v1.ListRequest
-	(*RecordPage)(nil),       // 29: waybill.v1.RecordPage
-	(*HistoryRequest)(nil),   // 30: waybill.v1.HistoryRequest
-	(*Event)(nil),            // 31: waybill.v1.Event
-	(*HistoryPage)(nil),      // 32: waybill.v1.HistoryPage
-	(*ChangesRequest)(nil),   // 33: waybill.v1.ChangesRequest
-	(*Change)(nil),           // 34: waybill.v1.Change
-	(*ChangePage)(nil),       // 35: waybill.v1.ChangePage
-	(*Route)(nil),            // 36: waybill.v1.Route
-	(*Empty)(nil),            // 37: waybill.v1.Empty
-	(*Time)(nil),             // 38: waybill.v1.Time
-	(*QueuedFollowUp)(nil),   // 39: waybill.v1.QueuedFollowUp
-	(*Lock)(nil),             // 40: waybill.v1.Lock
-	(*DeliveryMark)(nil),     // 41: waybill.v1.DeliveryMark
-	(*Delivery)(nil),         // 42: waybill.v1.Delivery
-	(*Delivered)(nil),        // 43: waybill.v1.Delivered
-	(*RefusedRequest)(nil),   // 44: waybill.v1.RefusedRequest
-	(*RefusedFollowUp)(nil),  // 45: waybill.v1.RefusedFollowUp
-	(*FollowUpGap)(nil),      // 46: waybill.v1.FollowUpGap
-	(*RefusedPage)(nil),      // 47: waybill.v1.RefusedPage
-	(*Hint)(nil),             // 48: waybill.v1.Hint
-	(*NodeAddress)(nil),      // 49: waybill.v1.NodeAddress
-	(*MapRequest)(nil),       // 50: waybill.v1.MapRequest
-	(*ShardMap)(nil),         // 51: waybill.v1.ShardMap
-	(*Request)(nil),          // 52: waybill.v1.Request
-	(*Pong)(nil),             // 53: waybill.v1.Pong
-	(*Response)(nil),         // 54: waybill.v1.Response
-	nil,                      // 55: waybill.v1.Record.CountersEntry
-	nil,                      // 56: waybill.v1.Record.StatesEntry
-	nil,                      // 57: waybill.v1.Record.HistoriesEntry
-	nil,                      // 58: waybill.v1.KeyedRecord.CountersEntry
-	nil,                      // 59: waybill.v1.KeyedRecord.StatesEntry
-	nil,                      // 60: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                      // 61: waybill.v1.KeyedRecord.EventsEntry
+	(Outcome)(0),              // 0: waybill.v1.Outcome
+	(Cause)(0),                // 1: waybill.v1.Cause
+	(HistoryRequest_Order)(0), // 2: waybill.v1.HistoryRequest.Order
+	(ChangesRequest_From)(0),  // 3: waybill.v1.ChangesRequest.From
+	(Change_Kind)(0),          // 4: waybill.v1.Change.Kind
+	(*WriteRequest)(nil),      // 5: waybill.v1.WriteRequest
+	(*Part)(nil),              // 6: waybill.v1.Part
+	(*PartResults)(nil),       // 7: waybill.v1.PartResults
+	(*WriteBatch)(nil),        // 8: waybill.v1.WriteBatch
+	(*IDBatch)(nil),           // 9: waybill.v1.IDBatch
+	(*AnswerBatch)(nil),       // 10: waybill.v1.AnswerBatch
+	(*FollowUp)(nil),          // 11: waybill.v1.FollowUp
+	(*Op)(nil),                // 12: waybill.v1.Op
+	(*Add)(nil),               // 13: waybill.v1.Add
+	(*Append)(nil),            // 14: waybill.v1.Append
+	(*Move)(nil),              // 15: waybill.v1.Move
+	(*Expire)(nil),            // 16: waybill.v1.Expire
+	(*Trim)(nil),              // 17: waybill.v1.Trim
+	(*Set)(nil),               // 18: waybill.v1.Set
+	(*Delete)(nil),            // 19: waybill.v1.Delete
+	(*Result)(nil),            // 20: waybill.v1.Result
+	(*Answer)(nil),            // 21: waybill.v1.Answer
+	(*WriteID)(nil),           // 22: waybill.v1.WriteID
+	(*Doubted)(nil),           // 23: waybill.v1.Doubted
+	(*KeyRequest)(nil),        // 24: waybill.v1.KeyRequest
+	(*Record)(nil),            // 25: waybill.v1.Record
+	(*RecordsRequest)(nil),    // 26: waybill.v1.RecordsRequest
+	(*KeyedRecord)(nil),       // 27: waybill.v1.KeyedRecord
+	(*RecordBatch)(nil),       // 28: waybill.v1.RecordBatch
+	(*ListRequest)(nil),       // 29: waybill.v1.ListRequest
+	(*RecordPage)(nil),        // 30: waybill.v1.RecordPage
+	(*HistoryRequest)(nil),    // 31: waybill.v1.HistoryRequest
+	(*Event)(nil),             // 32: waybill.v1.Event
+	(*HistoryPage)(nil),       // 33: waybill.v1.HistoryPage
+	(*ChangesRequest)(nil),    // 34: waybill.v1.ChangesRequest
+	(*Change)(nil),            // 35: waybill.v1.Change
+	(*ChangePage)(nil),        // 36: waybill.v1.ChangePage
+	(*Route)(nil),             // 37: waybill.v1.Route
+	(*Empty)(nil),             // 38: waybill.v1.Empty
+	(*Time)(nil),              // 39: waybill.v1.Time
+	(*QueuedFollowUp)(nil),    // 40: waybill.v1.QueuedFollowUp
+	(*Lock)(nil),              // 41: waybill.v1.Lock
+	(*DeliveryMark)(nil),      // 42: waybill.v1.DeliveryMark
+	(*Delivery)(nil),          // 43: waybill.v1.Delivery
+	(*Delivered)(nil),         // 44: waybill.v1.Delivered
+	(*RefusedRequest)(nil),    // 45: waybill.v1.RefusedRequest
+	(*RefusedFollowUp)(nil),   // 46: waybill.v1.RefusedFollowUp
+	(*FollowUpGap)(nil),       // 47: waybill.v1.FollowUpGap
+	(*RefusedPage)(nil),       // 48: waybill.v1.RefusedPage
+	(*Hint)(nil),              // 49: waybill.v1.Hint
+	(*NodeAddress)(nil),       // 50: waybill.v1.NodeAddress
+	(*MapRequest)(nil),        // 51: waybill.v1.MapRequest
+	(*ShardMap)(nil),          // 52: waybill.v1.ShardMap
+	(*Request)(nil),           // 53: waybill.v1.Request
+	(*Pong)(nil),              // 54: waybill.v1.Pong
+	(*Response)(nil),          // 55: waybill.v1.Response
+	nil,                       // 56: waybill.v1.Record.CountersEntry
+	nil,                       // 57: waybill.v1.Record.StatesEntry
+	nil,                       // 58: waybill.v1.Record.HistoriesEntry
+	nil,                       // 59: waybill.v1.KeyedRecord.CountersEntry
+	nil,                       // 60: waybill.v1.KeyedRecord.StatesEntry
+	nil,                       // 61: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                       // 62: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
-	11, // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
-	10, // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
-	5,  // 2: waybill.v1.WriteRequest.with:type_name -> waybill.v1.Part
-	11, // 3: waybill.v1.Part.ops:type_name -> waybill.v1.Op
-	19, // 4: waybill.v1.PartResults.results:type_name -> waybill.v1.Result
-	4,  // 5: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
-	21, // 6: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
-	20, // 7: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
-	11, // 8: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
-	12, // 9: waybill.v1.Op.add:type_name -> waybill.v1.Add
-	13, // 10: waybill.v1.Op.append:type_name -> waybill.v1.Append
-	14, // 11: waybill.v1.Op.move:type_name -> waybill.v1.Move
-	15, // 12: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
-	16, // 13: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
-	17, // 14: waybill.v1.Op.set:type_name -> waybill.v1.Set
-	18, // 15: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
+	12, // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
+	11, // 1: waybill.v1.WriteRequest.then:type_name -> waybill.v1.FollowUp
+	6,  // 2: waybill.v1.WriteRequest.with:type_name -> waybill.v1.Part
+	12, // 3: waybill.v1.Part.ops:type_name -> waybill.v1.Op
+	20, // 4: waybill.v1.PartResults.results:type_name -> waybill.v1.Result
+	5,  // 5: waybill.v1.WriteBatch.writes:type_name -> waybill.v1.WriteRequest
+	22, // 6: waybill.v1.IDBatch.ids:type_name -> waybill.v1.WriteID
+	21, // 7: waybill.v1.AnswerBatch.answers:type_name -> waybill.v1.Answer
+	12, // 8: waybill.v1.FollowUp.ops:type_name -> waybill.v1.Op
+	13, // 9: waybill.v1.Op.add:type_name -> waybill.v1.Add
+	14, // 10: waybill.v1.Op.append:type_name -> waybill.v1.Append
+	15, // 11: waybill.v1.Op.move:type_name -> waybill.v1.Move
+	16, // 12: waybill.v1.Op.expire:type_name -> waybill.v1.Expire
+	17, // 13: waybill.v1.Op.trim:type_name -> waybill.v1.Trim
+	18, // 14: waybill.v1.Op.set:type_name -> waybill.v1.Set
+	19, // 15: waybill.v1.Op.delete:type_name -> waybill.v1.Delete
 	0,  // 16: waybill.v1.Answer.outcome:type_name -> waybill.v1.Outcome
-	19, // 17: waybill.v1.Answer.results:type_name -> waybill.v1.Result
+	20, // 17: waybill.v1.Answer.results:type_name -> waybill.v1.Result
 	1,  // 18: waybill.v1.Answer.cause:type_name -> waybill.v1.Cause
-	20, // 19: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
-	6,  // 20: waybill.v1.Answer.with:type_name -> waybill.v1.PartResults
-	22, // 21: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
-	4,  // 22: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
-	55, // 23: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	56, // 24: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	57, // 25: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	58, // 26: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	59, // 27: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	60, // 28: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	61, // 29: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
-	20, // 30: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
-	26, // 31: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
-	26, // 32: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
-	31, // 33: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
-	2,  // 34: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
-	11, // 35: waybill.v1.Change.ops:type_name -> waybill.v1.Op
-	19, // 36: waybill.v1.Change.results:type_name -> waybill.v1.Result
-	3,  // 37: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
-	24, // 38: waybill.v1.Change.record:type_name -> waybill.v1.Record
-	34, // 39: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
-	10, // 40: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	40, // 41: waybill.v1.QueuedFollowUp.lock:type_name -> waybill.v1.Lock
-	41, // 42: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
-	21, // 43: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
-	39, // 44: waybill.v1.Delivery.prepare:type_name -> waybill.v1.QueuedFollowUp
-	40, // 45: waybill.v1.Delivery.ask:type_name -> waybill.v1.Lock
-	41, // 46: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	6,  // 47: waybill.v1.Delivered.vote:type_name -> waybill.v1.PartResults
-	10, // 48: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	46, // 49: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	45, // 50: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	49, // 51: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	4,  // 52: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	21, // 53: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	21, // 54: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	23, // 55: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	30, // 56: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	23, // 57: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	50, // 58: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	37, // 59: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	42, // 60: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	44, // 61: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	48, // 62: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	20, // 63: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	24, // 64: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	32, // 65: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	36, // 66: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	51, // 67: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	37, // 68: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	53, // 69: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	43, // 70: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	47, // 71: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	26, // 72: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	32, // 73: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	4,  // 74: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	21, // 75: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	21, // 76: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	7,  // 77: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	8,  // 78: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	23, // 79: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	25, // 80: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	28, // 81: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	30, // 82: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	23, // 83: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	37, // 84: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	33, // 85: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	20, // 86: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	20, // 87: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	20, // 88: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	9,  // 89: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	9,  // 90: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	24, // 91: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	27, // 92: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	29, // 93: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	32, // 94: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	36, // 95: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	38, // 96: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	35, // 97: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	86, // [86:98] is the sub-list for method output_type
-	74, // [74:86] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	21, // 19: waybill.v1.Answer.original:type_name -> waybill.v1.Answer
+	7,  // 20: waybill.v1.Answer.with:type_name -> waybill.v1.PartResults
+	20, // 21: waybill.v1.Answer.current:type_name -> waybill.v1.Result
+	23, // 22: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
+	5,  // 23: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
+	56, // 24: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	57, // 25: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	58, // 26: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	59, // 27: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	60, // 28: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	61, // 29: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	62, // 30: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	21, // 31: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
+	27, // 32: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
+	27, // 33: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
+	2,  // 34: waybill.v1.HistoryRequest.order:type_name -> waybill.v1.HistoryRequest.Order
+	32, // 35: waybill.v1.HistoryPage.events:type_name -> waybill.v1.Event
+	3,  // 36: waybill.v1.ChangesRequest.from:type_name -> waybill.v1.ChangesRequest.From
+	12, // 37: waybill.v1.Change.ops:type_name -> waybill.v1.Op
+	20, // 38: waybill.v1.Change.results:type_name -> waybill.v1.Result
+	4,  // 39: waybill.v1.Change.kind:type_name -> waybill.v1.Change.Kind
+	25, // 40: waybill.v1.Change.record:type_name -> waybill.v1.Record
+	35, // 41: waybill.v1.ChangePage.changes:type_name -> waybill.v1.Change
+	11, // 42: waybill.v1.QueuedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	41, // 43: waybill.v1.QueuedFollowUp.lock:type_name -> waybill.v1.Lock
+	42, // 44: waybill.v1.Delivery.after:type_name -> waybill.v1.DeliveryMark
+	22, // 45: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
+	40, // 46: waybill.v1.Delivery.prepare:type_name -> waybill.v1.QueuedFollowUp
+	41, // 47: waybill.v1.Delivery.ask:type_name -> waybill.v1.Lock
+	42, // 48: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	7,  // 49: waybill.v1.Delivered.vote:type_name -> waybill.v1.PartResults
+	20, // 50: waybill.v1.Delivered.current:type_name -> waybill.v1.Result
+	11, // 51: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	47, // 52: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	46, // 53: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	50, // 54: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	5,  // 55: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	22, // 56: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	22, // 57: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	24, // 58: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	31, // 59: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	24, // 60: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	51, // 61: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	38, // 62: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	43, // 63: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	45, // 64: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	49, // 65: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	21, // 66: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	25, // 67: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	33, // 68: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	37, // 69: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	52, // 70: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	38, // 71: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	54, // 72: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	44, // 73: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	48, // 74: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	27, // 75: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	33, // 76: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	5,  // 77: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	22, // 78: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	22, // 79: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	8,  // 80: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	9,  // 81: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	24, // 82: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	26, // 83: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	29, // 84: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	31, // 85: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	24, // 86: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	38, // 87: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	34, // 88: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	21, // 89: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	21, // 90: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	21, // 91: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	10, // 92: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	10, // 93: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	25, // 94: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	28, // 95: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	30, // 96: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	33, // 97: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	37, // 98: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	39, // 99: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	36, // 100: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	89, // [89:101] is the sub-list for method output_type
+	77, // [77:89] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -5348,7 +5446,7 @@ func file_waybill_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,

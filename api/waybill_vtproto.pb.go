@@ -513,6 +513,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.KeptFrom = m.KeptFrom
 	r.ClaimsLost = m.ClaimsLost
 	r.FailedKey = m.FailedKey
+	r.Current = m.Current.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -530,6 +531,10 @@ func (m *Answer) CloneVT() *Answer {
 	if rhs := m.FailedPart; rhs != nil {
 		tmpVal := *rhs
 		r.FailedPart = &tmpVal
+	}
+	if rhs := m.FailedOp; rhs != nil {
+		tmpVal := *rhs
+		r.FailedOp = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -792,6 +797,7 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.WaitMillis = m.WaitMillis
 	r.Cursor = m.Cursor
 	r.MaxStaleMillis = m.MaxStaleMillis
+	r.Order = m.Order
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1130,6 +1136,7 @@ func (m *Delivered) CloneVT() *Delivered {
 	r.KeptFrom = m.KeptFrom
 	r.Vote = m.Vote.CloneVT()
 	r.FailedOp = m.FailedOp
+	r.Current = m.Current.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2456,6 +2463,12 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if p, q := this.FailedPart, that.FailedPart; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.FailedOp, that.FailedOp; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.Current.EqualVT(that.Current) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2848,6 +2861,9 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 		return false
 	}
 	if this.MaxStaleMillis != that.MaxStaleMillis {
+		return false
+	}
+	if this.Order != that.Order {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3376,6 +3392,9 @@ func (this *Delivered) EqualVT(that *Delivered) bool {
 		return false
 	}
 	if this.FailedOp != that.FailedOp {
+		return false
+	}
+	if !this.Current.EqualVT(that.Current) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5390,6 +5409,25 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Current != nil {
+		size, err := m.Current.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.FailedOp != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FailedOp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.FailedPart != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FailedPart))
 		i--
@@ -6181,6 +6219,11 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Order != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Order))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MaxStaleMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStaleMillis))
@@ -7181,6 +7224,16 @@ func (m *Delivered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Current != nil {
+		size, err := m.Current.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.FailedOp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedOp))
@@ -9014,6 +9067,13 @@ func (m *Answer) SizeVT() (n int) {
 	if m.FailedPart != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FailedPart))
 	}
+	if m.FailedOp != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FailedOp))
+	}
+	if m.Current != nil {
+		l = m.Current.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9306,6 +9366,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	}
 	if m.MaxStaleMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStaleMillis))
+	}
+	if m.Order != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Order))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9714,6 +9777,10 @@ func (m *Delivered) SizeVT() (n int) {
 	}
 	if m.FailedOp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedOp))
+	}
+	if m.Current != nil {
+		l = m.Current.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13000,6 +13067,62 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailedPart = &v
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedOp", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailedOp = &v
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Current == nil {
+				m.Current = &Result{}
+			}
+			if err := m.Current.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15279,6 +15402,25 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxStaleMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
+			}
+			m.Order = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Order |= HistoryRequest_Order(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17980,6 +18122,42 @@ func (m *Delivered) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Current == nil {
+				m.Current = &Result{}
+			}
+			if err := m.Current.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
