@@ -115,6 +115,7 @@ The table's figure is of one node at 90,000 writes a second, with `waybill bench
 
 A marking came after each tree's weight of writes, or as often as 4 MB a second allowed. It now comes when the cuts since the last one suggest that a sixteenth of the events have died.
 A few cuts can hide any number of events, so a marking also comes when a quarter of the events' bytes have been written since, and at 512 KB a second.
+[Samples of the events](bugs/dead-photos-keep-their-room.md) have since replaced the first two rules.
 
 The disk's use then swings by about a sixth in the test of a level disk, where it was up to 39%. With one shard and keys in order it is still close to the third that the test allows, as the tree itself swings by a fifth there.
 Our first estimate divided the cuts by all heads in the tree. A record is in two or three segments, so markings came less than half as often as they should.

@@ -102,7 +102,7 @@ None of the rejected options was built.
 4. The same page has the two tiers that have taken the place of three.
 5. The tables now have [a compact coding](coded-tables.md).
 6. The purge now [waits longer](even-merges.md#the-purges-margin).
-7. **Dead events are counted, not weighed.** One erased history of large events among many small ones gives its room back only with the purge. `erase-within` holds regardless.
+7. Dead events are now [weighed by samples](bugs/dead-photos-keep-their-room.md).
 8. Markings now [wait until enough may have died](even-merges.md#markings).
 9. Nothing was timed, and nothing was run on a store larger than memory.
 

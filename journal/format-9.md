@@ -24,7 +24,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 
 ## To freeze the format
 
-1. Mend [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md), which only format 9 has.
+1. [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md), which only format 9 had, is mended.
 2. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
 3. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
 4. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
@@ -50,6 +50,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
 | Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` and padding in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |
 | Coded packs, a dictionary in an index, heads that carry stretches, and a flag for those in the manifest | `storage/store/encode.go`, `carried.go`, `storage/table/index.go` | [coded-tables](coded-tables.md) |
+| Samples in the manifest that name an event file's events | `storage/store/event_sample.go` | [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md) |
 | Event files with staged origins | `storage/store/event_stage.go` | [staged-runs](staged-runs.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
 | The map's `Trust`, the same in a node's answer to a recovery, and a flag for it in a `Word` | `cluster/trust.go`, `shard/trust.go` | [trusted-disks](trusted-disks.md) |

@@ -8,7 +8,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
-- [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
@@ -174,6 +173,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
+- [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
 - [dead-shard-holds-up-calls](dead-shard-holds-up-calls.md)

@@ -22,6 +22,8 @@ type batch struct {
 	// view has all that the batch's slots held before.
 	view  *view
 	hides hiding
+	// cuts has those that may hide events in the view's event files.
+	cuts map[sampledRecord]cuts
 
 	// pause, if set, is called every so often with about how many bytes of writes are done.
 	pause            func(done int)
@@ -59,6 +61,7 @@ func (s *Store) newBatch() *batch {
 		records: s.newRecordWriter(),
 		view:    s.current(),
 		hides:   hiding{},
+		cuts:    map[sampledRecord]cuts{},
 		decoded: s.sizes.decoded,
 
 		slotWrites: spareSlotWrites.Get().(*slotWrites),
@@ -188,7 +191,9 @@ func (b *batch) addRow(h *head, erased bool) {
 			cuts = nil
 		} else {
 			b.hides.add(b.view, h.point, cuts)
-			b.erases = true
+			if b.erases = true; len(b.view.files) > 0 {
+				b.cuts[h.sampled()] = cuts
+			}
 		}
 	} else if entry.IsPrivate(h.key) && b.view.mayHaveBelow(h.point, topLevel, nil) {
 		cuts = overwriting
@@ -269,6 +274,7 @@ func (b *batch) end() ([]*segment, error) {
 		b.records.store.abandon(rows)
 		return nil, err
 	}
+	b.hides.addEventFiles(b.view.files, b.cuts)
 	for _, added := range rows {
 		added.hides = b.hides
 	}

@@ -28,8 +28,8 @@ type chore struct {
 	writesBack bool
 	// taintedMeanwhile is when events were first erased since the chore began, or 0. Store.writing guards it.
 	taintedMeanwhile uint64
-	// marked is the result of a marking: how many live events each event file has.
-	marked map[*segment]int
+	// marked is the result of a marking.
+	marked map[*segment]liveEvents
 	// allowance is set by each survey while the chore runs.
 	allowance atomic.Pointer[allowance]
 	// survey is that in which the chore was found.

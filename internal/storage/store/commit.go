@@ -44,10 +44,9 @@ func (s *Store) commit(e *edit) error {
 	next := s.view.with(e)
 	if e.replayFrom != nil {
 		s.inflow.add(s.taped.Load(), e.added)
-		s.marking.add(e.added)
 	}
 	for _, added := range e.added {
-		e.marked = append(e.marked, added.hides.commit(next)...)
+		e.marked = append(e.marked, added.hides.commit(next, &s.marking)...)
 		if added.cuts > 0 && added.taintedAt == 0 {
 			added.taintedAt = s.now()
 		}

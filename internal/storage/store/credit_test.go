@@ -206,7 +206,7 @@ func TestMergesOfRunsWaitUntilAPeakIsOver(t *testing.T) {
 
 func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
 	const size = 1 << 20
-	files := eventFiles{{census: census{size: size, items: 10}, dead: 3}}
+	files := eventFiles{{census: census{size: size, items: 10}, dead: 3, deadShare: 0.3}}
 	for name, c := range map[string]struct {
 		survey
 		swept bool
@@ -216,6 +216,6 @@ func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
 		"a narrow disk": {survey{spareRoom: size / 4, atPeak: true}, true},
 	} {
 		c.view = &view{files: files}
-		require.Equal(t, c.swept, files[0].deadShare() >= files.worthSweeping(c.mostGarbage()), name)
+		require.Equal(t, c.swept, files[0].deadShare >= files.worthSweeping(c.mostGarbage()), name)
 	}
 }

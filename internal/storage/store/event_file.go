@@ -126,7 +126,7 @@ type runWriter struct {
 
 func (s *Store) newRunWriter(lowest, highest uint64, fileSize int) *runWriter {
 	w := &runWriter{taken: newCensusTaker(), lowest: lowest, highest: highest, fileSize: fileSize}
-	w.packer, w.counted = s.newPacker(eventsPack), &w.taken
+	w.packer, w.counted, w.namesSamples = s.newPacker(eventsPack), &w.taken, true
 	// Most of a checkpoint's file is rewritten soon, and the others stay.
 	w.options.Compress = fileSize > 0 || s.compressesAll()
 	return w

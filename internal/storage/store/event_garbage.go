@@ -3,13 +3,15 @@ package store
 import (
 	"math"
 	"slices"
+
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 // The garbage in event files is collected by mark and sweep. An event is live if the tree has a pointer to it that no
 // cut hides. So there are no counts of references that could go wrong, and no wait for the cuts to reach the bottom.
 //
 //  1. A checkpoint that erases or trims anything taints all event files, as it does not know which have the events.
-//  2. A marking walks the tree, and counts each file's live events. It reads no event file.
+//  2. A marking walks the tree, and counts and weighs each file's live events (event_sample.go). It reads no event file.
 //     A file that has no others is clean again.
 //  3. A sweep copies the live events of files that have dead ones, or patches those files (event_patch.go).
 //     It waits until a file's taint is overdue, or the room is worth having.
@@ -30,16 +32,14 @@ func (v *survey) mostGarbage() float64 {
 type marking struct {
 	// taintedAt is the first taint that no marking has seen, or 0.
 	taintedAt uint64
-	// Since the last marking began, checkpoints have saved cuts of so many records, and so many bytes of events.
-	cuts, events int
+	// hidden is about how many bytes of events have come under cuts since the last marking began.
+	hidden float64
 }
 
-func (m *marking) add(saved []*segment) {
-	for _, s := range saved {
-		if m.cuts += s.cuts; s.isEventFile() {
-			m.events += s.size
-		}
-	}
+// liveEvents is what a marking has found of one event file.
+type liveEvents struct {
+	count   int
+	samples table.Samples
 }
 
 func (c *chore) marks() bool { return len(c.inputs) == 0 }
@@ -78,7 +78,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 		case file.taken() || file.patch != nil:
 		case file.dead == 0:
 			mustMark = mustMark || overdue || file.vacated >= enoughVacated && s.marking.taintedAt != 0
-		case overdue || file.deadShare() >= enough || file.vacated >= enoughVacated:
+		case overdue || file.deadShare >= enough || file.vacated >= enoughVacated:
 			due = append(due, file)
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 func (f eventFiles) worthSweeping(mostGarbage float64) float64 {
 	garbage, emptiest := 0.0, 0.0
 	for _, file := range f {
-		garbage, emptiest = garbage+file.deadShare()*float64(file.size), max(emptiest, file.deadShare())
+		garbage, emptiest = garbage+file.deadShare*float64(file.size), max(emptiest, file.deadShare)
 	}
 	if garbage < mostGarbage*float64(totalSize(f)) {
 		return 1
@@ -101,9 +101,16 @@ func (f eventFiles) worthSweeping(mostGarbage float64) float64 {
 	return max(mostGarbage, 0.75*emptiest)
 }
 
-func (s *segment) deadShare() float64 { return float64(s.dead) / float64(s.items) }
+// weighGarbage sets deadShare. The count of dead events is exact if all are of one size, so it stands as far as the samples allow.
+func (s *segment) weighGarbage() {
+	const samplingError = 0.1
+	if s.deadShare = float64(s.dead) / float64(s.items); s.dead > 0 {
+		sampled := s.shareIn(s.hidden)
+		s.deadShare = min(max(s.deadShare, sampled-samplingError), sampled+samplingError)
+	}
+}
 
-func (s *segment) liveSize() float64 { return (1 - s.deadShare()) * float64(s.size) }
+func (s *segment) liveSize() float64 { return (1 - s.deadShare) * float64(s.size) }
 
 // markingIsDue reports whether enough events may have died to be worth a walk of the tree. If few have, the store still
 // marks now and then. That clears the taint of the files that have no garbage, so that their time begins when they get some.
@@ -113,24 +120,8 @@ func (s *Store) markingIsDue(v *survey, all []*segment, purge deadline) bool {
 	if s.simulation == nil {
 		early.grace = min(early.grace, timeFor(weight, 2*s.tempo.earlyPurge(s.tight.Load())))
 	}
-	erased := float64(s.marking.cuts) / float64(v.leastRecords()) * float64(events)
-	// A few cuts can hide any number of events, but in the long run no more than come.
-	replaced := s.marking.events > max(events/4, weight)
-	much := replaced || erased > v.mostGarbage()/2*float64(max(events, weight))
+	much := s.marking.hidden > v.mostGarbage()/2*float64(max(events, weight))
 	return s.marking.taintedAt != 0 && (much || early.overdue(s.marking.taintedAt))
-}
-
-// leastRecords estimates how many records the tree has, from segments that have none in common. It is never 0.
-func (v *view) leastRecords() int {
-	most := 1
-	for _, cells := range v.levels {
-		records := 0
-		for _, c := range cells {
-			records += c.segments[0].items
-		}
-		most = max(most, records)
-	}
-	return most
 }
 
 // addSweep takes as many of the files as one chore should. It takes neighbours in key, which share a walk of the tree.
@@ -200,10 +191,11 @@ func (s *Store) holdFirstPart(all span) (_ *view, part span, segments []*segment
 func (r *rewrite) mark() error {
 	// Some files may lack events of a lost shard. To count those could hide as many dead events of other shards.
 	sound := slices.Sorted(slices.Values(append(r.soundSlots(), r.live.staged...)))
-	r.marked = make(map[*segment]int, len(r.files))
+	r.marked = make(map[*segment]liveEvents, len(r.files))
 	return r.eachLivePointer(r.files, func(record *point, s *stretch, file *segment) error {
 		if anyBetween(sound, record.slot, record.slot) {
-			r.marked[file] += int(s.count)
+			live := r.marked[file]
+			r.marked[file] = liveEvents{live.count + int(s.count), live.samples | file.samplesOf(record, s)}
 		}
 		return nil
 	})
@@ -218,8 +210,10 @@ func (s *Store) endMarking(c *chore) error {
 			continue
 		}
 		// If there are more pointers than events, a sweep will find out why.
-		file.dead = max(file.items-c.marked[file], c.marked[file]-file.items)
-		if file.dead == 0 && file.taintedAt != c.taintedMeanwhile {
+		live := c.marked[file]
+		file.dead = max(file.items-live.count, live.count-file.items)
+		file.hidden |= file.allSamples() &^ live.samples
+		if file.weighGarbage(); file.dead == 0 && file.taintedAt != c.taintedMeanwhile {
 			file.taintedAt, e.marked = c.taintedMeanwhile, append(e.marked, file)
 		}
 	}

@@ -46,6 +46,7 @@ type filePatcher struct {
 	err error
 	// size and items are what is left of the file's.
 	size, items int
+	samples     table.Samples
 
 	// The present pack is of slot, and had so many bytes and events.
 	slot               slot
@@ -67,6 +68,7 @@ func (p *filePatcher) keep(record *point, pointer *stretch) {
 	if p.err != nil {
 		return
 	}
+	p.samples |= p.file.samplesOf(record, pointer)
 	p.err = p.cursor.follow(record, pointer, func(s *stretch) error {
 		o := &p.open
 		if o.count == 0 || o.first+o.count != s.first || !bytes.Equal(o.field, s.field) || !bytes.Equal(p.key, record.key) {
@@ -159,6 +161,7 @@ func (p *filePatcher) end() (*segment, error) {
 	}
 	out := p.store.successorOf(p.file, patched)
 	out.patch, out.size, out.items = patch, p.size, p.items
+	out.keepSamples(p.samples, out.start.slot)
 	return out, nil
 }
 

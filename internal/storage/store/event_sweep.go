@@ -93,11 +93,12 @@ func (c *chore) handOn(out *segment) {
 		out.taintedAt = c.taintedMeanwhile
 		return
 	}
-	dead, items := 0, 0
+	dead, items, garbage := 0, 0, 0.0
 	for _, in := range c.inputs {
-		dead, items = dead+in.dead, items+in.items
+		dead, items, garbage = dead+in.dead, items+in.items, garbage+in.deadShare*float64(in.size)
 	}
-	// This is an estimate until the next marking. It is 0 only if the inputs had no known garbage.
+	// These are estimates until the next marking. The count is 0 only if the inputs had no known garbage.
+	out.deadShare = garbage / float64(totalSize(c.inputs))
 	out.dead = min(int(math.Ceil(float64(dead)/float64(items)*float64(out.items))), out.items)
 	out.taintedAt = firstTainted(c.inputs)
 }

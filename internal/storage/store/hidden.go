@@ -34,13 +34,16 @@ func (h hiding) add(v *view, record point, cuts cuts) {
 	}
 }
 
-// commit returns the segments of a view that it has changed. It is called under Store.writing.
-func (h hiding) commit(v *view) (changed []*segment) {
+// commit returns the segments of the tree that it has changed. What it adds in event files counts towards the next
+// marking. It is called under Store.writing.
+func (h hiding) commit(v *view, next *marking) (changed []*segment) {
 	if len(h) == 0 {
 		return nil
 	}
 	for _, in := range v.all() {
-		if more := h[in] &^ in.hidden; more != 0 {
+		if more := h[in] &^ in.hidden; more != 0 && in.isEventFile() {
+			in.hidden, next.hidden = in.hidden|more, next.hidden+in.shareIn(more)*float64(in.size)
+		} else if more != 0 {
 			in.hidden, changed = in.hidden|more, append(changed, in)
 		}
 	}
@@ -52,15 +55,17 @@ func (h hiding) commit(v *view) (changed []*segment) {
 func (v *survey) takeHidden(all []*segment) bool {
 	hidden, size := 0, v.sizes.minSegment
 	for _, in := range all {
-		if in.level != recordsLevel {
+		if in.inTree() {
 			hidden += int(in.hidden.Share() * float64(in.size-in.mainSize))
+		}
+		if in.level != recordsLevel {
 			size += in.size
 		}
 	}
 	if livePerErased*hidden < size-hidden {
 		return false
 	}
-	for _, in := range all {
+	for _, in := range those(all, (*segment).inTree) {
 		in.hidden = 0
 	}
 	return true

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,66 @@ func TestARestartForgetsNoneOfWhatTrimsHide(t *testing.T) {
 		}
 		require.InDelta(t, 2*(events-trimmed)*eventSize, fileSize(s.current().all()...), eventSize)
 	})
+}
+
+// The photos are a fifteenth of the events, and nine tenths of their bytes. No purge falls due, so only their weight frees the room.
+func TestDeadEventsCountByTheirSize(t *testing.T) {
+	const photos, scansEach = 600, 14
+	key := func(name string, n int) []byte { return fmt.Append(nil, name, n) }
+	type load func(n int) (photo entry.Write, end *entry.Write)
+	with := func(key []byte, events ...entry.Event) *entry.Write {
+		return &entry.Write{Key: key, Head: []byte("head"), Events: events}
+	}
+	for name, next := range map[string]load{
+		"trimmed beside other histories": func(n int) (entry.Write, *entry.Write) {
+			return *with(key("van", 0), entry.Event{Field: []byte("photos"), Position: uint64(n + 1)}), with(key("van", 0), entry.Drop([]byte("photos"), uint64(n+2)))
+		},
+		"erased beside other records": func(n int) (entry.Write, *entry.Write) {
+			return *with(key("van", n+1), entry.Event{Field: []byte("photos"), Position: 1}), &entry.Write{Key: key("van", n+1)}
+		},
+		"one history among many records": func(n int) (entry.Write, *entry.Write) {
+			photo := *with(key("album", 0), entry.Event{Field: []byte("photos"), Position: uint64(n + 1)})
+			if n > 0 {
+				return photo, nil
+			}
+			return photo, &entry.Write{Key: photo.Key}
+		},
+	} {
+		// Photos of 2 KB share their packs with events that stay.
+		for _, size := range []int{2 << 10, 60 << 10} {
+			t.Run(fmt.Sprint(name, "/", size), func(t *testing.T) {
+				t.Parallel()
+				d := openDepot(t, newMemDisk(), 0)
+				defer d.Close()
+				d.simulation.FanIn = 1 << 30
+				apply := func(w *entry.Write) { d.Apply(0, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), w)) }
+				var ends []*entry.Write
+				for n := range photos {
+					photo, end := next(n)
+					photo.Events[0].Text = make([]byte, size)
+					rand.Read(photo.Events[0].Text)
+					if apply(&photo); end != nil {
+						ends = append(ends, end)
+					}
+					for i := range scansEach {
+						apply(with(key("van", n%20*photos*2), entry.Event{Field: []byte("scans"), Position: uint64(n/20*scansEach + i + 1), Text: []byte("scan")}))
+					}
+					if n%50 == 49 {
+						d.save()
+						tidyFully(t, d.Store)
+					}
+				}
+				require.Greater(t, totalSize(d.view.files), photos*size)
+				for _, end := range ends {
+					apply(end)
+				}
+				d.save()
+				tidyFully(t, d.Store)
+				require.Less(t, totalSize(d.view.files), photos*size/5)
+				scans, err := d.Events(0, "van0", "scans", 1, photos/20*scansEach)
+				require.NoError(t, err)
+				require.Len(t, scans, photos/20*scansEach)
+			})
+		}
+	}
 }

@@ -48,8 +48,10 @@ type segment struct {
 	hides  hiding
 	// vacated is the share of the segment in slots that have gone.
 	vacated float64
-	// dead is how many of an event file's events the last marking found no pointer to. It is not stored.
-	dead int
+	// dead is how many of an event file's events the last marking found no pointer to, and deadShare is about how much
+	// of its size they take. Neither is stored.
+	dead      int
+	deadShare float64
 	// busy is set while a chore replaces the segment, and vacatedMeanwhile if a slot in it goes then.
 	busy, vacatedMeanwhile bool
 	// siftedAt is the liveSlots.progress by which a merge has left out completion records.
@@ -75,7 +77,7 @@ type census struct {
 	samples []sample
 }
 
-// A sample is the slot and seq of a completion record, or the slot of a head.
+// A sample is the slot and seq of a completion record, or the slot of a head, or it names an event (event_sample.go).
 type sample struct {
 	slot slot
 	seq  uint64
@@ -152,7 +154,7 @@ func (c *censusTaker) count(item sample, size int) {
 
 // newSegment takes finished tables.
 func (s *Store) newSegment(level int, c census, main, events *table.Table) *segment {
-	if level != recordsLevel && c.slots == 1 {
+	if level != recordsLevel && level != eventsLevel && c.slots == 1 {
 		c.samples = slices.Clone(c.samples[:1])
 	}
 	return &segment{span: tableSpan(level, main), main: main, events: events, id: main.Number, level: level, census: c}

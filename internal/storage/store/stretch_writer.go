@@ -15,6 +15,8 @@ type stretchWriter struct {
 	packer
 	// counted is the census of the segment that the table is for.
 	counted *censusTaker
+	// namesSamples is set for an event file.
+	namesSamples bool
 	// record is the present one. Its key must not change before the next call of endStretch.
 	record point
 	// lastStretch is where the last item starts in the open pack.
@@ -111,7 +113,10 @@ func (w *stretchWriter) addToPack(s *stretch) {
 		w.first = eventsKey(w.first[:0], w.record, s.field, s.first)
 	}
 	w.pack = s.appendTo(w.pack, w.record.key)
-	w.counted.count(sample{slot: w.record.slot}, len(w.pack)-w.lastStretch)
+	size := len(w.pack) - w.lastStretch
+	if w.counted.count(sample{slot: w.record.slot}, size); w.namesSamples {
+		w.counted.nameSamples(w.record, s, size)
+	}
 }
 
 func (w *stretchWriter) endEventsPack() {
