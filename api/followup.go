@@ -41,7 +41,7 @@ func (q *QueuedFollowUp) Check() *Answer {
 // CheckFromNode is Check for a request that a node may have made itself.
 func (r *Request) CheckFromNode() *Answer {
 	switch body := r.Request.(type) {
-	case *Request_Refused:
+	case *Request_Refused, *Request_Import: // The owner checks an import's pieces.
 		return nil
 	case *Request_History:
 		if h := body.History; h.GetField() == "" { // It wants all the histories of its record.

@@ -18,6 +18,8 @@ func (r *Request) Shard(shards int) uint32 {
 		return body.Delivery.GetTarget()
 	case *Request_Refused:
 		return body.Refused.GetShard()
+	case *Request_Import:
+		return body.Import.GetShard()
 	}
 	return ShardOf(r.Key(), shards)
 }

@@ -339,7 +339,7 @@ const (
 	Change_FOLLOW_UP Change_Kind = 1
 	// The record's time was up. It has no id and no operations.
 	Change_EXPIRY Change_Kind = 2
-	// No change, but the record as it was then, for a consumer that started from the records.
+	// The whole record as it was then: for a consumer that started from the records, or as an import has created it.
 	Change_RECORD Change_Kind = 3
 )
 
@@ -3948,6 +3948,157 @@ func (x *RefusedPage) GetUsed() bool {
 	return false
 }
 
+// Import brings a shard some of the records of a file. Only `waybill import` sends it, and it needs format 9.
+type Import struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A hash of all that the file has.
+	File uint64 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
+	// How many of the file's pieces for this shard come before these. If the shard has not done so many, it does none.
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Each is a record, or a part of a long one, as package record encodes it.
+	Pieces        [][]byte `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_waybill_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Import) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Import) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Import) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Import) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+// ImportMark says how far a shard has got with a file.
+type ImportMark struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pieces uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	// These count the records that were created, those whose keys were taken, and those that were past their deadlines.
+	Created uint64 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	Existed uint64 `protobuf:"varint,3,opt,name=existed,proto3" json:"existed,omitempty"`
+	Expired uint64 `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The numbers of the pieces whose keys were taken, from 1. It has only those of the latest Import that did anything.
+	Left          []uint64 `protobuf:"varint,5,rep,packed,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportMark) Reset() {
+	*x = ImportMark{}
+	mi := &file_waybill_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportMark) ProtoMessage() {}
+
+func (x *ImportMark) ProtoReflect() protoreflect.Message {
+	mi := &file_waybill_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportMark.ProtoReflect.Descriptor instead.
+func (*ImportMark) Descriptor() ([]byte, []int) {
+	return file_waybill_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ImportMark) GetPieces() uint64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *ImportMark) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *ImportMark) GetExisted() uint64 {
+	if x != nil {
+		return x.Existed
+	}
+	return 0
+}
+
+func (x *ImportMark) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
+func (x *ImportMark) GetLeft() []uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 // Hint names a shard's owner. A cache takes a hint only from a later term.
 type Hint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3960,7 +4111,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4123,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[44]
+	mi := &file_waybill_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4136,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{44}
+	return file_waybill_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Hint) GetShard() uint32 {
@@ -4022,7 +4173,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4185,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[45]
+	mi := &file_waybill_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4198,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{45}
+	return file_waybill_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -4090,7 +4241,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4253,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[46]
+	mi := &file_waybill_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4266,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{46}
+	return file_waybill_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MapRequest) GetOwners() bool {
@@ -4150,7 +4301,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_waybill_proto_msgTypes[47]
+	mi := &file_waybill_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4313,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[47]
+	mi := &file_waybill_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4326,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{47}
+	return file_waybill_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -4244,6 +4395,7 @@ type Request struct {
 	//	*Request_Ping
 	//	*Request_Delivery
 	//	*Request_Refused
+	//	*Request_Import
 	Request       isRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4251,7 +4403,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_waybill_proto_msgTypes[48]
+	mi := &file_waybill_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4263,7 +4415,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[48]
+	mi := &file_waybill_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4276,7 +4428,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{48}
+	return file_waybill_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -4383,6 +4535,15 @@ func (x *Request) GetRefused() *RefusedRequest {
 	return nil
 }
 
+func (x *Request) GetImport() *Import {
+	if x != nil {
+		if x, ok := x.Request.(*Request_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 type isRequest_Request interface {
 	isRequest_Request()
 }
@@ -4420,12 +4581,16 @@ type Request_Ping struct {
 }
 
 type Request_Delivery struct {
-	// No stream takes these two.
+	// No stream takes these three.
 	Delivery *Delivery `protobuf:"bytes,10,opt,name=delivery,proto3,oneof"`
 }
 
 type Request_Refused struct {
 	Refused *RefusedRequest `protobuf:"bytes,11,opt,name=refused,proto3,oneof"`
+}
+
+type Request_Import struct {
+	Import *Import `protobuf:"bytes,12,opt,name=import,proto3,oneof"`
 }
 
 func (*Request_Write) isRequest_Request() {}
@@ -4448,6 +4613,8 @@ func (*Request_Delivery) isRequest_Request() {}
 
 func (*Request_Refused) isRequest_Request() {}
 
+func (*Request_Import) isRequest_Request() {}
+
 // Pong answers a ping. A request that was sent before the ping, has no response
 // yet and is not listed here was lost, or its response was.
 type Pong struct {
@@ -4460,7 +4627,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_waybill_proto_msgTypes[49]
+	mi := &file_waybill_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4639,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[49]
+	mi := &file_waybill_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4652,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{49}
+	return file_waybill_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Pong) GetOpen() []uint64 {
@@ -4515,6 +4682,7 @@ type Response struct {
 	//	*Response_Delivered
 	//	*Response_Refused
 	//	*Response_WithEvents
+	//	*Response_Imported
 	Response isResponse_Response `protobuf_oneof:"response"`
 	// Set while the node is short of CPU. It asks a busy connection to gather its
 	// requests for up to this long, and to send them together.
@@ -4530,7 +4698,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_waybill_proto_msgTypes[50]
+	mi := &file_waybill_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4710,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_waybill_proto_msgTypes[50]
+	mi := &file_waybill_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4723,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_waybill_proto_rawDescGZIP(), []int{50}
+	return file_waybill_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4676,6 +4844,15 @@ func (x *Response) GetWithEvents() *KeyedRecord {
 	return nil
 }
 
+func (x *Response) GetImported() *ImportMark {
+	if x != nil {
+		if x, ok := x.Response.(*Response_Imported); ok {
+			return x.Imported
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetGatherMicros() uint32 {
 	if x != nil {
 		return x.GatherMicros
@@ -4743,6 +4920,10 @@ type Response_WithEvents struct {
 	WithEvents *KeyedRecord `protobuf:"bytes,16,opt,name=with_events,json=withEvents,proto3,oneof"`
 }
 
+type Response_Imported struct {
+	Imported *ImportMark `protobuf:"bytes,17,opt,name=imported,proto3,oneof"`
+}
+
 func (*Response_Answer) isResponse_Response() {}
 
 func (*Response_Record) isResponse_Response() {}
@@ -4762,6 +4943,8 @@ func (*Response_Delivered) isResponse_Response() {}
 func (*Response_Refused) isResponse_Response() {}
 
 func (*Response_WithEvents) isResponse_Response() {}
+
+func (*Response_Imported) isResponse_Response() {}
 
 var File_waybill_proto protoreflect.FileDescriptor
 
@@ -5088,7 +5271,19 @@ const file_waybill_proto_rawDesc = "" +
 	"\vRefusedPage\x125\n" +
 	"\arefused\x18\x01 \x03(\v2\x1b.waybill.v1.RefusedFollowUpR\arefused\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\bR\x04used\"D\n" +
+	"\x04used\x18\x03 \x01(\bR\x04used\"`\n" +
+	"\x06Import\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06pieces\x18\x04 \x03(\fR\x06pieces\"\x86\x01\n" +
+	"\n" +
+	"ImportMark\x12\x16\n" +
+	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
+	"\aexisted\x18\x03 \x01(\x04R\aexisted\x12\x18\n" +
+	"\aexpired\x18\x04 \x01(\x04R\aexpired\x12\x12\n" +
+	"\x04left\x18\x05 \x03(\x04R\x04left\"D\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
@@ -5109,7 +5304,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06owners\x18\x04 \x03(\rR\x06owners\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x1a\n" +
 	"\bwritable\x18\x06 \x01(\bR\bwritable\x12\x14\n" +
-	"\x05stuck\x18\a \x03(\rR\x05stuck\"\x93\x04\n" +
+	"\x05stuck\x18\a \x03(\rR\x05stuck\"\xc1\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.waybill.v1.WriteRequestH\x00R\x05write\x12-\n" +
@@ -5122,10 +5317,11 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04ping\x18\t \x01(\v2\x11.waybill.v1.EmptyH\x00R\x04ping\x122\n" +
 	"\bdelivery\x18\n" +
 	" \x01(\v2\x14.waybill.v1.DeliveryH\x00R\bdelivery\x126\n" +
-	"\arefused\x18\v \x01(\v2\x1a.waybill.v1.RefusedRequestH\x00R\arefusedB\t\n" +
+	"\arefused\x18\v \x01(\v2\x1a.waybill.v1.RefusedRequestH\x00R\arefused\x12,\n" +
+	"\x06import\x18\f \x01(\v2\x12.waybill.v1.ImportH\x00R\x06importB\t\n" +
 	"\arequest\"\x1a\n" +
 	"\x04Pong\x12\x12\n" +
-	"\x04open\x18\x01 \x03(\x04R\x04open\"\xb5\x05\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xeb\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -5140,7 +5336,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\tdelivered\x18\r \x01(\v2\x15.waybill.v1.DeliveredH\x00R\tdelivered\x123\n" +
 	"\arefused\x18\x0e \x01(\v2\x17.waybill.v1.RefusedPageH\x00R\arefused\x12:\n" +
 	"\vwith_events\x18\x10 \x01(\v2\x17.waybill.v1.KeyedRecordH\x00R\n" +
-	"withEvents\x12#\n" +
+	"withEvents\x124\n" +
+	"\bimported\x18\x11 \x01(\v2\x16.waybill.v1.ImportMarkH\x00R\bimported\x12#\n" +
 	"\rgather_micros\x18\n" +
 	" \x01(\rR\fgatherMicros\x12,\n" +
 	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicros\x12\x18\n" +
@@ -5218,7 +5415,7 @@ func file_waybill_proto_rawDescGZIP() []byte {
 }
 
 var file_waybill_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_waybill_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_waybill_proto_goTypes = []any{
 	(Outcome)(0),              // 0: waybill.v1.Outcome
 	(Cause)(0),                // 1: waybill.v1.Cause
@@ -5269,20 +5466,22 @@ var file_waybill_proto_goTypes = []any{
 	(*RefusedFollowUp)(nil),   // 46: waybill.v1.RefusedFollowUp
 	(*FollowUpGap)(nil),       // 47: waybill.v1.FollowUpGap
 	(*RefusedPage)(nil),       // 48: waybill.v1.RefusedPage
-	(*Hint)(nil),              // 49: waybill.v1.Hint
-	(*NodeAddress)(nil),       // 50: waybill.v1.NodeAddress
-	(*MapRequest)(nil),        // 51: waybill.v1.MapRequest
-	(*ShardMap)(nil),          // 52: waybill.v1.ShardMap
-	(*Request)(nil),           // 53: waybill.v1.Request
-	(*Pong)(nil),              // 54: waybill.v1.Pong
-	(*Response)(nil),          // 55: waybill.v1.Response
-	nil,                       // 56: waybill.v1.Record.CountersEntry
-	nil,                       // 57: waybill.v1.Record.StatesEntry
-	nil,                       // 58: waybill.v1.Record.HistoriesEntry
-	nil,                       // 59: waybill.v1.KeyedRecord.CountersEntry
-	nil,                       // 60: waybill.v1.KeyedRecord.StatesEntry
-	nil,                       // 61: waybill.v1.KeyedRecord.HistoriesEntry
-	nil,                       // 62: waybill.v1.KeyedRecord.EventsEntry
+	(*Import)(nil),            // 49: waybill.v1.Import
+	(*ImportMark)(nil),        // 50: waybill.v1.ImportMark
+	(*Hint)(nil),              // 51: waybill.v1.Hint
+	(*NodeAddress)(nil),       // 52: waybill.v1.NodeAddress
+	(*MapRequest)(nil),        // 53: waybill.v1.MapRequest
+	(*ShardMap)(nil),          // 54: waybill.v1.ShardMap
+	(*Request)(nil),           // 55: waybill.v1.Request
+	(*Pong)(nil),              // 56: waybill.v1.Pong
+	(*Response)(nil),          // 57: waybill.v1.Response
+	nil,                       // 58: waybill.v1.Record.CountersEntry
+	nil,                       // 59: waybill.v1.Record.StatesEntry
+	nil,                       // 60: waybill.v1.Record.HistoriesEntry
+	nil,                       // 61: waybill.v1.KeyedRecord.CountersEntry
+	nil,                       // 62: waybill.v1.KeyedRecord.StatesEntry
+	nil,                       // 63: waybill.v1.KeyedRecord.HistoriesEntry
+	nil,                       // 64: waybill.v1.KeyedRecord.EventsEntry
 }
 var file_waybill_proto_depIdxs = []int32{
 	12, // 0: waybill.v1.WriteRequest.ops:type_name -> waybill.v1.Op
@@ -5309,13 +5508,13 @@ var file_waybill_proto_depIdxs = []int32{
 	20, // 21: waybill.v1.Answer.current:type_name -> waybill.v1.Result
 	23, // 22: waybill.v1.WriteID.doubted:type_name -> waybill.v1.Doubted
 	5,  // 23: waybill.v1.Doubted.write:type_name -> waybill.v1.WriteRequest
-	56, // 24: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
-	57, // 25: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
-	58, // 26: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
-	59, // 27: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
-	60, // 28: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
-	61, // 29: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
-	62, // 30: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
+	58, // 24: waybill.v1.Record.counters:type_name -> waybill.v1.Record.CountersEntry
+	59, // 25: waybill.v1.Record.states:type_name -> waybill.v1.Record.StatesEntry
+	60, // 26: waybill.v1.Record.histories:type_name -> waybill.v1.Record.HistoriesEntry
+	61, // 27: waybill.v1.KeyedRecord.counters:type_name -> waybill.v1.KeyedRecord.CountersEntry
+	62, // 28: waybill.v1.KeyedRecord.states:type_name -> waybill.v1.KeyedRecord.StatesEntry
+	63, // 29: waybill.v1.KeyedRecord.histories:type_name -> waybill.v1.KeyedRecord.HistoriesEntry
+	64, // 30: waybill.v1.KeyedRecord.events:type_name -> waybill.v1.KeyedRecord.EventsEntry
 	21, // 31: waybill.v1.KeyedRecord.refusal:type_name -> waybill.v1.Answer
 	27, // 32: waybill.v1.RecordBatch.records:type_name -> waybill.v1.KeyedRecord
 	27, // 33: waybill.v1.RecordPage.records:type_name -> waybill.v1.KeyedRecord
@@ -5339,58 +5538,60 @@ var file_waybill_proto_depIdxs = []int32{
 	11, // 51: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
 	47, // 52: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
 	46, // 53: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	50, // 54: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	52, // 54: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
 	5,  // 55: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
 	22, // 56: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
 	22, // 57: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
 	24, // 58: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
 	31, // 59: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
 	24, // 60: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	51, // 61: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	53, // 61: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
 	38, // 62: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
 	43, // 63: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
 	45, // 64: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	49, // 65: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	21, // 66: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	25, // 67: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	33, // 68: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	37, // 69: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	52, // 70: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	38, // 71: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	54, // 72: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	44, // 73: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	48, // 74: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	27, // 75: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	33, // 76: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	5,  // 77: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	22, // 78: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	22, // 79: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	8,  // 80: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	9,  // 81: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	24, // 82: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	26, // 83: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	29, // 84: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	31, // 85: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	24, // 86: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	38, // 87: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	34, // 88: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	21, // 89: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	21, // 90: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	21, // 91: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	10, // 92: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	10, // 93: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	25, // 94: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	28, // 95: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	30, // 96: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	33, // 97: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	37, // 98: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	39, // 99: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	36, // 100: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	89, // [89:101] is the sub-list for method output_type
-	77, // [77:89] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	49, // 65: waybill.v1.Request.import:type_name -> waybill.v1.Import
+	51, // 66: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	21, // 67: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	25, // 68: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	33, // 69: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	37, // 70: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	54, // 71: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	38, // 72: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	56, // 73: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	44, // 74: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	48, // 75: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	27, // 76: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	50, // 77: waybill.v1.Response.imported:type_name -> waybill.v1.ImportMark
+	33, // 78: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	5,  // 79: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	22, // 80: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	22, // 81: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	8,  // 82: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	9,  // 83: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	24, // 84: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	26, // 85: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	29, // 86: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	31, // 87: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	24, // 88: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	38, // 89: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	34, // 90: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	21, // 91: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	21, // 92: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	21, // 93: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	10, // 94: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	10, // 95: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	25, // 96: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	28, // 97: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	30, // 98: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	33, // 99: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	37, // 100: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	39, // 101: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	36, // 102: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	91, // [91:103] is the sub-list for method output_type
+	79, // [79:91] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }
@@ -5417,7 +5618,7 @@ func file_waybill_proto_init() {
 		(*Result_Existed)(nil),
 	}
 	file_waybill_proto_msgTypes[16].OneofWrappers = []any{}
-	file_waybill_proto_msgTypes[48].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[50].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Cancel)(nil),
 		(*Request_Outcome)(nil),
@@ -5428,8 +5629,9 @@ func file_waybill_proto_init() {
 		(*Request_Ping)(nil),
 		(*Request_Delivery)(nil),
 		(*Request_Refused)(nil),
+		(*Request_Import)(nil),
 	}
-	file_waybill_proto_msgTypes[50].OneofWrappers = []any{
+	file_waybill_proto_msgTypes[52].OneofWrappers = []any{
 		(*Response_Answer)(nil),
 		(*Response_Record)(nil),
 		(*Response_History)(nil),
@@ -5440,6 +5642,7 @@ func file_waybill_proto_init() {
 		(*Response_Delivered)(nil),
 		(*Response_Refused)(nil),
 		(*Response_WithEvents)(nil),
+		(*Response_Imported)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5447,7 +5650,7 @@ func file_waybill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_waybill_proto_rawDesc), len(file_waybill_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

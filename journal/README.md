@@ -59,6 +59,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Lists](lists.md) | One query to each node, proofs for its shards, and a page whose end only falls |
 | [Changes](changes.md) | A cursor with an index for each shard, which the destination commits with the changes |
 | [Changes that start at a time](start-at-a-time.md) | A time as the cursor, and a binary search of each shard's log |
+| [Import](import.md) | Pieces sent shard by shard, and a mark for each file in each shard |
 | [Oldest and trimmed](oldest-and-trimmed.md) | Only all voters can say that a change is gone |
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |

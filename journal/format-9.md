@@ -58,6 +58,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 | Filters in tables of completion records, filters in slices, and a run of event files that lies over the runs that it is being merged from | `storage/store/records.go`, `event_merge.go`, `storage/table/filter.go` | [even-merges](even-merges.md) |
 | A time at the end of a query for changes, version 5 of a consumer's cursor, and an hourly entry in an idle shard | `engine/changes/since.go`, `owner/times.go` | [start-at-a-time](start-at-a-time.md) |
+| The request `Import`, a mark for each imported file among the private records, a digest in the notes of an unfinished history, and a flag for a record's creation in a logged change | `engine/owner/import.go`, `model/record/piece.go` | [import](import.md) |
 
 ## What guards the gate
 

@@ -15,10 +15,11 @@ import (
 
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "export [--prefix PREFIX] [--from DIR|s3://BUCKET/PREFIX [--at TIME]]",
+		Use:   "export [--events] [--prefix PREFIX] [--from DIR|s3://BUCKET/PREFIX [--at TIME]]",
 		Short: "Print every record as a line of JSON",
 		Long: "Export prints each record once, in no order, as /v1/record has it and with its key. A history appears as its length.\n" +
-			"Each has every write that was acknowledged before the export began. It is no backup: it has no ids.\n\n" +
+			"Each has every write that was acknowledged before the export began. It is no backup: it has no outcomes.\n" +
+			"With --events each record also has its events, with their clients and seqs, and `waybill import` can read it.\n\n" +
 			"With --from it reads a backup, and needs no cluster. All records are then of one cut. Each follow-up that had\n" +
 			"yet to apply is a line with \"queued\", and each that could not apply is one with \"refused\".\n\n" + s3Help,
 		Args: exactArgs(0),
@@ -26,6 +27,7 @@ func newExportCommand() *cobra.Command {
 	client, config := adminClient(cmd), backup.CutConfig{Say: sayTo(cmd)}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Prefix, "prefix", "", "only the keys that start with this")
+	flags.BoolVar(&config.Events, "events", false, "also print the events of each history")
 	from := flags.String("from", "", "a backup to read in place of the cluster: a directory, or s3://BUCKET/PREFIX")
 	atFlag(cmd, &config.At)
 	keyFlag(cmd, &config.Key)
@@ -36,7 +38,7 @@ func newExportCommand() *cobra.Command {
 			if flags.Changed("at") {
 				return usageError(cmd, errors.New("--at needs --from: only a backup has the records of an earlier time"))
 			}
-			return backup.Export(cmd.Context(), client, config.Prefix, cmd.OutOrStdout(), config.Say)
+			return backup.Export(cmd.Context(), client, config.Prefix, config.Events, cmd.OutOrStdout(), config.Say)
 		}
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))

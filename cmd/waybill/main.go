@@ -99,6 +99,7 @@ func newRootCommand() *cobra.Command {
 		newDetachCommand(),
 		newRetireCommand(),
 		newExportCommand(),
+		newImportCommand(),
 	)
 	addGroup(root, "Check its promises:",
 		newBenchCommand(),

@@ -21,7 +21,7 @@ import (
 	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
-// Feed serves package feed's requests: backup.go, restore.go, export.go and recover.go.
+// Feed serves package feed's requests: backup.go, restore.go, export.go, import.go and recover.go.
 func (n *Node) Feed() http.Handler {
 	mux := http.NewServeMux()
 	route := func(method, path string, serve func(*transfer) error) {
@@ -33,7 +33,9 @@ func (n *Node) Feed() http.Handler {
 	route("GET", feed.ImagePath, (*transfer).sendImage)
 	route("POST", feed.LogPath, (*transfer).sendLog)
 	route("PUT", feed.LoadPath, (*transfer).load)
-	route("GET", feed.RecordsPath, (*transfer).sendRecords)
+	route("GET", feed.RecordsPath, func(t *transfer) error { return t.sendRecords(false) })
+	route("GET", feed.EventsPath, func(t *transfer) error { return t.sendRecords(true) })
+	route("POST", feed.ImportPath, (*transfer).takeImport)
 	route("GET", feed.RemainsPath, (*transfer).sendRemains)
 	route("POST", feed.RevivePath, (*transfer).revive)
 	workers := new(desk.Desk)

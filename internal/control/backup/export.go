@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,7 @@ import (
 type exporter struct {
 	cluster *remote
 	prefix  string
+	events  bool
 
 	mu      sync.Mutex
 	out     *bufio.Writer
@@ -29,13 +31,13 @@ type exporter struct {
 
 // Export writes a line of JSON for each record whose key has a prefix, in no order. Each has every
 // write that was acknowledged before the call. Shards are read one by one, so the whole is not of one moment.
-func Export(ctx context.Context, client *admin.Client, prefix string, out io.Writer, say func(string)) error {
+func Export(ctx context.Context, client *admin.Client, prefix string, events bool, out io.Writer, say func(string)) error {
 	cluster, err := connect(ctx, client)
 	if err != nil {
 		return err
 	}
 	defer cluster.close()
-	e := &exporter{cluster: cluster, prefix: prefix, out: bufio.NewWriterSize(out, 64<<10)}
+	e := &exporter{cluster: cluster, prefix: prefix, events: events, out: bufio.NewWriterSize(out, 64<<10)}
 	shards := cluster.view().Settings.Shards
 	var done atomic.Int64
 	defer showProgress(say, func() string {
@@ -73,9 +75,12 @@ func (e *exporter) resume(ctx context.Context, shard uint32, last *[]byte) error
 	query.Set("prefix", e.prefix)
 	query.Set("after", after.Key)
 	req := request{node: e.cluster.view().Shards[shard].Owner, method: "GET", path: feed.RecordsPath, query: query, patience: timeout.Stuck}
+	if e.events {
+		req.path = feed.EventsPath
+	}
 	return e.cluster.stream(ctx, req, func(response io.Reader) error {
 		for in := feed.NewReader(response); ; {
-			switch line, err := in.Message(); {
+			switch line, err := e.readLine(in); {
 			case errors.Is(err, io.EOF):
 				return nil
 			case err != nil:
@@ -90,9 +95,20 @@ func (e *exporter) resume(ctx context.Context, shard uint32, last *[]byte) error
 	})
 }
 
+// readLine joins the fragments of a line with events.
+func (e *exporter) readLine(in feed.Reader) ([]byte, error) {
+	line, err := in.Message()
+	for e.events && err == nil && len(line) > 0 && line[len(line)-1] != '\n' {
+		var more []byte
+		more, err = in.Message()
+		line = append(line, more...)
+	}
+	return line, err
+}
+
 func (e *exporter) write(line []byte) error {
 	e.records.Add(1)
-	line = escape.JSON(line)
+	line = escape.JSON(bytes.TrimSuffix(line, []byte("\n")))
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	_, _ = e.out.Write(line) // The next reports the error.

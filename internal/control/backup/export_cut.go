@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/store"
 )
@@ -39,6 +41,8 @@ type CutConfig struct {
 	// At is a cluster time, or 0 for the latest cut.
 	At     uint64
 	Prefix string
+	// Events adds the histories' events, and a first and a last line that tell an import that this is a whole cut.
+	Events bool
 	// Scratch is a directory with room for a few shards and some of the log, or "" for the system's.
 	Scratch string
 	Say     func(string)
@@ -52,6 +56,8 @@ type cutExporter struct {
 	followUps *underWay
 	// next is the next shard to begin, and done counts those that have ended.
 	next, done atomic.Int64
+	// lapsed has the keys of the records that were past their deadlines, and not yet erased.
+	lapsed sync.Map
 }
 
 // ExportCut is Export for one cut of a backup, and needs no cluster. It also writes a line
@@ -68,7 +74,7 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.NewestFormat {
 		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
 	}
-	e := &cutExporter{exporter: exporter{prefix: config.Prefix, out: bufio.NewWriterSize(out, 64<<10)}, dir: config.Scratch}
+	e := &cutExporter{exporter: exporter{prefix: config.Prefix, events: config.Events, out: bufio.NewWriterSize(out, 64<<10)}, dir: config.Scratch}
 	if e.followUps, err = newUnderWay(e.dir, len(plan.Images)); err != nil {
 		return err
 	}
@@ -80,6 +86,9 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 	defer showProgress(config.Say, func() string {
 		return fmt.Sprintf("%d of %d shards, %d records", e.done.Load(), len(plan.Images), e.records.Load())
 	})()
+	if e.events {
+		fmt.Fprintf(e.out, `{"cut":{"time":"%d"}}`+"\n", plan.Time)
+	}
 	const mostStores = 8
 	group, reading := errgroup.WithContext(ctx)
 	for range min(runtime.GOMAXPROCS(0), mostStores) {
@@ -91,7 +100,10 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 		})
 	}
 	if err = group.Wait(); err == nil {
-		err = e.followUps.each(func(queued *api.QueuedFollowUp) error { return e.writeFollowUp("queued", queued) })
+		err = e.followUps.each(e.writeQueued)
+	}
+	if err == nil && e.events {
+		fmt.Fprintf(e.out, `{"end":{"lines":"%d"}}`+"\n", e.records.Load())
 	}
 	if err = errors.Join(err, e.out.Flush()); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
@@ -151,12 +163,17 @@ func (e *cutExporter) exportShard(ctx context.Context, data *store.Store, image 
 		times.Skipped += min(e.shards.plan.Manifest.Lag.Skip.Most(), times.Odometer())
 	}
 	snapshot, prefix, private := data.Export(image.Shard), []byte(e.prefix), newPrivateRecords()
-	err = data.Scan(snapshot, "", func(key, head []byte) error {
+	err = data.ScanEvents(snapshot, "", e.events, func(key, head []byte, events state.EventWalk) error {
 		if entry.IsPrivate(key) {
 			return private.add(key, head)
 		}
 		line, err := feed.RecordLine(key, head, prefix, times)
-		if line != nil {
+		if line != nil && e.events {
+			line, err = withEvents(line, head, events)
+		} else if e.events && record.Expired(head, times.Odometer()) {
+			e.lapsed.Store(string(key), true)
+		}
+		if line != nil && err == nil {
 			err = e.write(line)
 		}
 		return cmp.Or(err, ctx.Err())
@@ -178,6 +195,26 @@ func (e *cutExporter) exportShard(ctx context.Context, data *store.Store, image 
 		}
 	}
 	return e.followUps.add(image.Shard, private)
+}
+
+func withEvents(line, head []byte, events state.EventWalk) (whole []byte, err error) {
+	err = feed.AddEvents(line, head, events, func(fragment []byte) error {
+		whole = append(whole, fragment...)
+		return nil
+	})
+	return whole, err
+}
+
+// writeQueued tells an import which are the commits of parts. Those hold their records' locks, and so apply before any follow-up.
+func (e *cutExporter) writeQueued(queued *api.QueuedFollowUp) error {
+	if _, lapsed := e.lapsed.Load(queued.FollowUp.Key); queued.Lock == nil || !e.events {
+		queued.Lock = nil
+	} else if lapsed {
+		return nil // The record would be erased as soon as this had applied.
+	} else {
+		queued.Lock.Reset() // Its numbers mean nothing outside the cluster.
+	}
+	return e.writeFollowUp("queued", queued)
 }
 
 // install does to a store what a restore does to a node's.

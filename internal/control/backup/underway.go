@@ -104,7 +104,6 @@ func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 			if err := queued.UnmarshalVT(r.Bytes()); err != nil || queued.FollowUp == nil {
 				return err // One without operations only releases a lock.
 			}
-			queued.Lock = nil // It means nothing outside the cluster.
 			return visit(queued)
 		})
 		if err != nil {

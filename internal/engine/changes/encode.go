@@ -47,6 +47,10 @@ func (e *encoder) addEntry(shard uint32, at *place, data []byte) (count int, tim
 		if reader.Times.Time < e.since || !c.Start(w) || !e.wants(c.Key) || at.mode == copying && state.CompareKeys(c.Key, codec.View(at.after)) > 0 {
 			continue
 		}
+		if count++; c.Imported {
+			e.addWhole(shard, position, &reader.Times, c.Key, w.Head)
+			continue
+		}
 		change := e.beginChange(shard, position, reader.Times.Time, c.Key)
 		e.bytes(changeClient, w.Client)
 		e.number(changeSeq, w.Seq)
@@ -64,14 +68,17 @@ func (e *encoder) addEntry(shard uint32, at *place, data []byte) (count int, tim
 			return 0, 0, c.Err()
 		}
 		e.end(change)
-		count++
 	}
 	return count, reader.Times.Time, reader.Err()
 }
 
 // addRecord adds a record as it was after the entry at an index.
 func (e *encoder) addRecord(shard uint32, index uint64, times *entry.Times, key, head []byte) {
-	change := e.beginChange(shard, (index+1)*positionsPerEntry-1, times.Time, key)
+	e.addWhole(shard, (index+1)*positionsPerEntry-1, times, key, head)
+}
+
+func (e *encoder) addWhole(shard uint32, position uint64, times *entry.Times, key, head []byte) {
+	change := e.beginChange(shard, position, times.Time, key)
 	e.number(changeKind, uint64(api.Change_RECORD))
 	fields := e.begin(changeRecord)
 	e.buf = record.AppendMessage(e.buf, head, times.Skipped)

@@ -146,6 +146,8 @@ func (o *Owner) decidePrivate(t *task) {
 	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards, namesLock(delivery) && int(delivery.Source) >= o.env.Shards:
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the cluster has no such shard"))
 	case !o.awaitFollowUps(t):
+	case t.call.Request().GetImport() != nil:
+		o.takeImport(t, t.call.Request().GetImport())
 	case delivery.GetSought() != nil:
 		o.followUps.target.seek(t, delivery)
 	case delivery.GetPrepare() != nil:

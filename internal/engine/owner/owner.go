@@ -99,6 +99,8 @@ type Owner struct {
 	streams     streams
 	// followUps is nil while the shard has had nothing to do with any.
 	followUps *followUps
+	// imports is nil until the owner is sent one.
+	imports *imports
 }
 
 // New starts an ownership. Every entry in the shard's log must be applied, and one
@@ -167,7 +169,7 @@ func logs(c *call.Call) bool {
 		return kind != call.Read
 	}
 	switch body := c.Request().Request.(type) {
-	case *api.Request_Delivery:
+	case *api.Request_Delivery, *api.Request_Import:
 		return true
 	case *api.Request_Refused:
 		return body.Refused.GetClearThrough() != 0 || len(body.Refused.GetReconcile()) > 0

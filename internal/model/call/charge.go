@@ -19,6 +19,8 @@ const (
 	maxPageSize   = api.MaxPageSize + maxEventSize
 	// pageWork allows for reading the store, which a page always must.
 	pageWork = 4
+	// importedPerWork is how many imported records cost about as much as one call.
+	importedPerWork = 4
 )
 
 // Charge is what a call counts as, against the limits on many.
@@ -94,6 +96,8 @@ func chargeOf(request *api.Request) Charge {
 		return charge
 	case *api.Request_Refused:
 		return Charge{Work: pageWork, Bytes: maxPageSize}
+	case *api.Request_Import:
+		return writeCharge(request.SizeVT(), max(1, len(body.Import.GetPieces())/importedPerWork))
 	case *api.Request_Record:
 		return readCharge
 	}

@@ -84,6 +84,11 @@ func PackPlain(buf []byte, p *api.Plain, kinds *Kinds) (_ []byte, plain bool) {
 	return buf, true
 }
 
+// PackAppend is Pack for one append.
+func PackAppend(buf, field, event []byte) []byte {
+	return codec.AppendBytes(begin(buf, Append, field), event)
+}
+
 func packPlain(buf []byte, op *api.PlainOp) []byte {
 	switch op.Kind {
 	case api.PlainAdd:

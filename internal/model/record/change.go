@@ -25,6 +25,8 @@ const (
 	ofExpiry
 	// ofPart goes with ofFollowUp, and means that this is no follow-up but a part of its write.
 	ofPart
+	// ofImport is for the write that creates an imported record. It has no operations, and its Head is whole.
+	ofImport
 	anyFlags = 1<<iota - 1
 )
 
@@ -116,6 +118,8 @@ func deletesField(ops, field []byte) bool {
 type Change struct {
 	Key              []byte
 	FollowUp, Expiry bool
+	// Imported is set if the write's Head is a record as an import has created it.
+	Imported bool
 
 	ops, head []byte
 	results   codec.Reader
@@ -133,6 +137,7 @@ func (c *Change) Start(w *entry.Write) bool {
 	if flags := w.Change[0]; flags <= anyFlags {
 		r := codec.NewReader(w.Change[1:])
 		c.FollowUp, c.Expiry = flags&(ofFollowUp|ofPart) == ofFollowUp, flags&ofExpiry != 0
+		c.Imported = flags&ofImport != 0
 		if flags&withKey != 0 {
 			c.Key = r.Bytes()
 		}

@@ -53,6 +53,10 @@ type Evaluator struct {
 		events [1]entry.Event
 		fields [2]field
 	}
+
+	// importLength is the final length of the history that Import is appending to, and otherwise 0.
+	importLength uint64
+	importOps    []byte
 }
 
 // Evaluate returns the effect of packed operations on a record, or the
@@ -134,6 +138,13 @@ func (e *Evaluator) append(op *operation.Op, lineage uint64) error {
 	f, err := e.field(op.Field, history)
 	if err != nil {
 		return err
+	}
+	if f.notes.importing != 0 {
+		if e.importLength == 0 {
+			return errUnfinished(f)
+		} else if e.importLength == uint64(f.number)+1 {
+			f.notes.importing = 0
+		}
 	}
 	f.inherit(lineage)
 	f.number++

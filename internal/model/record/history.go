@@ -14,12 +14,17 @@ type notes struct {
 	incarnation uint64
 	// lineage is the shard's as of the last event. That lineage found the history with the length inherited, and in the lineage parent.
 	lineage, inherited, parent uint64
+	// importing is the digest of the history that an import has yet to finish, or 0. It is encoded only if it is set, and needs format 9.
+	importing uint64
 }
 
 func (f *field) readNoted(r *codec.Reader) {
 	value := codec.NewReader(r.Bytes())
 	f.kind, f.number = history, int64(value.Uint())
-	f.notes = notes{value.Uint(), value.Uint(), value.Uint(), value.Uint(), value.Uint()}
+	f.notes = notes{value.Uint(), value.Uint(), value.Uint(), value.Uint(), value.Uint(), 0}
+	if value.More() {
+		f.notes.importing = value.Fixed()
+	}
 	if value.Err() != nil {
 		r.Fail()
 	}
@@ -29,6 +34,9 @@ func (f *field) appendNoted(buf []byte) []byte {
 	value, n := make([]byte, 0, 64), f.notes
 	for _, number := range [...]uint64{uint64(f.number), n.trimmed, n.incarnation, n.lineage, n.inherited, n.parent} {
 		value = codec.AppendUint(value, number)
+	}
+	if n.importing != 0 {
+		value = codec.AppendFixed(value, n.importing)
 	}
 	return codec.AppendBytes(appendName(buf, notedHistory, f.name), value)
 }

@@ -101,6 +101,7 @@ func samples() map[string]sample {
 		"stream map":      {onlyAChore, &api.Request{Request: &api.Request_Map{Map: &api.MapRequest{}}}},
 		"stream ping":     {onlyAChore, ping(0)},
 		"stream delivery": {onlyAChore, &api.Request{Request: &api.Request_Delivery{Delivery: &api.Delivery{}}}},
+		"stream import":   {onlyAChore, &api.Request{Request: &api.Request_Import{Import: &api.Import{}}}},
 		"stream refused":  {onlyAChore, &api.Request{Request: &api.Request_Refused{Refused: &api.RefusedRequest{}}}},
 	}
 }

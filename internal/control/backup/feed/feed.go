@@ -24,6 +24,10 @@ const (
 	LoadPath = Prefix + "load"
 	// RecordsPath answers with a message for each record: a line of JSON.
 	RecordsPath = Prefix + "records"
+	// EventsPath is RecordsPath with the records' events. Each line ends with a line break, and may take several messages.
+	EventsPath = Prefix + "events"
+	// ImportPath takes an api.Import. It answers with a message, which is an api.Response with the shard's mark.
+	ImportPath = Prefix + "import"
 	// DeskPath takes a desk.Request, and answers with a desk.Answer. Neither is a stream.
 	DeskPath = Prefix + "desk"
 	// RemainsPath answers with Held.

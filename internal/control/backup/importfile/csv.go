@@ -1,0 +1,170 @@
+package importfile
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+
+	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/record"
+)
+
+// mostTitleRows is how many rows may stand above the header.
+const mostTitleRows = 20
+
+// delimiters are in the order in which they are tried.
+const delimiters = ",;\t|"
+
+func newCSVReader(in io.Reader, delimiter rune) *csv.Reader {
+	r := csv.NewReader(in)
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
+	// Excel and psql never put a space before a quote, but people do. With tabs, this would swallow empty cells.
+	r.TrimLeadingSpace = delimiter != '\t'
+	return r
+}
+
+// findHeader returns the first line that has the keys' column, with the delimiter that shows it. Start is the text's beginning.
+func findHeader(start []byte, key string) (line, offset int, delimiter rune, found bool) {
+	for text := range bytes.Lines(start) {
+		if line++; line > mostTitleRows {
+			break
+		}
+		for _, delimiter := range delimiters {
+			cells, _ := newCSVReader(bytes.NewReader(start[offset:]), delimiter).Read() // A title need not be CSV.
+			if len(bytes.TrimSpace(text)) > 0 && len(cells) > 1 && slices.ContainsFunc(cells, named(key)) {
+				return line, offset, delimiter, true
+			}
+		}
+		offset += len(text)
+	}
+	return 0, 0, 0, false
+}
+
+// named matches a header's cell with a name that the user has typed.
+func named(name string) func(string) bool {
+	return func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), strings.TrimSpace(name)) }
+}
+
+// A sheet turns rows into records. Rows that follow one another may have the same key, and then make one record.
+type sheet struct {
+	*Options
+	columns []column
+	key     int
+	visit   func(Piece) error
+	// whole is the record that began on line, or has no key.
+	whole  record.Piece
+	line   int
+	pieces []Piece
+}
+
+func readCSV(ctx context.Context, in io.Reader, start []byte, options *Options, visit func(Piece) error) (*Contents, error) {
+	if !bytes.Contains(start, []byte("\n")) && utf8.Valid(start[:max(0, len(start)-utf8.UTFMax)]) { // Spreadsheets for the Macintosh end lines so.
+		start = bytes.ReplaceAll(start, []byte("\r"), []byte("\n"))
+		in = transform.NewReader(in, runes.If(runes.Predicate(func(r rune) bool { return r == '\r' }), runes.Map(func(rune) rune { return '\n' }), nil))
+	}
+	key := cmp.Or(options.Key, "key")
+	header, offset, delimiter, found := findHeader(start, key)
+	if !found {
+		first, _, _ := bytes.Cut(bytes.TrimSpace(start), []byte("\n"))
+		return nil, &LineError{1, fmt.Errorf("the file needs a header with the column %q and others, and begins with %.80q: name the keys' column with --key", key, bytes.TrimSpace(first))}
+	}
+	if _, err := io.CopyN(io.Discard, in, int64(offset)); err != nil {
+		return nil, err
+	}
+	s, r := &sheet{Options: options, visit: visit}, newCSVReader(in, delimiter)
+	for {
+		cells, err := r.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, &LineError{header - 1 + bad.StartLine, bad.Err}
+		} else if err == io.EOF {
+			break
+		} else if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		line, _ := r.FieldPos(0)
+		if err := s.takeRow(header-1+line, cells, key); err != nil {
+			return nil, err
+		}
+	}
+	contents := &Contents{Notes: []string{s.describe()}}
+	if header > 1 {
+		contents.Notes = append(contents.Notes, fmt.Sprintf("the header is on line %d, and the lines above it are left out", header))
+	}
+	return contents, s.endRecord()
+}
+
+// footer matches what PostgreSQL may print after the last row.
+var footer = regexp.MustCompile(`^(\\\.|\(\d+ rows?\))$`)
+
+func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
+	switch {
+	case slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }):
+		err = errors.New("the text is not UTF-8: save the file as CSV UTF-8, or name its encoding, such as --encoding windows-1252")
+	case s.columns == nil:
+		err = s.takeHeader(cells, key)
+	case !slices.ContainsFunc(cells, isFilled), len(cells) == 1 && footer.MatchString(cells[0]):
+	case len(cells) < len(s.columns) || slices.ContainsFunc(cells[len(s.columns):], isFilled):
+		err = fmt.Errorf("the row has %d cells, and the header has %d", len(cells), len(s.columns))
+	case named(key)(cells[s.key]) && slices.EqualFunc(s.columns, cells[:len(s.columns)], func(c column, cell string) bool { return named(c.name)(cell) }):
+		// Files that were joined repeat their header.
+	default:
+		if err := s.moveTo(line, strings.TrimSpace(cells[s.key])); err != nil {
+			return err
+		}
+		for i := 0; i < len(s.columns) && err == nil; i++ {
+			err = s.columns[i].take(&s.whole, line, cells[i])
+		}
+	}
+	if err != nil {
+		return &LineError{line, err}
+	}
+	return nil
+}
+
+func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+// rounded matches a long number that a spreadsheet has shortened.
+var rounded = regexp.MustCompile(`^\d[.,]\d+[Ee]\+\d+$`)
+
+// moveTo makes the record of a row's key the present one.
+func (s *sheet) moveTo(line int, key string) error {
+	switch {
+	case key == "":
+		return &LineError{line, fmt.Errorf("the column %q is empty, and each row needs a key", s.columns[s.key].name)}
+	case strings.Contains(key, "+") && rounded.MatchString(key):
+		return &LineError{line, fmt.Errorf("the key %q is a number that a spreadsheet has rounded: format the column as text, and fill it again", key)}
+	}
+	if key = s.Prefix + key; key == codec.ViewString(s.whole.Key) {
+		return nil
+	}
+	err, p := s.endRecord(), &s.whole
+	s.line, *p = line, record.Piece{Key: codec.View(key), Begins: true, Counters: p.Counters[:0], States: p.States[:0], Histories: p.Histories[:0]}
+	return err
+}
+
+func (s *sheet) endRecord() error {
+	if s.whole.Key == nil {
+		return nil
+	}
+	if err := s.whole.Check(s.Now); err != nil {
+		return &LineError{s.line, err}
+	}
+	s.pieces = Split(s.pieces[:0], s.line, &s.whole)
+	for _, p := range s.pieces {
+		if err := s.visit(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
