@@ -36,7 +36,10 @@ func (c Cursor) String() string {
 	return fmt.Sprintf(cursorLayout, history, c.Lineage, c.Position)
 }
 
-// Start returns where the request begins, and false if its cursor is malformed. Position 0 is the first that is kept.
+// NewestFirst reports whether r, which may be nil, reads from the newest event back.
+func (r *HistoryRequest) NewestFirst() bool { return r.GetOrder() == HistoryRequest_NEWEST }
+
+// Start returns where the request begins, and false if its cursor is malformed. Position 0 is the first event in the request's order.
 func (r *HistoryRequest) Start() (start Cursor, ok bool) {
 	if !r.resumes() {
 		return Cursor{Position: r.GetFrom()}, true
@@ -89,6 +92,10 @@ func (c *checker) history(r *HistoryRequest) {
 		c.refuse(Cause_MALFORMED, "a page's cursor says where to start: leave out from and last")
 	case r.GetLast() != 0 && (r.From != 0 || r.Limit != 0 || r.WaitMillis != 0):
 		c.refuse(Cause_MALFORMED, "last goes without from, limit and wait")
+	case HistoryRequest_Order_name[int32(r.GetOrder())] == "":
+		c.refuse(Cause_MALFORMED, "order must be oldest or newest")
+	case r.NewestFirst() && (r.Last != 0 || r.WaitMillis != 0):
+		c.refuse(Cause_MALFORMED, "the order newest goes without last and wait: limit says how many events to give")
 	case r.Wait() > MaxWait:
 		c.refuse(Cause_TOO_LARGE, "wait is %v, and the limit is %v", r.Wait(), MaxWait)
 	}

@@ -211,8 +211,12 @@ paths:
         - {name: field, in: query, required: true, schema: {$ref: "#/components/schemas/Field"}}
         - name: from
           in: query
-          description: The first position wanted. Positions count from 1, and the default is the first that is kept.
+          description: The first position wanted. Positions count from 1, and the default is the first that is kept, or with `order=newest` the last.
           schema: {$ref: "#/components/schemas/Uint64"}
+        - name: order
+          in: query
+          description: With `newest`, a page has its newest event first, and the next page has older ones. That goes without `last` and `wait`.
+          schema: {type: string, enum: [oldest, newest], default: oldest}
         - name: limit
           in: query
           description: A page has 1,000 events at most, and ends early once it has 512 KiB.
@@ -529,6 +533,13 @@ components:
         with: {type: array, items: {$ref: "#/components/schemas/PartResults"}}
         failedKey: {description: "With `CONDITION_FAILED`, for a write that has parts: the key whose condition failed.", type: string}
         failedPart: {description: "With `CONDITION_FAILED`, if the condition was a part's: its index in `with`.", type: integer, minimum: 0}
+        failedOp: {description: "With `CONDITION_FAILED`: the index of the operation that failed, in the write's `ops` or in that part's.", type: integer, minimum: 0}
+        current:
+          description: |
+            With `failedOp`: what that operation's field held when the write was decided, before any of the write's operations.
+            It is a counter's `total`, a `state`, or a history's length as `position`. A field that is not there counts as 0 or "".
+            It is left out for an `expire`, where the token may not see the record, and where a backup may not keep the value.
+          allOf: [{$ref: "#/components/schemas/Result"}]
         original: {$ref: "#/components/schemas/Answer"}
         keptFrom: {$ref: "#/components/schemas/Uint64"}
         claimsLost: {$ref: "#/components/schemas/Uint64"}

@@ -52,10 +52,19 @@ type RefusedError struct {
 	Position uint64
 	// FailedKey is that of the record whose condition failed, if the write has parts.
 	FailedKey string
+	// FailedOp is the index of the operation whose condition failed, among those for its record. It is nil if the cluster does not say.
+	FailedOp *uint32
+	// Current is what that operation's field held when the write was decided, before any of the write's operations:
+	// a counter's total, a state, or a history's length as a position. It is nil where the cluster may not tell the value.
+	Current *api.Result
 }
 
 func refused(a *api.Answer) *RefusedError {
-	return &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason(), Position: a.GetPosition(), FailedKey: a.GetFailedKey()}
+	e := &RefusedError{Outcome: a.GetOutcome(), Cause: a.GetCause(), Reason: a.GetReason(), Position: a.GetPosition()}
+	if a != nil {
+		e.FailedKey, e.FailedOp, e.Current = a.FailedKey, a.FailedOp, a.Current
+	}
+	return e
 }
 
 func (e *RefusedError) Error() string {

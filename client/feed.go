@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"io"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
@@ -70,7 +71,8 @@ const (
 // To act on each event exactly once, save a page's Cursor in the same transaction as
 // what was done about its events, and after a restart pass that to [Client.Consume].
 type Consumer struct {
-	client   *Client
+	client *Client
+	// next is nil once a history has been read back to its start.
 	next     *api.HistoryRequest
 	quickest time.Duration
 	// skipFirst is set if the first page is read only for its cursor.
@@ -93,6 +95,13 @@ func (c *Client) ConsumeLast(key, field string, count int) *Consumer {
 	return &Consumer{client: c, next: first, quickest: slowPage, skipFirst: count <= 0}
 }
 
+// ConsumeNewestFirst reads a history backwards from a position (0 for the newest event). Its pages are all of one history.
+// It waits for no event: once it has given the first that is kept, Next returns io.EOF.
+func (c *Client) ConsumeNewestFirst(key, field string, position uint64) *Consumer {
+	first := &api.HistoryRequest{Key: key, Field: field, From: position, Limit: firstPage, Cursor: api.NewCursor, Order: api.HistoryRequest_NEWEST}
+	return &Consumer{client: c, next: first, quickest: slowPage}
+}
+
 func (c *Client) consume(first *api.HistoryRequest) *Consumer {
 	first.Limit = firstPage
 	first.SetWait(api.MaxWait)
@@ -103,7 +112,7 @@ func (c *Client) consume(first *api.HistoryRequest) *Consumer {
 // record need not exist yet. After an error the consumer is where it was, and may be asked again.
 // It fails with ErrLostPlace rather than skip an event, or go on in another history.
 func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
-	for {
+	for c.next != nil {
 		began := time.Now()
 		page, err := c.client.readPage(ctx, c.next)
 		if c.next.Last == 0 {
@@ -114,12 +123,20 @@ func (c *Consumer) Next(ctx context.Context) (*api.HistoryPage, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.next = c.next.Again(page, api.MaxWait)
+		switch {
+		case !c.next.NewestFirst():
+			c.next = c.next.Again(page, api.MaxWait)
+		case page.GetNext() != 0:
+			c.next = c.next.Again(page, 0)
+		default:
+			c.next = nil
+		}
 		if len(page.GetEvents()) > 0 && !c.skipFirst {
 			return page, nil
 		}
 		c.skipFirst = false
 	}
+	return nil, io.EOF
 }
 
 // resize follows a read, which gave no page if it failed.

@@ -39,7 +39,12 @@ func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func
 //
 // If save fails, it must have kept nothing, and the write ends in ErrNotSent.
 func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, save func(SavedWrite) error, done func(Receipt, error)) error {
-	r := newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops})
+	return c.SaveAndWriteWithAsync(ctx, key, ops, nil, nil, save, done)
+}
+
+// SaveAndWriteWithAsync is SaveAndWriteAsync for a write with parts, follow-ups or both. See [Client.WriteWith].
+func (c *Client) SaveAndWriteWithAsync(ctx context.Context, key string, ops []Op, with []Part, then []FollowUp, save func(SavedWrite) error, done func(Receipt, error)) error {
+	r := newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops, With: with, Then: then})
 	if save != nil {
 		r.call.Save = func() { c.driver.save(r, save) }
 	}
@@ -58,7 +63,7 @@ func (c *Client) WriteThenAsync(ctx context.Context, key string, ops []Op, then 
 }
 
 // WriteWith is Write for up to 17 records, on any shards. The write and all its parts apply together, once, or none does.
-// If a condition fails, [RefusedError.FailedKey] names its record. The write may have follow-ups too.
+// If a condition fails, [RefusedError] names its record and has its value. The write may have follow-ups too.
 //
 // Put the busiest record in key. The records of the parts are locked for about two commits, and that one is not.
 //
@@ -108,7 +113,7 @@ func (c *Client) Outcome(ctx context.Context, id ID) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Outcome, SavedWrite{ID: id}))
 }
 
-// MaxStale returns the same client, but a near replica may answer its Get, History, Last and Records. Such a read reflects
+// MaxStale returns the same client, but a near replica may answer its Get, History, HistoryNewestFirst, Last and Records. Such a read reflects
 // every write that was acknowledged over maxStale before the call, and may show less than an earlier one did.
 // All else is as with c, and to close either closes both.
 func (c *Client) MaxStale(maxStale time.Duration) *Client {
@@ -133,6 +138,15 @@ func (c *Client) GetAsync(ctx context.Context, key string, done func(*api.Record
 // starting at position from (0 for the first that is kept). The page's Next is the next page's from, or 0.
 func (c *Client) History(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
 	r := c.newHistory(key, field, from, limit)
+	err := c.driver.await(ctx, r)
+	return r.page, err
+}
+
+// HistoryNewestFirst is History backwards. The page begins at position from (0 for the newest event), and has the older
+// events after that one. Nodes before format 9 refuse it with ErrInvalid. To read many pages, see ConsumeNewestFirst.
+func (c *Client) HistoryNewestFirst(ctx context.Context, key, field string, from uint64, limit int) (*api.HistoryPage, error) {
+	r := c.newHistory(key, field, from, limit)
+	r.call.Request.GetHistory().Order = api.HistoryRequest_NEWEST
 	err := c.driver.await(ctx, r)
 	return r.page, err
 }

@@ -78,6 +78,8 @@ func TestABagIsLoadedOnceByEveryWayIn(t *testing.T) {
 			require.Equal(t, api.Cause_CONDITION_FAILED, again.Cause, name)
 			require.Equal(t, "bag/"+name, again.FailedKey, name)
 			require.Equal(t, "with[0].ops[1] failed its condition", again.Reason, name)
+			require.EqualValues(t, 1, again.GetFailedOp(), name)
+			require.Equal(t, "loaded", again.Current.GetState(), name)
 		}
 		first.With[0].Key = "bag/other"
 		require.Equal(t, api.Cause_ID_REUSED, send(first).Cause, name)
@@ -91,6 +93,7 @@ func TestABagIsLoadedOnceByEveryWayIn(t *testing.T) {
 	var refused *client.RefusedError
 	require.ErrorAs(t, err, &refused)
 	require.Equal(t, "bag/stream", refused.FailedKey)
+	require.Equal(t, "loaded", refused.Current.GetState())
 	lookedUp, err := library.Outcome(t.Context(), receipt.ID)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, lookedUp.With[0].Results[0].GetTotal())
@@ -98,7 +101,7 @@ func TestABagIsLoadedOnceByEveryWayIn(t *testing.T) {
 
 	command := []string{"add", "truck/command", "bags", "1", "--with", "add bag/command trips 1 max 5", "--with", `move bag/command state "" loaded`, c.addr()}
 	require.Contains(t, begin(t, nil, command...).succeeds(), `total 1; with total 1, state "loaded"`)
-	begin(t, nil, command...).fails(`The condition was on "bag/command"`)
+	begin(t, nil, command...).fails(`The condition was on "bag/command". The field had the state "loaded".`)
 
 	for _, name := range []string{"HTTP", "batch", "gRPC", "stream", "command"} {
 		require.Equal(t, "1", c.record(node, "truck/"+name).Counters["bags"], name)
@@ -119,7 +122,8 @@ func TestPartsAreRefusedUntilTheirFormatIsFinalized(t *testing.T) {
 }
 
 func TestANarrowTokenMustCoverEveryPart(t *testing.T) {
-	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Env: draftFormat})
+	const shards = 4
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: shards, Env: draftFormat})
 	claims := issued("scanner", token.Write, 0)
 	claims.Prefixes = []string{"truck/", "bag/"}
 	var err error
@@ -152,6 +156,29 @@ func TestANarrowTokenMustCoverEveryPart(t *testing.T) {
 	lookedUp, err = wide.Outcome(t.Context(), receipt.ID)
 	require.NoError(t, err)
 	require.EqualValues(t, 4000, lookedUp.With[0].Results[0].GetTotal())
+
+	// Nor may it learn the value that failed a part's condition, or that of a record whose key it has not named.
+	toldBy := func(library *client.Client, id client.ID) *api.Result {
+		_, err := library.Outcome(t.Context(), id)
+		var refused *client.RefusedError
+		require.ErrorAs(t, err, &refused)
+		require.Equal(t, api.Cause_CONDITION_FAILED, refused.Cause)
+		return refused.Current
+	}
+	overdraw := client.AddWithin("cents", -5000, 0, 9000)
+	receipt, _ = wide.WriteWith(t.Context(), w.Key, w.Ops, []client.Part{client.With("safe", overdraw)})
+	require.EqualValues(t, 4000, toldBy(wide, receipt.ID).GetTotal())
+	require.Nil(t, toldBy(narrow, receipt.ID))
+	receipt, _ = wide.Write(t.Context(), w.Key, client.AddWithin("bags", 9, 0, 10))
+	require.EqualValues(t, 2, toldBy(narrow, receipt.ID).GetTotal())
+	receipt, _ = wide.Write(t.Context(), "safe", overdraw)
+	require.EqualValues(t, 4000, toldBy(wide, receipt.ID).GetTotal())
+	for n := 0; receipt.ID.Key == "safe"; n++ {
+		if key := fmt.Sprint("bag/", n); api.ShardOf(key, shards) == api.ShardOf("safe", shards) {
+			receipt.ID = client.ID{Client: receipt.ID.Client, Seq: receipt.ID.Seq, Key: key}
+		}
+	}
+	require.Nil(t, toldBy(narrow, receipt.ID))
 }
 
 func TestTheLargestWriteWithPartsApplies(t *testing.T) {

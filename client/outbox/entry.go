@@ -181,13 +181,17 @@ func errorOf(answer *api.Answer) error {
 	if answer == nil || answer.Outcome == api.Outcome_APPLIED {
 		return nil
 	}
-	return &client.RefusedError{Outcome: answer.Outcome, Cause: answer.Cause, Reason: answer.Reason, FailedKey: answer.FailedKey}
+	return &client.RefusedError{
+		Outcome: answer.Outcome, Cause: answer.Cause, Reason: answer.Reason,
+		FailedKey: answer.FailedKey, FailedOp: answer.FailedOp, Current: answer.Current,
+	}
 }
 
 func answerOf(a *machine.Answer) *api.Answer {
 	answer := &api.Answer{Outcome: api.Outcome(api.Outcome_value[a.Outcome]), Cause: api.Cause(api.Cause_value[a.Cause]), Reason: a.Reason}
 	if given, _ := a.Detail.(*api.Answer); given != nil {
-		answer.Results, answer.With, answer.FailedPart = given.Results, given.With, given.FailedPart
+		answer.Results, answer.With = given.Results, given.With
+		answer.FailedPart, answer.FailedOp, answer.Current = given.FailedPart, given.FailedOp, given.Current
 	}
 	return answer
 }
@@ -196,7 +200,7 @@ func machineAnswer(a *api.Answer) machine.Answer {
 	return machine.Answer{
 		Outcome: a.GetOutcome().String(), Cause: a.GetCause().String(), Reason: a.GetReason(),
 		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(),
-		Detail:   &api.Answer{Results: a.GetResults(), With: a.GetWith(), FailedPart: a.FailedPart},
+		Detail:   &api.Answer{Results: a.GetResults(), With: a.GetWith(), FailedPart: a.FailedPart, FailedOp: a.FailedOp, Current: a.Current},
 		KeptFrom: int64(a.GetKeptFrom()), ClaimsLost: int64(a.GetClaimsLost()),
 	}
 }

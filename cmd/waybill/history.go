@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -17,6 +18,7 @@ type historyCommand struct {
 	clientFlags
 	from, limit uint64
 	last        int
+	order       string
 	follow      bool
 	maxStale    time.Duration
 }
@@ -34,12 +36,19 @@ func newHistoryCommand() *cobra.Command {
 			if cmd.Flags().Changed("last") && (h.last < 1 || h.last > api.MaxPageEvents) {
 				return usageError(cmd, fmt.Errorf("--last must be from 1 to %d", api.MaxPageEvents))
 			}
+			if h.order != "oldest" && h.order != "newest" {
+				return usageError(cmd, errors.New("--order must be oldest or newest"))
+			}
+			if h.order == "newest" && (h.last > 0 || h.follow) {
+				return usageError(cmd, errors.New("--order newest goes without --last and --follow: --limit says how many events to print"))
+			}
 			return h.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), args[0], args[1])
 		},
 	}
 	h.register(cmd)
 	addMaxStale(cmd.Flags(), &h.maxStale)
-	cmd.Flags().Uint64Var(&h.from, "from", 0, "the first position to print (default the first that is kept)")
+	cmd.Flags().Uint64Var(&h.from, "from", 0, "the first position to print (default the first in the order)")
+	cmd.Flags().StringVar(&h.order, "order", "oldest", "which event to print first: oldest or newest")
 	cmd.Flags().Uint64Var(&h.limit, "limit", 0, "the most events to print (default all)")
 	cmd.Flags().IntVar(&h.last, "last", 0, "print only so many of the newest events, up to 1000")
 	cmd.Flags().BoolVarP(&h.follow, "follow", "f", false, "wait for more events, and print them as they come")
@@ -68,7 +77,10 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 		}
 		return nil
 	}
-	consumer := c.ConsumeFrom(key, field, from)
+	consumer, readPage := c.ConsumeFrom(key, field, from), c.History
+	if h.order == "newest" {
+		consumer, readPage = c.ConsumeNewestFirst(key, field, from), c.HistoryNewestFirst
+	}
 	switch {
 	case h.last > 0 && h.follow:
 		consumer = c.ConsumeLast(key, field, h.last)
@@ -83,7 +95,7 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 	case !h.follow:
 		ctx, cancel := h.inflow.withTimeout(ctx, h.timeout)
 		defer cancel()
-		page, err := c.History(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
+		page, err := readPage(ctx, key, field, from, int(min(left, api.MaxPageEvents)))
 		if err != nil {
 			return readFailure(key, err)
 		}
@@ -101,8 +113,8 @@ func (h *historyCommand) run(ctx context.Context, out, hints io.Writer, key, fie
 			page, err = consumer.Next(ctx)
 			cancel()
 		}
-		if h.follow && ctx.Err() != nil {
-			return nil // An interrupt is the way to stop.
+		if h.follow && ctx.Err() != nil || err == io.EOF {
+			return nil // An interrupt is the way to stop following.
 		}
 		if err != nil {
 			return readFailure(key, err)

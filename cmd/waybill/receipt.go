@@ -138,7 +138,10 @@ func answerOf(receipt client.Receipt, err error) *api.Answer {
 		return &api.Answer{Outcome: api.Outcome_UNKNOWN, Reason: plain(unknown.Err)}
 	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !errors.Is(err, client.ErrNotSent) {
-		return &api.Answer{Outcome: refused.Outcome, Cause: refused.Cause, Reason: refused.Reason, FailedKey: refused.FailedKey}
+		return &api.Answer{
+			Outcome: refused.Outcome, Cause: refused.Cause, Reason: refused.Reason,
+			FailedKey: refused.FailedKey, FailedOp: refused.FailedOp, Current: refused.Current,
+		}
 	}
 	return nil
 }
@@ -153,10 +156,14 @@ func failureOf(cmd *cobra.Command, id client.ID, answer *api.Answer) error {
 	case api.Outcome_APPLIED:
 		return nil
 	case api.Outcome_NOT_APPLIED:
-		if answer.FailedKey != "" {
-			return fail(3, fmt.Sprintf("The condition was on %q. The write changed nothing, and never will.", answer.FailedKey))
+		advice := "The write changed nothing, and never will."
+		if answer.Current != nil {
+			advice = fmt.Sprintf("The field had the %s. %s", describeResults([]*api.Result{answer.Current}, ""), advice)
 		}
-		return fail(3, "The write changed nothing, and never will.")
+		if answer.FailedKey != "" {
+			advice = fmt.Sprintf("The condition was on %q. %s", answer.FailedKey, advice)
+		}
+		return fail(3, advice)
 	case api.Outcome_UNKNOWN:
 		if verb == "outcome" || verb == "cancel" {
 			return fail(4, "The write may have applied, or may yet. `waybill cancel` settles that for good.")

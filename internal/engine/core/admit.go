@@ -28,7 +28,7 @@ func (c *Core) arrive(next *call.Call) {
 		next.Refuse(api.Cause_MALFORMED, "the cluster has no such shard")
 		return
 	}
-	if next.Brief().Kind == call.WriteWith && c.refusesParts(next) {
+	if c.refusesForFormat(next) {
 		return
 	}
 	next.Deadline = c.now.Mono + timeout.Call

@@ -15,6 +15,7 @@ import (
 // An outcome repeats its record's text: the states that the write set, or the one that failed its condition.
 // Each new image of a backup would so bring back what was erased. It therefore has such an outcome without that text.
 // The outcome itself stays, so a restored shard judges every id as the old one did.
+// A shard does not learn of another's erasures, so the state that failed a part's condition always counts as erased.
 
 // Erasures is noted for each record that is erased, above the seqs of all its writes.
 var Erasures = noteOf([]byte{'x'})
@@ -78,21 +79,36 @@ func (c *Censor) Learn(seq uint64, note entry.Completion) {
 
 // Revise returns a client's recorded answer as the image is to have it.
 func (c *Censor) Revise(seq uint64, recorded []byte) []byte {
-	if !c.mayRevise(seq, recorded) || seq+lagIn(recorded) >= c.erasedAt[digestIn(recorded)] {
+	if !c.mayRevise(seq, recorded) {
 		return recorded
+	}
+	if seq+lagIn(recorded) >= c.erasedAt[digestIn(recorded)] {
+		return withoutStateOfPart(recorded)
 	}
 	answer := call.DecodeAnswer(recorded)
 	if len(answer.ProtoReflect().GetUnknown()) == 0 {
 		return recorded
 	}
 	if answer.Cause == api.Cause_CONDITION_FAILED {
-		answer.Reason = "a condition failed, in a record that has since been erased"
+		answer.Reason, answer.Current = "a condition failed, in a record that has since been erased", nil
 	}
 	for _, result := range answer.Results {
 		if result.GetState() != "" {
 			result.Result = nil
 		}
 	}
+	return api.AppendMessage(nil, answer)
+}
+
+func withoutStateOfPart(recorded []byte) []byte {
+	if record.Applied(recorded) {
+		return recorded
+	}
+	answer := call.DecodeAnswer(recorded)
+	if answer.FailedPart == nil || answer.Current.GetState() == "" {
+		return recorded
+	}
+	answer.Current = nil
 	return api.AppendMessage(nil, answer)
 }
 

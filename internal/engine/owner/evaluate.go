@@ -2,6 +2,7 @@ package owner
 
 import (
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -74,7 +75,12 @@ func (o *Owner) evaluate(t *task) {
 func (o *Owner) takeEffect(ops []byte, h *head, decided *entry.Write) (applies bool, emptied *record.Effect) {
 	effect, err := o.env.evaluator.Evaluate(h.latest, ops, &o.open().times, o.applied.Lineage)
 	if err != nil {
-		decided.Answer = api.AppendMessage(nil, api.Refusal(api.Cause_CONDITION_FAILED, err.Error()))
+		failure := api.Refusal(api.Cause_CONDITION_FAILED, err.Error())
+		if o.env.Formats.Uses(cluster.Format9) { // An older node would not take the value out for a token or a backup.
+			index, current := o.env.evaluator.Failure(h.latest, ops)
+			failure.FailedOp, failure.Current = &index, current
+		}
+		decided.Answer = api.AppendMessage(nil, failure)
 		return false, nil
 	}
 	decided.Answer = effect.Answer

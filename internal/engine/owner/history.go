@@ -111,12 +111,11 @@ func (o *Owner) incarnate(t *task, request *api.HistoryRequest, h *head) {
 
 func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 	request := t.call.History()
-	key, field := request.Key, request.Field
 	var events []*api.Event
 	var gap *state.Gap
 	check := o.checkPage(t.call)
 	read := func(store state.Reader) (err error) {
-		events, err = store.Events(o.shard, key, field, first, last)
+		events, err = state.PageEvents(store, o.shard, request, first, last)
 		if events = check.keep(events); errors.As(err, &gap) {
 			return nil
 		}
@@ -132,7 +131,9 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 			o.readmit(o.tasks.finish(t))
 		case gap == nil:
 			o.reply(t, o.page(request, history, first, events))
-		case gap.First > first && request.Last == 0:
+		case request.NewestFirst() && gap.Next <= last:
+			o.readPage(t, history, gap.Next, last)
+		case !request.NewestFirst() && gap.First > first && request.Last == 0:
 			o.readPage(t, history, first, gap.First-1)
 		default:
 			o.answer(t, gapRefusal(gap.First, min(gap.Next, history.Length+1)))
@@ -149,11 +150,11 @@ func gapRefusal(first, next uint64) *api.Answer {
 }
 
 func (o *Owner) page(request *api.HistoryRequest, history sight, first uint64, events []*api.Event) *api.Response {
-	page, next := &api.HistoryPage{Events: events}, first+uint64(len(events))
-	if next <= history.Length {
-		page.Next = next
+	page, next := history.Page(request, events), first+uint64(len(events))
+	if request.NewestFirst() {
+		next = page.Next
 	}
-	if request.Cursor != "" {
+	if request.Cursor != "" && next != 0 {
 		page.Cursor = api.Cursor{Incarnation: history.Incarnation, Lineage: o.applied.Lineage, Position: next, EmptyAt: history.emptyAt}.String()
 	}
 	return &api.Response{Response: &api.Response_History{History: page}}

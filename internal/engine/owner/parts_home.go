@@ -174,7 +174,7 @@ func (h *home) takeVote(d *api.Delivery, response *api.Response) {
 		a.parts[index].vote = done.Vote
 	case a.failure != nil:
 	case done != nil:
-		a.failure = lock.Failure(uint32(index), done.FailedOp)
+		a.failure = lock.Failure(uint32(index), done.FailedOp, done.Current)
 	default:
 		h.failing[d.Target] = true
 		h.abandon(a, noVote(index, d.Target, response.GetAnswer()))

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/once"
+	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // These tests let no time pass unless they say so. The simulator can't tell a wait that ends by itself from one that a timer ends.
@@ -261,7 +264,8 @@ func TestAPartMayEraseItsRecord(t *testing.T) {
 	require.NotNil(t, r.finished(r.readKey(keyA)).response.GetNotFound())
 }
 
-func TestNoLockOrOutcomeHoldsTheTextOfAPart(t *testing.T) {
+// The state that fails a condition is in the outcome, and only until a late backup takes it out.
+func TestNoLockOrLateImageHoldsTheTextOfAPart(t *testing.T) {
 	r := newPartsRig(t)
 	plain := addTo(1, keyA)
 	plain.Ops = []*api.Op{client.Set("state", "secret")}
@@ -269,14 +273,24 @@ func TestNoLockOrOutcomeHoldsTheTextOfAPart(t *testing.T) {
 	r.deliver(prepareOf(keyC, client.Set("state", "secret")))
 	w := addTo(2, keyB)
 	w.With = []*api.Part{client.With(keyA, client.Move("state", "open", "shut"))}
-	failed := r.send(w)
+	failed, censor, revised := r.send(w), once.NewCensor(&entry.Times{Horizon: math.MaxUint64}, 1<<10), 0
 	for moved := true; moved; moved = r.step(anyDelivery) {
 		r.propose()
+		logged := bytes.Join(r.log, nil)
+		for _, data := range r.log {
+			for reader, write := entry.Read(data), (entry.Write{}); reader.Next(&write); {
+				if string(write.Client) == w.Client {
+					logged, revised = bytes.Replace(logged, write.Answer, censor.Revise(write.Seq, write.Answer), 1), revised+1
+				}
+			}
+		}
 		for _, text := range []string{"secret", keyA, keyC} {
-			require.NotContains(t, string(bytes.Join(r.log, nil)), text)
+			require.NotContains(t, string(logged), text)
 		}
 	}
+	require.Equal(t, 1, revised)
 	require.Equal(t, keyA, failed.answer().FailedKey)
+	require.Equal(t, "secret", failed.answer().Current.GetState())
 }
 
 func TestACommitWithoutItsLockIsListedAndNotApplied(t *testing.T) {

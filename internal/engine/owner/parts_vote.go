@@ -56,7 +56,7 @@ func (ls *locks) vote(t *task, part *api.FollowUp, wanted lock.Lock) {
 	o.inOneEntry(func() {
 		done := &api.Delivered{Time: o.open().times.Time}
 		if effect, err := o.evaluatePart(head, part); err != nil {
-			done.FailedOp = o.env.evaluator.FailedOp()
+			done.FailedOp, done.Current = o.env.evaluator.Failure(head.latest, o.env.packedOps)
 		} else {
 			done.Vote = lock.Vote(call.DecodeAnswer(effect.Answer).Results)
 			ls.take(wanted)

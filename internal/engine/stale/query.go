@@ -61,16 +61,13 @@ func (q *query) readPage(store state.Reader, history record.History) (err error)
 	if q.history.From != 0 && q.history.From < history.First {
 		return nil
 	}
-	page := new(api.HistoryPage)
+	var events []*api.Event
 	first, last := history.Span(q.history.From, q.history)
 	if first <= history.Length {
-		if page.Events, err = store.Events(q.shard, q.key, q.history.Field, first, last); err != nil {
+		if events, err = state.PageEvents(store, q.shard, q.history, first, last); err != nil {
 			return err
 		}
 	}
-	if next := first + uint64(len(page.Events)); next <= history.Length {
-		page.Next = next
-	}
-	q.response = &api.Response{Response: &api.Response_History{History: page}}
+	q.response = &api.Response{Response: &api.Response_History{History: history.Page(q.history, events)}}
 	return nil
 }

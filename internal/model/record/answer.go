@@ -55,9 +55,12 @@ func (a *answer) addState(state []byte) {
 	*a = protowire.AppendBytes(append(buf, tag(resultState, protowire.BytesType)), state)
 }
 
+// Applied reports whether an encoded answer has that outcome.
+func Applied(encoded []byte) bool { return encoded[outcomeSize-1] == byte(api.Outcome_APPLIED) }
+
 // HasText reports whether the answer to a write that was evaluated may repeat any of its record's: a state, or why a condition failed.
 func HasText(encoded []byte) bool {
-	if encoded[outcomeSize-1] != byte(api.Outcome_APPLIED) {
+	if !Applied(encoded) {
 		return true
 	}
 	for r := codec.NewReader(encoded[outcomeSize:]); r.More() && r.Uint() == uint64(tag(answerResult, protowire.BytesType)); {

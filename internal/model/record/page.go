@@ -8,12 +8,31 @@ import (
 
 // Span returns the positions of the page that a request wants, from a position or else 0. It has none if first is above the length.
 func (h History) Span(from uint64, request *api.HistoryRequest) (first, last uint64) {
-	first = cmp.Or(from, h.First)
 	count := uint64(min(cmp.Or(request.Last, request.Limit, api.DefaultPageEvents), api.MaxPageEvents))
+	if request.NewestFirst() {
+		h.Length = min(h.Length, cmp.Or(from, h.Length))
+		return h.newest(count), h.Length
+	}
+	first = cmp.Or(from, h.First)
 	if request.Last != 0 {
 		first = max(first, h.newest(count))
 	}
 	return first, min(h.Length, first+count-1)
+}
+
+// Page returns the page with some events, which are in the request's order.
+func (h History) Page(request *api.HistoryRequest, events []*api.Event) *api.HistoryPage {
+	page := &api.HistoryPage{Events: events}
+	if len(events) == 0 {
+		return page
+	}
+	switch end := events[len(events)-1].Position; {
+	case request.NewestFirst() && end > h.First:
+		page.Next = end - 1
+	case !request.NewestFirst() && end < h.Length:
+		page.Next = end + 1
+	}
+	return page
 }
 
 // newest returns the position of the first of the last so many events.

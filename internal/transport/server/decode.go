@@ -213,7 +213,7 @@ func decodeRoute(raw []byte) (*api.Request, error) {
 }
 
 func decodeHistory(raw []byte) (*api.Request, error) {
-	q := parseQuery(raw, "key", "field", "from", "limit", "last", "wait", "cursor", "max_stale")
+	q := parseQuery(raw, "key", "field", "from", "limit", "last", "wait", "cursor", "order", "max_stale")
 	history := &api.HistoryRequest{
 		Key:    q.Get("key"),
 		Field:  q.Get("field"),
@@ -221,6 +221,7 @@ func decodeHistory(raw []byte) (*api.Request, error) {
 		Limit:  uint32(min(q.number("limit"), math.MaxUint32)),
 		Last:   uint32(min(q.number("last"), math.MaxUint32)),
 		Cursor: q.Get("cursor"),
+		Order:  q.order(),
 
 		MaxStaleMillis: api.StaleMillis(q.duration("max_stale")),
 	}
@@ -261,6 +262,16 @@ func (q *query) number(name string) uint64 {
 		q.err = fmt.Errorf("%s must be a whole number that is not negative and fits 64 bits, and is %q", name, text)
 	}
 	return value
+}
+
+// order takes a parameter that is missing or empty for the oldest first.
+func (q *query) order() api.HistoryRequest_Order {
+	text := q.Get("order")
+	value, known := api.HistoryRequest_Order_value[strings.ToUpper(text)]
+	if !known && text != "" {
+		q.err = fmt.Errorf("order must be oldest or newest, and is %q", text)
+	}
+	return api.HistoryRequest_Order(value)
 }
 
 // duration takes a parameter that is missing or empty for 0.

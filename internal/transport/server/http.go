@@ -120,19 +120,19 @@ func (s *Server) visitBy(w http.ResponseWriter, r *http.Request, method string, 
 func (s *Server) serveLone(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		v, response := s.visitBy(w, r, e.method, e.kind, bodyLimit(e.kind))
-		var mayBeStale bool
+		var mayLackCursor bool
 		if v != nil {
 			response = s.conclude(e.kind, v.lead(func(input []byte) (*api.Request, *api.Answer) {
 				request, refusal := checked(e.decode(input))
 				if refusal == nil {
 					s.nameShard(w, request.Key())
-					mayBeStale = request.MaxStaleMillis() != 0
+					mayLackCursor = request.MaxStaleMillis() != 0 || request.GetHistory().NewestFirst()
 				}
 				return request, refusal
 			}))
 		}
 		page := response.GetHistory()
-		if page != nil && mayBeStale {
+		if page != nil && mayLackCursor {
 			page.Now = response.Now
 		}
 		if page != nil && v.pass.account != nil {

@@ -106,7 +106,7 @@ func (m model) step(record []cell, input any) (bool, []cell) {
 		name, _ := stepOf(op, nil)
 		c := &next[m.index[name.name]]
 		if !c.take(op) {
-			return w.fate != applied, record
+			return w.fate != applied && w.wasTold(record[m.index[name.name]].value), record
 		}
 		if w.results != nil {
 			_, acknowledged := stepOf(op, w.results[i])
@@ -114,6 +114,15 @@ func (m model) step(record []cell, input any) (bool, []cell) {
 		}
 	}
 	return matches && w.fate != refused, next
+}
+
+// wasTold reports whether a value fits the answer to a write that has failed its condition. An answer without one fits any.
+func (w *write) wasTold(held value) bool {
+	if w.answer == nil || w.answer.Response.GetAnswer().Current == nil {
+		return true
+	}
+	told := w.answer.Response.GetAnswer().Current
+	return held == value{number: told.GetTotal() + int64(told.GetPosition()), state: told.GetState()}
 }
 
 // take applies an add, a move or an append, unless a condition fails.

@@ -41,6 +41,8 @@ func answerToPart(whole *api.Answer, index int) *api.Answer {
 	}
 	if whole.FailedPart == nil || int(*whole.FailedPart) != index {
 		answer.FailedPart = new(uint32)
+	} else {
+		answer.FailedOp, answer.Current = whole.FailedOp, whole.Current
 	}
 	return answer
 }

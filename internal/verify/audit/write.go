@@ -121,9 +121,14 @@ func (a *auditor) compareAnswer(w *write, x *exchange) {
 		a.tested(SameAnswer, w.settled, at(x.Received))
 	}
 	first, again := w.answer.Response.GetAnswer(), x.Response.GetAnswer()
-	if first.Outcome != again.Outcome || !slices.EqualFunc(first.Results, again.Results, sameResult) || !sameParts(first, again) {
+	if first.Outcome != again.Outcome || !slices.EqualFunc(first.Results, again.Results, sameResult) || !sameParts(first, again) || !sameFailure(first, again) {
 		a.broke(SameAnswer, shown(w.answer, x), "%v got two different final answers", w)
 	}
+}
+
+// sameFailure compares what two answers say of a failed condition. A narrow token or a restore may have cost either its value.
+func sameFailure(a, b *api.Answer) bool {
+	return a.GetFailedOp() == b.GetFailedOp() && (a.Current == nil || b.Current == nil || a.Current.EqualVT(b.Current))
 }
 
 func sameResult(a, b *api.Result) bool {

@@ -74,9 +74,13 @@ func (w *world) evaluateOnFeed(wr *write, e *loggedEntry) (_ *api.Answer, hasEff
 	for _, op := range request.Ops {
 		answer.Results = append(answer.Results, w.applyToVersion(&next, op, wr, e))
 	}
-	expires := slices.ContainsFunc(request.Ops, func(op *api.Op) bool { return op.GetExpire() != nil })
-	if slices.Contains(answer.Results, nil) || expires && len(next.fields) == 0 {
-		return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED}, false
+	if i := slices.Index(answer.Results, nil); i >= 0 {
+		return failedAt(i, f.latest().valueFor(request.Ops[i])), false
+	}
+	for i, op := range slices.Backward(request.Ops) {
+		if op.GetExpire() != nil && len(next.fields) == 0 {
+			return failedAt(i, nil), false
+		}
 	}
 	if len(next.fields) == 0 {
 		next.deadline, f.emptied = deadline{}, len(f.latest().fields) > 0
@@ -85,9 +89,22 @@ func (w *world) evaluateOnFeed(wr *write, e *loggedEntry) (_ *api.Answer, hasEff
 	return answer, len(next.fields) > 0
 }
 
+func fieldOf(op *api.Op) string {
+	return cmp.Or(op.GetAppend().GetField(), op.GetTrim().GetField(), op.GetSet().GetField(), op.GetDelete().GetField())
+}
+
+// valueFor returns what an operation that fails is told of its field.
+func (v version) valueFor(op *api.Op) *api.Result {
+	field, exists := v.fields[fieldOf(op)]
+	if exists && field.events == nil || !exists && op.GetSet() != nil {
+		return &api.Result{Result: &api.Result_State{State: field.state}}
+	}
+	return &api.Result{Result: &api.Result_Position{Position: uint64(len(field.events))}}
+}
+
 // applyToVersion returns nil if the operation is for a field of another kind.
 func (w *world) applyToVersion(v *version, op *api.Op, wr *write, e *loggedEntry) *api.Result {
-	name := cmp.Or(op.GetAppend().GetField(), op.GetTrim().GetField(), op.GetSet().GetField(), op.GetDelete().GetField())
+	name := fieldOf(op)
 	field, existed := v.fields[name]
 	isState, isHistory := existed && field.events == nil, field.events != nil
 	result := &api.Result{}
@@ -242,6 +259,8 @@ func (v version) shows(a *attempt, past cursorsPast, response *api.Response) boo
 		return answer.GetCause() == api.Cause_TRIMMED && int(answer.Position) == field.trimmed+1
 	case page == nil:
 		return false
+	case request.NewestFirst():
+		return page.EqualVT(field.pageBack(request))
 	case request.Last != 0:
 		from = max(from, len(field.events)-int(request.Last)+1)
 	}
@@ -264,6 +283,22 @@ func (v version) shows(a *attempt, past cursorsPast, response *api.Response) boo
 		want.Cursor = api.Cursor{Incarnation: field.incarnation, Lineage: given.Lineage, Position: uint64(from + len(want.Events)), EmptyAt: given.EmptyAt}.String()
 	}
 	return page.EqualVT(want)
+}
+
+// pageBack returns the page for a read in the order NEWEST that has no cursor.
+func (f feedField) pageBack(request *api.HistoryRequest) *api.HistoryPage {
+	page := new(api.HistoryPage)
+	for _, event := range slices.Backward(f.events[f.trimmed:]) {
+		if request.From != 0 && event.Position > request.From {
+			continue
+		}
+		if len(page.Events) == int(cmp.Or(request.Limit, api.DefaultPageEvents)) {
+			page.Next = event.Position
+			break
+		}
+		page.Events = append(page.Events, event)
+	}
+	return page
 }
 
 func (v version) record() *api.Record {

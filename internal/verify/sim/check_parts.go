@@ -138,7 +138,7 @@ func withoutStates(results []*api.Result) *api.PartResults {
 	return kept
 }
 
-// checkFailedPart demands that the part's condition has been false at some moment since the write was made,
+// checkFailedPart demands that the part's condition has been false, with the answer's value, at some moment since the write was made,
 // and after all that the client's earlier writes to the same home have done to that record.
 func (w *world) checkFailedPart(e *loggedEntry, wr *write, answer *api.Answer) {
 	w.reach(PartFailed)
@@ -156,7 +156,7 @@ func (w *world) checkFailedPart(e *loggedEntry, wr *write, answer *api.Answer) {
 	asked := &write{request: &api.WriteRequest{Ops: f.then.Ops}}
 	for _, life := range l.record(key).lives(floor) {
 		for count := len(life.events); count >= 0 && floor <= l.written; count-- {
-			if then := (&model{events: slices.Clip(life.events[:count])}); then.evaluate(asked, e).Outcome != api.Outcome_APPLIED {
+			if then := (&model{events: slices.Clip(life.events[:count])}); agree(then.evaluate(asked, e), answer) {
 				return
 			}
 			if count > 0 && life.events[count-1].write.recorded.position <= floor {
@@ -164,7 +164,7 @@ func (w *world) checkFailedPart(e *loggedEntry, wr *write, answer *api.Answer) {
 			}
 		}
 	}
-	w.violate(AllOrNothing, "%v is refused for its %v, whose condition has held since change %d", wr, f, floor)
+	w.violate(AllOrNothing, "%v is refused with %v for its %v, which has not failed so since change %d", wr, answer, f, floor)
 }
 
 // positionIn returns where in its shard's changes an applied write has changed a record, or 0 if it has no such change.

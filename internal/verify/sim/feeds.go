@@ -115,6 +115,9 @@ func (w *world) readFeed() *api.Request {
 		length := len(w.feed(key).latest().fields[field].events)
 		request.From, request.Limit = uint64(max(0, length+2-w.dice.IntN(12))), uint32(w.dice.IntN(6))
 		request.SetWait(pick(w.dice, 0, 0, 300*time.Millisecond, time.Minute))
+		if w.shape.format == newestFormat && request.Wait() == 0 && request.Cursor == "" && request.Limit%2 == 0 {
+			request.Order = api.HistoryRequest_NEWEST
+		}
 	}
 	return historyRequest(request)
 }

@@ -240,6 +240,10 @@ func (w *world) recordWrite(l *ledger, e *loggedEntry, logged *entry.Write) {
 		return
 	}
 	expected, hasEffect := w.evaluate(l, wr, e)
+	// Only format 9 tells which operation failed, and in an upgrade the owner may not have heard yet that this is in use.
+	if w.shape.format == baseFormat && !w.layout().Formats.Uses(cluster.Format9) || w.shape.format != newestFormat && answer.FailedOp == nil {
+		expected.FailedOp, expected.Current = nil, nil
+	}
 	if !agree(answer, expected) || answer.Cause != expected.Cause || (len(logged.Key) > 0) != hasEffect {
 		w.violate(RightResults, "%v is recorded as %v, and should be %v", wr, answer, expected)
 	}
@@ -304,10 +308,14 @@ func (m *model) evaluate(wr *write, e *loggedEntry) *api.Answer {
 		{Result: &api.Result_Position{Position: uint64(count)}},
 		{Result: &api.Result_Total{Total: int64(count)}},
 	}
-	for _, op := range wr.request.Ops {
+	before := next.state
+	for i, op := range wr.request.Ops {
 		add, move := op.GetAdd(), op.GetMove()
-		if add != nil && add.Max != nil && int64(count) > *add.Max || move != nil && move.From != next.state {
-			return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED}
+		if add != nil && add.Max != nil && int64(count) > *add.Max {
+			return failedAt(i, &api.Result{Result: &api.Result_Total{Total: int64(count - 1)}})
+		}
+		if move != nil && move.From != next.state {
+			return failedAt(i, &api.Result{Result: &api.Result_State{State: before}})
 		}
 		if move != nil {
 			next.state, next.moved = move.To, true
@@ -321,6 +329,10 @@ func (m *model) evaluate(wr *write, e *loggedEntry) *api.Answer {
 	}
 	m.events = append(m.events, next)
 	return &api.Answer{Outcome: api.Outcome_APPLIED, Results: results}
+}
+
+func failedAt(op int, current *api.Result) *api.Answer {
+	return &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_CONDITION_FAILED, FailedOp: new(uint32(op)), Current: current}
 }
 
 // after returns the record as it was after count writes, of which it must have had at least one.
@@ -342,7 +354,8 @@ func (m *model) event(position uint64) *api.Event {
 }
 
 func agree(a, b *api.Answer) bool {
-	return a.Outcome == b.Outcome && slices.EqualFunc(a.Results, b.Results, (*api.Result).EqualVT)
+	return a.Outcome == b.Outcome && slices.EqualFunc(a.Results, b.Results, (*api.Result).EqualVT) &&
+		(a.FailedOp == nil) == (b.FailedOp == nil) && a.GetFailedOp() == b.GetFailedOp() && a.Current.EqualVT(b.Current)
 }
 
 func describe(g *membership.Group) string {
