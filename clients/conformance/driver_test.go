@@ -48,6 +48,8 @@ type reply struct {
 	Results                     []string
 	Parts                       [][]string
 	FailedKey                   string
+	FailedOp                    *int
+	Current                     *string
 	ID                          writeID
 	Number                      int
 	Counters, States, Histories map[string]string

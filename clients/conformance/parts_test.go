@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,7 +38,7 @@ var partCases = []testCase{
 const needsFormat9 = "parts-"
 
 func usesFormat9(name string) bool {
-	return strings.HasPrefix(name, needsFormat9) || name == "changes-from-a-time"
+	return strings.HasPrefix(name, needsFormat9) || slices.Contains([]string{"changes-from-a-time", "failed-condition", "history-newest-first"}, name)
 }
 
 // keyIn returns a key of that shard, counted from the parcel's.
@@ -149,7 +150,9 @@ func partsLookedUp(t *testing.T, r *rig) {
 	again, refused := load(truck, bag), load("another/truck", bag)
 	again["id"], refused["id"] = loaded.ID, failed.ID
 	requireLoaded(t, d.do("retry", again), 1)
-	requireFailedAt(t, d.do("retry", refused), bag)
+	lookedUp := d.do("retry", refused)
+	requireFailedAt(t, lookedUp, bag)
+	requireFailedOn(t, lookedUp, 0, "loaded")
 	r.requireStored(parcel, bag)
 }
 
@@ -358,8 +361,9 @@ func TestTheLastReleaseMeetsParts(t *testing.T) {
 				round.check(t, number, d.wait(number))
 				d.do("forget", object{"number": number})
 			}
-			// A plain write's result, and a plain write that is unsent, are as 1.3.0 can read them.
+			// The results of plain writes, and a plain write that is unsent, are as 1.3.0 can read them.
 			d.issue("put", round.write(4))()
+			requireFailedOn(t, d.issue("put", record(courier, addWithin("cents", 1, 0, 0)))(), 0, "4000")
 			r.network.setOnline(false)
 			d.issue("put", record(courier, add("cents", -4000)))
 			d.kill()
@@ -368,7 +372,8 @@ func TestTheLastReleaseMeetsParts(t *testing.T) {
 			r.command = older
 			d = r.start(settings)
 			requireApplied(t, d.wait(4), "4000")
-			requireApplied(t, d.wait(5), "0")
+			requireOutcome(t, d.wait(5), "NOT_APPLIED", "CONDITION_FAILED")
+			requireApplied(t, d.wait(6), "0")
 			r.requireRound(3)
 		})
 	}

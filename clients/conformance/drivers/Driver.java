@@ -86,6 +86,8 @@ public final class Driver {
             }
             case "wait_async" -> reply = show(FUTURES.get(command.getInt("number") - 1).get());
             case "history" -> reply = show(client.history(key, field, command.getInt("from"), command.getInt("limit"), command.optLong("max_stale_ms")));
+            case "history_newest_first" ->
+                reply = show(client.historyNewestFirst(key, field, command.getInt("from"), command.getInt("limit"), command.optLong("max_stale_ms")));
             case "newest" -> reply = show(client.newest(key, field, command.getInt("limit"), command.optLong("max_stale_ms")));
             case "follow" -> reply = show(client.awaitEvents(key, field, cursor));
             case "changes" -> reply = changes(client.changes(cursor).prefix(key), command);
@@ -196,6 +198,7 @@ public final class Driver {
     private static JSONObject show(Outcome outcome) throws JSONException {
         var reply = new JSONObject().put("outcome", outcome.kind.name()).put("cause", outcome.cause).put("reason", outcome.reason);
         reply.put("results", show(outcome.results)).put("failedKey", outcome.failedKey);
+        reply.putOpt("failedOp", outcome.failedOp < 0 ? null : outcome.failedOp).putOpt("current", Objects.toString(outcome.current, null));
         reply.put("parts", new JSONArray(outcome.parts.stream().map(Driver::show).toList()));
         WriteId id = outcome.id;
         return id == null ? reply

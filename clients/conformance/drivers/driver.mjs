@@ -54,6 +54,9 @@ const verbs = {
     return { records };
   },
   history: ({ key, field, from, limit, max_stale_ms: maxStaleMillis }) => client.history(key, field, { from: BigInt(from), limit, maxStaleMillis }),
+  history_newest_first({ key, field, from, limit, max_stale_ms: maxStaleMillis }) {
+    return client.history(key, field, { from: BigInt(from), limit, newestFirst: true, maxStaleMillis });
+  },
   newest: ({ key, field, limit, max_stale_ms: maxStaleMillis }) => client.newest(key, field, limit, { maxStaleMillis }),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
   async changes({ cursor, start, key, part, parts, follow }) {

@@ -43,11 +43,13 @@ def show(outcome):
         reply["id"] = strings(vars(outcome.id)) | {"seal": outcome.id.seal}
     if isinstance(outcome, waybill.Applied):
         return reply | {"results": show_results(outcome.results), "parts": [show_results(results) for results in outcome.parts]}
-    return reply | {"cause": outcome.cause, "reason": outcome.reason, "failedKey": getattr(outcome, "failed_key", "")}
+    if isinstance(outcome, waybill.NotApplied):
+        reply |= {"failedKey": outcome.failed_key, "failedOp": outcome.failed_op, "current": show_results([outcome.current])[0]}
+    return reply | {"cause": outcome.cause, "reason": outcome.reason}
 
 
 def show_results(results):
-    return [None if result is None else json.dumps(result).strip('"') for result in results]
+    return [result if result is None or isinstance(result, str) else json.dumps(result) for result in results]
 
 
 def show_page(page):
@@ -104,6 +106,8 @@ def run(command):
             return show(futures[number - 1].result())
         case "history":
             return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"], **stale))
+        case "history_newest_first":
+            return show_page(client.history(key, command["field"], start=command["from"], limit=command["limit"], newest_first=True, **stale))
         case "newest":
             return show_page(client.newest(key, command["field"], command["limit"], **stale))
         case "follow":

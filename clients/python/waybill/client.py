@@ -154,9 +154,15 @@ class Client:
         body = self._parts().transport.read("/v1/records", query, _within(timeout)) or {}
         return RecordPage({record["key"]: record_of(record) for record in body.get("records", [])}, body.get("next"))
 
-    def history(self, key: str, field: str, *, start: int = 0, limit: int = 100, max_stale: float = 0, timeout: float | None = 30) -> Page:
-        """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100."""
-        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0), **_stale(max_stale)}, _within(timeout)))
+    def history(
+        self, key: str, field: str, *, start: int = 0, limit: int = 100, newest_first: bool = False, max_stale: float = 0, timeout: float | None = 30,
+    ) -> Page:
+        """Reads one page of a history. Positions count from 1, and 0 means the first that is kept. A limit of 0 means 100.
+
+        With newest_first the page goes backwards from start, and 0 means the newest event. Nodes before format 9 refuse that.
+        """
+        order = {"order": "newest"} if newest_first else {}
+        return page_of(self._page(key, field, {"from": integer(start, 0), "limit": integer(limit, 0), **order, **_stale(max_stale)}, _within(timeout)))
 
     def newest(self, key: str, field: str, count: int, *, max_stale: float = 0, timeout: float | None = 30) -> Page:
         """Reads the newest events of a history, 1,000 at most, oldest first."""
@@ -237,7 +243,7 @@ class Client:
         return self._by_process[pid]
 
     def _page(self, key: str, field: str, query: dict, patience: Patience) -> dict:
-        query = {"key": text(key), "field": text(field)} | ({} if "max_stale" in query else {"cursor": "new"}) | query
+        query = {"key": text(key), "field": text(field)} | ({} if "max_stale" in query or "order" in query else {"cursor": "new"}) | query
         return self._parts().transport.read("/v1/history", query, patience) or {}
 
 

@@ -53,6 +53,11 @@ class NotApplied(_Failed):
 
     # That of the record whose condition failed, if the write has parts.
     failed_key: str = ""
+    # The index of the operation whose condition failed, among those for its record.
+    failed_op: int | None = None
+    # What that operation's field held when the write was decided, before any of the write's operations:
+    # a counter's total, a state, or a history's length. It is None where the cluster may not tell the value.
+    current: int | str | None = None
 
 
 class Invalid(_Failed):
@@ -77,9 +82,9 @@ def outcome_of(id: WriteID, answer: dict[str, Any], write: Content | None = None
     answer = answer.get("original") or answer  # An id that has expired may still have its result.
     if answer.get("outcome") == "APPLIED":
         return Applied(id, [result_of(result) for result in answer.get("results", [])], _parts_of(answer["with"], write) if "with" in answer else [])
-    if answer.get("cause") == "CONDITION_FAILED" and write and write.part_keys:
-        failed_key = dict(enumerate(write.part_keys)).get(answer.get("failedPart", -1), write.key)
-        return NotApplied(id, answer["cause"], answer.get("reason", ""), failed_key)
+    if answer.get("cause") == "CONDITION_FAILED":
+        failed_key = dict(enumerate(write.part_keys)).get(answer.get("failedPart", -1), write.key) if write and write.part_keys else ""
+        return NotApplied(id, answer["cause"], answer.get("reason", ""), failed_key, answer.get("failedOp"), result_of(answer.get("current", {})))
     failure = _FAILURES.get(answer.get("outcome", ""), Unknown)
     return failure(id, answer.get("cause", ""), answer.get("reason", ""))
 

@@ -75,7 +75,7 @@ class Response:
         if path.startswith("/v1/record"):
             has_fields = any(isinstance(self.body.get(kind), dict) for kind in ("counters", "states", "histories"))
             return self.status == 200 and has_fields or self.status == 404 and self.now > 0
-        if path.startswith("/v1/history") and "&max_stale=" in path:
+        if path.startswith("/v1/history") and ("&max_stale=" in path or "&order=" in path):
             return self.status in (200, 404) and self.now > 0
         if path.startswith("/v1/history"):  # Every other page is asked for with a cursor, as it might otherwise be {}.
             return self.status == 200 and isinstance(self.body.get("cursor"), str) and self.body["cursor"] != ""

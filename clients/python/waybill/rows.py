@@ -12,6 +12,8 @@ from .queue import Entry
 _STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since", "release")
 # 1.3.0 could not read an outcome that has these fields.
 _OF_PARTS = ("parts", "failed_key")
+# Nor these, which any write may have. So they lie outside the outcome, where 1.3.0 passes them over.
+_OF_FAILURE = ("failed_op", "current")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
 
@@ -28,6 +30,7 @@ def text_of(write: Content, note: str, save: Save) -> str:
         outcome = result_of(save, save.result, write)
         fields = {name: value for name, value in vars(outcome).items() if write.part_keys or name not in _OF_PARTS}
         fields["kind"] = type(outcome).__name__
+        rest |= {name: value for name in _OF_FAILURE if (value := fields.pop(name, None)) is not None}
         rest |= {"id": vars(fields.pop("id")), "outcome": fields}
     else:
         rest["state"] = {name: value for name in _STATE if (value := getattr(save, name))}
@@ -41,7 +44,7 @@ def content_in(row: Entry) -> Content:
 
 
 def outcome_in(row: Entry) -> Outcome:
-    fields = row["outcome"] | {"id": WriteID(**row["id"])}
+    fields = row["outcome"] | {"id": WriteID(**row["id"])} | {name: row[name] for name in _OF_FAILURE if name in row}
     outcome: Outcome = getattr(outcomes, fields.pop("kind"))(**fields)
     return outcome
 

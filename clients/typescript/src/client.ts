@@ -160,9 +160,13 @@ export class Client {
     return recordPageOf((await this.#transport.read("/v1/records", query, { signal: signalOf(options), inLine: true }))!);
   }
 
-  /** Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100. */
-  async history(key: string, field: string, options: ReadOptions & { from?: bigint; limit?: number } = {}): Promise<Page> {
-    const query = { from: integer(options.from ?? 0, 0n), limit: integer(options.limit ?? 100, 0n), ...staleOf(options) };
+  /**
+   * Reads one page of a history. Positions count from 1, and it starts at the first that is kept. A limit of 0 means 100.
+   * With newestFirst the page goes backwards, and starts at the newest event. Nodes before format 9 refuse that.
+   */
+  async history(key: string, field: string, options: ReadOptions & { from?: bigint; limit?: number; newestFirst?: boolean } = {}): Promise<Page> {
+    const order: Record<string, string> = options.newestFirst ? { order: "newest" } : {};
+    const query = { from: integer(options.from ?? 0, 0n), limit: integer(options.limit ?? 100, 0n), ...order, ...staleOf(options) };
     return pageOf(await this.#page(key, field, query, signalOf(options)));
   }
 
@@ -215,7 +219,7 @@ export class Client {
   }
 
   async #page(key: string, field: string, query: Record<string, string>, signal: AbortSignal): Promise<Body> {
-    const whole = { key: text(key), field: text(field), ...(!query.max_stale && { cursor: "new" }), ...query };
+    const whole = { key: text(key), field: text(field), ...(!query.max_stale && !query.order && { cursor: "new" }), ...query };
     return (await this.#transport.read("/v1/history", whole, { signal, inLine: true })) ?? {};
   }
 }

@@ -58,9 +58,11 @@ export function replyOf(call: Call, { status, body, checksum }: Response): Reply
 
 /** An id that wrong clocks have expired may have its answer all the same. */
 function answerOf(body: Body): Answer {
-  const { outcome, cause, reason, position, stuck, outOfScope, checksum, results, with: parts, failedPart, keptFrom, claimsLost } = body.original ?? body;
+  const {
+    outcome, cause, reason, position, stuck, outOfScope, checksum, results, with: parts, failedPart, failedOp, current, keptFrom, claimsLost,
+  } = body.original ?? body;
   return {
-    outcome, cause, reason, stuck, outOfScope, checksum, results, with: parts, failedPart,
+    outcome, cause, reason, stuck, outOfScope, checksum, results, with: parts, failedPart, failedOp, current,
     position: Number(position ?? 0), keptFrom: Number(keptFrom ?? 0), claimsLost: Number(claimsLost ?? 0),
   };
 }

@@ -48,7 +48,8 @@ export function rowSize(write: Content, note: string): number {
 
 export function rowOf({ number, write, note, state }: Entry, answer: Answer | undefined, size: number): Row {
   const result = answer && {
-    outcome: answer.outcome, cause: answer.cause, reason: answer.reason, results: answer.results, with: answer.with, failedPart: answer.failedPart,
+    outcome: answer.outcome, cause: answer.cause, reason: answer.reason, results: answer.results, with: answer.with,
+    failedPart: answer.failedPart, failedOp: answer.failedOp, current: answer.current,
   };
   const json = JSON.stringify({ state, result, write, note });
   const [settled, text] = [result ? 1 : 0, json + " ".repeat(Math.max(size - Buffer.byteLength(json), 0))];

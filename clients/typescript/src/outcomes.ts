@@ -59,6 +59,13 @@ export interface Failed {
   reason: string;
   /** That of the record whose condition failed, if the write has parts. */
   failedKey?: string;
+  /** The index of the operation whose condition failed, among those for its record. */
+  failedOp?: number;
+  /**
+   * What that operation's field held when the write was decided, before any of the write's operations:
+   * a counter's total, a state, or a history's length. It is missing where the cluster may not tell the value.
+   */
+  current?: bigint | string;
 }
 
 export type Outcome = Applied | Failed;
@@ -85,7 +92,12 @@ export function outcomeOf(id: WriteID, answer: Body, write?: Content): Outcome {
   }
   const outcome = ["NOT_APPLIED", "INVALID", "EXPIRED"].includes(answer.outcome) ? answer.outcome : "UNKNOWN";
   const failedKey = answer.cause === "CONDITION_FAILED" && write?.with && (write.with[answer.failedPart] ?? write).key;
-  return { outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "", ...(failedKey && { failedKey }) };
+  return {
+    outcome, id, cause: answer.cause ?? "", reason: answer.reason ?? "",
+    ...(failedKey && { failedKey }),
+    ...(answer.failedOp !== undefined && { failedOp: answer.failedOp }),
+    ...(answer.current && { current: valueOf(answer.current) }),
+  };
 }
 
 function resultsOfPart({ results = [] }: Body, part?: Part): Result[] {

@@ -70,7 +70,7 @@ export function isFromNode(path: string, response: Response): boolean {
   if (path.startsWith("/v1/record")) {
     return (status === 200 && [body.counters, body.states, body.histories].some(isObject)) || (status === 404 && hasTime);
   }
-  if (path.startsWith("/v1/history") && path.includes("&max_stale=")) {
+  if (path.startsWith("/v1/history") && (path.includes("&max_stale=") || path.includes("&order="))) {
     return (status === 200 || status === 404) && hasTime && areObjects(body.events ?? []);
   }
   if (path.startsWith("/v1/history")) { // Every other page is asked for with a cursor, as it might otherwise be {}.

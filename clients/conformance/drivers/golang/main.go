@@ -132,6 +132,8 @@ func (d *driver) run(c *command) (any, error) {
 		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Get(ctx, key))
 	case "history":
 		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).History(ctx, key, field, c.From, c.Limit))
+	case "history_newest_first":
+		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).HistoryNewestFirst(ctx, key, field, c.From, c.Limit))
 	case "newest":
 		return showRead(d.client.MaxStale(time.Duration(c.MaxStaleMS)*time.Millisecond).Last(ctx, key, field, c.Limit))
 	case "follow":
@@ -203,6 +205,9 @@ func show(receipt client.Receipt, err error) object {
 	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		reply["cause"], reply["failedKey"] = refused.Cause.String(), refused.FailedKey
+		if reply["failedOp"] = refused.FailedOp; refused.Current != nil {
+			reply["current"] = showResults([]*api.Result{refused.Current})[0]
+		}
 	} else if errors.Is(err, client.ErrNotSent) {
 		reply["cause"] = "NOT_SENT"
 	}

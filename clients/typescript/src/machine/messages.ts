@@ -76,6 +76,8 @@ export interface Answer {
   results?: unknown[];
   with?: unknown[];
   failedPart?: number;
+  failedOp?: number;
+  current?: unknown;
 }
 
 /** An id, for the key and the operations of a queued write. */

@@ -172,6 +172,17 @@ public final class Client implements Closeable {
         return new Page(page(key, field, how + "&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
     }
 
+    /** Reads one page of a history backwards, from a position or for 0 from the newest event. Nodes before format 9 refuse that. */
+    public Page historyNewestFirst(String key, String field, long from, int limit) throws WaybillException {
+        return historyNewestFirst(key, field, from, limit, 0);
+    }
+
+    /** Reads one page of a history backwards, perhaps from a near replica. */
+    public Page historyNewestFirst(String key, String field, long from, int limit, long maxStaleMillis) throws WaybillException {
+        String how = maxStaleMillis == 0 ? "order=newest" : "order=newest&" + stale(maxStaleMillis);
+        return new Page(page(key, field, how + "&from=" + notNegative(from) + "&limit=" + notNegative(limit), deadline()), "");
+    }
+
     /** Reads the newest events of a history, 1,000 at most, oldest first. */
     public Page newest(String key, String field, int count) throws WaybillException {
         return newest(key, field, count, 0);

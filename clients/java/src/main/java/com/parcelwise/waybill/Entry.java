@@ -54,7 +54,7 @@ final class Entry {
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
-                for (String name : new String[] {"results", "with", "failedPart"}) {
+                for (String name : new String[] {"results", "with", "failedPart", "failedOp", "current"}) {
                     answer.putOpt(name, Response.bodyOf(result).opt(name));
                 }
                 json.put("answer", answer);

@@ -32,15 +32,24 @@ public final class Outcome {
     public final List<List<Object>> parts = new ArrayList<>();
     /** That of the record whose condition failed, if the write has parts. Otherwise it is empty. */
     public final String failedKey;
+    /** The index of the operation whose condition failed, among those for its record. Otherwise it is -1. */
+    public final int failedOp;
+    /**
+     * What that operation's field held when the write was decided, before any of the write's operations: a Long for
+     * a counter's total or a history's length, or a String for a state. It is null where the cluster may not tell the value.
+     */
+    public final Object current;
     /** Why it did not apply: the first for programs, the second for people. */
     public final String cause, reason;
 
     Outcome(Kind kind, WriteId id, String cause, String reason) {
-        this(kind, id, cause, reason, "");
+        this(kind, id, cause, reason, "", new JSONObject());
     }
 
-    private Outcome(Kind kind, WriteId id, String cause, String reason, String failedKey) {
+    private Outcome(Kind kind, WriteId id, String cause, String reason, String failedKey, JSONObject body) {
         this.failedKey = failedKey;
+        this.failedOp = body.optInt("failedOp", -1);
+        this.current = body.optJSONObject("current") == null ? null : resultOf(body.optJSONObject("current"));
         this.kind = kind;
         this.id = id;
         this.cause = cause;
@@ -49,7 +58,7 @@ public final class Outcome {
 
     /** The answer to a look-up or a cancel lacks the parts' states and the failed key. The write, unless it is null, has those. */
     Outcome(WriteId id, Answer answer, Write write) {
-        this(kindOf(answer.outcome), id, answer.cause, answer.reason, failedKeyOf(answer, write));
+        this(kindOf(answer.outcome), id, answer.cause, answer.reason, failedKeyOf(answer, write), Response.bodyOf(answer));
         JSONObject body = Response.bodyOf(answer);
         for (JSONObject result : Json.objects(body, "results")) {
             results.add(resultOf(result));

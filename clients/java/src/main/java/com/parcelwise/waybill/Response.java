@@ -113,7 +113,7 @@ final class Response {
             boolean hasFields = body.optJSONObject("counters") != null || body.optJSONObject("states") != null || body.optJSONObject("histories") != null;
             return status == 200 && hasFields || status == 404 && now > 0;
         }
-        if (path.startsWith("/v1/history") && path.contains("&max_stale=")) {
+        if (path.startsWith("/v1/history") && (path.contains("&max_stale=") || path.contains("&order="))) {
             return (status == 200 || status == 404) && now > 0;
         }
         if (path.startsWith("/v1/history")) { // Every other page is asked for with a cursor, as it might otherwise be {}.
