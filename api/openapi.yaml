@@ -616,7 +616,7 @@ components:
         events: {type: object, additionalProperties: {$ref: "#/components/schemas/HistoryPage"}}
         refusal: {$ref: "#/components/schemas/Answer"}
     HistoryPage:
-      description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one, and `now` if it had `max_stale`."
+      description: "`next` is where the next page starts. The last page has none. `cursor` comes if the request had one, but not on the last page of `order=newest`. `now` comes with that order, and with `max_stale`."
       type: object
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}

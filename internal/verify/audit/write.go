@@ -128,7 +128,7 @@ func (a *auditor) compareAnswer(w *write, x *exchange) {
 
 // sameFailure compares what two answers say of a failed condition. A narrow token or a restore may have cost either its value.
 func sameFailure(a, b *api.Answer) bool {
-	return a.GetFailedOp() == b.GetFailedOp() && (a.Current == nil || b.Current == nil || a.Current.EqualVT(b.Current))
+	return a.Cause != b.Cause || a.GetFailedOp() == b.GetFailedOp() && (a.Current == nil || b.Current == nil || a.Current.EqualVT(b.Current))
 }
 
 func sameResult(a, b *api.Result) bool {

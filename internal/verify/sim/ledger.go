@@ -354,8 +354,12 @@ func (m *model) event(position uint64) *api.Event {
 }
 
 func agree(a, b *api.Answer) bool {
-	return a.Outcome == b.Outcome && slices.EqualFunc(a.Results, b.Results, (*api.Result).EqualVT) &&
-		(a.FailedOp == nil) == (b.FailedOp == nil) && a.GetFailedOp() == b.GetFailedOp() && a.Current.EqualVT(b.Current)
+	return a.Outcome == b.Outcome && slices.EqualFunc(a.Results, b.Results, (*api.Result).EqualVT) && sameFailure(a, b)
+}
+
+// sameFailure allows another cause, as a disaster may lose a refusal. The id is then shut out.
+func sameFailure(a, b *api.Answer) bool {
+	return a.Cause != b.Cause || (a.FailedOp == nil) == (b.FailedOp == nil) && a.GetFailedOp() == b.GetFailedOp() && a.Current.EqualVT(b.Current)
 }
 
 func describe(g *membership.Group) string {
