@@ -130,6 +130,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Shards remember each outbox's highest id](stream-table.md) | Settling an id after its outcome is gone, with no device clock |
 | [An outbox's floor is a recorded id](outbox-floors.md) | Why no time that a node tells can hide a sent write |
 | [Writes with parts in the libraries and their outboxes](outbox-parts.md) | Order across shards, and files that an older library must not open |
+| [A failed condition's value, and a history read backwards](failed-value-and-order.md) | How a home may keep a part's state, and pages from a store that reads forwards |
 | [Batches from the smaller libraries](libraries.md) | Asynchronous writes are an outbox with no file |
 | [Feeds](feeds.md) | Reads that wait without a new path, and cursors that cost writes nothing |
 

@@ -8,6 +8,8 @@ because a follow-up has no condition: its write has been answered before it appl
 
 ## What a client sees
 
+[The manual](../docs/clients/atomic-writes.md) has this for users. [A failed condition's value](failed-value-and-order.md) came later.
+
 A write may have up to 16 **parts** in its field `with`. The write and all its parts apply together, once, or none does.
 This needs [format 9](format-9.md). Under format 8, the node that the client chose answers `INVALID`, and names `waybill upgrade finalize`.
 
@@ -155,10 +157,6 @@ right behind the oldest write. The table has three alternating runs, with all no
 
 ## What is left
 
-1. **The Go library** has no form of `SaveAndWriteAsync` with parts yet.
-2. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
-3. **The figures** on 12 idle cores, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
-4. **The manual** describes format 8. When format 9 is frozen, it needs a page made from the section above, and its README says that there are no transactions.
-5. **A failed condition's current value** has no field yet. A `Result` in the answer would do for the write's own record. For a part it is not clear:
-   the home may keep none of a part's text, yet every retry must get the same answer, and a retry can't refill a state that it did not send.
-6. **A consumer that starts from the records** may get the commit of a part without its record, if the record passed its deadline under the lock.
+1. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
+2. **The figures** on 12 idle cores, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
+3. **A consumer that starts from the records** may get the commit of a part without its record, if the record passed its deadline under the lock.

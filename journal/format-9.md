@@ -30,7 +30,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 4. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
    Run the other scripts again too, as their clusters will then be in format 9. `write-takes-more-bytes` counts a copy that the long log no longer makes.
 5. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
-6. Write the manual for each addition below. Many of their pages have a section "For the manual", and those of [statements](statements.md#what-is-left) and [writes with parts](atomic-writes.md#what-is-left) list what to change.
+6. Write the manual for each addition below. Many of their pages have a section "For the manual", and that of [statements](statements.md#what-is-left) lists what to change.
    The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
 7. Measure the README's speeds and the bytes in `docs/operators/sizing.md` again, as they are those of format 8.
 8. Rewrite `docs/operators/upgrade.md`, and take the notes about the draft out of the changelog, `ARCHITECTURE.md` and the known issues.
@@ -59,6 +59,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Filters in tables of completion records, filters in slices, and a run of event files that lies over the runs that it is being merged from | `storage/store/records.go`, `event_merge.go`, `storage/table/filter.go` | [even-merges](even-merges.md) |
 | A time at the end of a query for changes, version 5 of a consumer's cursor, and an hourly entry in an idle shard | `engine/changes/since.go`, `owner/times.go` | [start-at-a-time](start-at-a-time.md) |
 | The request `Import`, a mark for each imported file among the private records, a digest in the notes of an unfinished history, and a flag for a record's creation in a logged change | `engine/owner/import.go`, `model/record/piece.go` | [import](import.md) |
+| `failed_op` and `current` in a recorded answer, `current` in a vote, and `order` in a read of a history | `model/record/failure.go`, `core/format.go` | [failed-value-and-order](failed-value-and-order.md) |
 
 ## What guards the gate
 

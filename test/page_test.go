@@ -70,13 +70,13 @@ func TestPagesForOneMachine(t *testing.T) {
 	require.NoError(t, err)
 	defer ports.Release()
 	var text string
-	for _, name := range []string{"writing", "reading", "follow-ups"} {
+	for _, name := range []string{"writing", "reading", "follow-ups", "atomic-writes", "modelling"} {
 		page, err := os.ReadFile("../docs/clients/" + name + ".md")
 		require.NoError(t, err)
 		text += string(page)
 	}
 	free := strings.NewReplacer("7400", fmt.Sprint(ports.First))
-	runPage(t, stop+free.Replace(dev), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
+	runPage(t, stop+"export "+draftFormat[0]+"\n"+free.Replace(dev), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
 }
 
 // runPage runs script and then a page's commands. The output must have the lines that the page shows, in order.
