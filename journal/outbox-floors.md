@@ -40,9 +40,29 @@ In the six mixes without fast times, the rule changed their number by 2 in 13,67
   The file can't tell that case from a right clock and a fast greeting.
 - A stream's first write to a shard has no floor. If that shard and the claims' shard are both recovered, an old follow-up of the same stream from another shard can pass for a sign of it. That takes an opening which has run for longer than outcomes are kept.
 
-## What could close the rest
+## A floor that a restore has dropped
 
-A restore can drop the floor's record and set the time back below it. We weighed these by reasoning, and built none.
+A restore can drop the floor's record and set the time back below it. The write then gets an id below its floor.
+
+**The owner notes a floor that lies in the future** (`owner/floors.go`), in format 9. A restore changes the lineage, so every copy of the file searches before it gives such an id.
+No record can be that far ahead, so the search itself shows the owner what has happened. Before it answers, the owner logs a note with the lowest seq that can still apply.
+The note precedes the write in the same log, and so outlasts any recovery or restore that the write does. The stream table keeps it after the outcomes are gone.
+
+A later search of that stream starts at the noted seq, if its own floor has no record and the stream's claims may have been lost since. No request or answer has a new field.
+A search costs one more read of the store in a cluster that has had a recovery, and nothing more in any other.
+
+The libraries have one addition. A write that is evaluated below its floor becomes the floor of the writes behind it, or they would take it for a sign.
+
+The random test has two new mixes, in which the shards run 100 s to 30 days fast until a restore. Each row has 10,000 seeds of both, with about 775,000 writes.
+
+| | Seeds with a wrong answer | Unsent writes that ended as `EXPIRED` |
+|---|--:|--:|
+| Before | 59 | 4,367 |
+| The owner's note | 6 | 5,362 |
+| Also lower floors | 1 | 4,618 |
+| Also ids that keep clear of earlier ones | 0 | 4,600 |
+
+With all of these, 40,000 seeds of each mix gave no wrong answer. The last row mends [a second bug](bugs/outbox-gives-an-id-twice.md#after-a-restore), which the new mixes found. We weighed these other fixes by reasoning:
 
 | Fix | Why not |
 |---|---|
@@ -50,4 +70,4 @@ A restore can drop the floor's record and set the time back below it. We weighed
 | Ask for the stream's highest id, and take any but the floor for a sign. | Every ordinary recovery drops some floors, and would then expire the writes behind them. |
 | The same, but only for an id that is later than the put by the device's clock. | A floor that an earlier write of the backlog has left is later than the put too. Each floor would need its own date. |
 | Move the write to a second stream, whose name follows from the first. | Each search takes two look-ups, and the claims need an event that 1.3.0 would misread. |
-| The owner sees that the floor has no record and is later than the cluster's restore, and then searches from the restore. | This is the one to try next. The outbox must then also lower a floor to the next recorded id. Nodes of 1.3.0 would keep the bug. |
+| The owner searches from the cluster's restore whenever a later floor has no record. | That needs no note. But it can't tell what dropped the floor, so in a cluster that was ever restored each ordinary recovery would expire backlogs. A second restore would also hide the write again. |

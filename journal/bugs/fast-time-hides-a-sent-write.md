@@ -1,6 +1,6 @@
 # fast-time-hides-a-sent-write
 
-**State.** Fixed for every time that a node only told. It is open where the shards themselves ran fast, and a restore then set their time back. Version 1.3.0 has both forms.
+**State.** Fixed for every time that a node only told. In format 9 it is also fixed where the shards themselves ran fast and a restore set their time back, but for the cases under "What is left". Version 1.3.0 has both forms.
 
 **Found by** [an independent test of the stream table](../runs/stream-table.md).
 
@@ -17,16 +17,24 @@ An id that was made from a fast time, and never arrived, became a floor in the s
 **Fix.** [A floor is the last id that the write's own shard has recorded for its stream](../outbox-floors.md), and never a time. That shard refuses every lower id of the stream,
 so no copy of the file can hide a write below the floor, whatever time it is told. The nodes need no change, and the files have no new field.
 
-**What is left.** The shard's refusal lasts only as long as the floor's record. All of these must happen, in this order:
+**A second form.** The shard's refusal lasts only as long as the floor's record. So a write still applied twice if all of these happened, in this order:
 
 1. Most nodes' clocks are fast by over a minute and a half, and a shard records one of the outbox's ids.
 2. The same opening has another write for that shard without an id, and its file is backed up.
 3. A restore drops that record, and sets cluster time back. The write gets an id below its floor, and applies.
 4. A forced recovery loses that write's claim, and the backup is opened.
 
-A write that 1.3.0 queued also keeps the floor that it has, since a file does not say whether a floor is a time or an id.
-[The design's page](../outbox-floors.md#what-could-close-the-rest) has the fixes that we weighed for this form. We have no proof that none can work.
+**Second fix,** in format 9. The outbox searches before it gives the id of step 3, and so shows the owner a floor that lies in the future. [The owner notes that](../outbox-floors.md#a-floor-that-a-restore-has-dropped) in its log, and starts the backup's search lower.
+
+**What is left.**
+
+- Nodes in format 8 note nothing, so the second form stays until the upgrade is finalized.
+- A write that 1.3.0 queued keeps the floor that it has, since a file does not say whether a floor is a time or an id.
+- The recovery of step 4 may also lose the write and the note, but keep the write's follow-up in another shard. The backup then repeats the follow-up. The shard is in the same state as after an ordinary recovery that has dropped the floor's record, so only a note in each target could tell. That is not built.
+- A full stream table may fold the note's row. That matters only if the floor is later than every id that the table has folded.
+
+The last two are from reasoning, and have no script.
 
 **Test.** The stories `fast-time-in-the-opening`, `fast-time-in-an-old-opening` and `fast-id-in-a-backup` apply a write twice without the fix, and so does seed 493 in `TestSeedsThatOnceFailed`.
 `fast-time-in-the-file` and `fast-time-in-an-old-file` are for an earlier opening's time. All four libraries follow their transcripts.
-`test/known/fast-time-hides-a-sent-write` shows the form that is left, in the model of the outbox. No test has yet made real nodes tell the fast time themselves.
+For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, and `floors_test.go` in `engine/owner`. No test has yet made real nodes tell the fast time themselves.

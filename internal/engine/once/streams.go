@@ -89,6 +89,9 @@ func WritesOf(stream string) StreamID { return streamID(stream, "") }
 // FollowUpsFrom names the row of the follow-ups that a stream's writes have sent here from other shards.
 func FollowUpsFrom(stream string) StreamID { return streamID(stream, "f") }
 
+// SetBackOf names the row that outlasts a stream's note [SetBack].
+func SetBackOf(stream string) StreamID { return streamID(stream, "b") }
+
 func streamID(stream, kind string) StreamID {
 	hash := func(text string) StreamID {
 		sum := sha256.Sum256([]byte(text))
@@ -222,7 +225,7 @@ func (s *Sweep) Add(d state.Decision) {
 	id, seq := s.id, d.Seq
 	switch client := codec.View(d.Client); {
 	case entry.IsPrivate(client):
-		// Only the note of a stream's follow-up has both a fingerprint, which names its row, and a seq for its answer.
+		// Only a stream's notes have both a fingerprint, which names the row, and a seq for the answer.
 		if d.Fingerprint == 0 || len(d.Answer) != 8 {
 			return
 		}

@@ -141,6 +141,9 @@ func (o *Owner) readRecord(t *task) {
 
 // lookUp says what became of an id.
 func (o *Owner) lookUp(t *task) {
+	if !o.checkFloor(t) {
+		return
+	}
 	seq, now, applied := t.call.Brief().Seq, o.times(), o.applied.Times
 	attempt := o.attemptOf(t.call.Brief())
 	passed := func(was, is uint64) bool { return was <= seq && seq < is }

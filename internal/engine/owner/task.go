@@ -32,6 +32,9 @@ type task struct {
 	predecessor fate
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
 	notFollowedUp bool
+	// floorChecked and searchFrom are for an outbox's search, which may have to begin below its id: see floors.go.
+	floorChecked bool
+	searchFrom   uint64
 	// loggedTime and emptyAt are for a read with a cursor from before the first event: see history_empty.go.
 	loggedTime bool
 	emptyAt    uint64

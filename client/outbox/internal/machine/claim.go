@@ -58,9 +58,9 @@ func (m *Machine) claim(lanes []*lane) {
 			s.stale = false
 			m.launch(Call{Kind: Read, Stream: s.name, Position: max(s.claims, 1)}, &flight{stream: s})
 		} else if writes := givingUp(lanesOf[s]); len(writes) > 0 {
-			m.claimIDs(s, writes, noMoreIDs)
+			m.claimIDs(s, lanesOf[s], writes, noMoreIDs)
 		} else if writes := m.unclaimed(lanesOf[s]); len(writes) > 0 {
-			m.claimIDs(s, writes, m.lineage)
+			m.claimIDs(s, lanesOf[s], writes, m.lineage)
 		}
 		if s.busy {
 			calls++
@@ -103,10 +103,10 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 }
 
 // claimIDs sends the claim under an identity of its own, as it would shut out the stream's writes to the record's shard.
-func (m *Machine) claimIDs(s *stream, writes []*entry, lineage string) {
-	seq, numbers := m.nextSeq(), make([]int64, len(writes))
+func (m *Machine) claimIDs(s *stream, lanes []*lane, writes []*entry, lineage string) {
+	seq, numbers := m.unusedSeq(lanes), make([]int64, len(writes))
 	for i, e := range writes {
-		seq, numbers[i] = m.above(m.aboveFloor(seq, e), e.Seq), e.Number
+		seq, numbers[i] = m.aboveID(seq, e.Floor), e.Number
 	}
 	seq++ // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
 	m.high = seq + int64(len(writes)) - 1

@@ -36,6 +36,8 @@ type record struct {
 	answer        Answer
 	scan          *scan
 	stream, event string
+	// setBack is the stream of a note that says from which seq on that stream may have ids below its floors.
+	setBack string
 	// place orders the writes that have applied, across all shards.
 	place int
 }
@@ -264,6 +266,26 @@ func (c *cluster) doubt(id Item, w *scan, a Answer) Answer {
 	return a
 }
 
+// searchFrom returns where a search begins, as internal/engine/owner/floors.go decides that.
+func (c *cluster) searchFrom(s *shard, id Item) int64 {
+	if !c.tables || id.Lineage != "" || id.Seq <= api.MinSeq || !api.IsStream([]byte(id.Client)) || c.now < s.downUntil {
+		return id.Seq
+	}
+	floor := id.Seq - 1
+	noted := slices.IndexFunc(s.log, func(r record) bool { return r.setBack == id.Client })
+	if noted < 0 {
+		if floor > c.now+c.window/15+second {
+			s.add(record{at: c.now, seq: max(c.horizon(), s.fence, c.restoredAt), setBack: id.Client})
+		}
+		return id.Seq
+	}
+	_, recorded := s.byID[Item{Client: id.Client, Seq: floor}]
+	if from := s.log[noted].seq; !recorded && from <= floor && from < c.shardOf(api.ClaimKey(id.Client)).recoveredAt {
+		return from
+	}
+	return id.Seq
+}
+
 func (c *cluster) noteMissed(s *shard, stream string) {
 	for _, w := range c.scans {
 		if w.stream == stream && c.shardOf(w.key) == s && !slices.ContainsFunc(s.log, func(r record) bool { return r.scan == w }) {
@@ -303,6 +325,9 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 		case Look:
 			s := c.shardOf(scans[i].key)
 			a := c.lookUp(s, id)
+			if from := c.searchFrom(s, id); from != id.Seq {
+				id.Seq, a = from, Answer{Outcome: "EXPIRED"}
+			}
 			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}

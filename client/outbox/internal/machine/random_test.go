@@ -34,6 +34,8 @@ var mixes = []string{
 	"copy late sleep forget cancel tables parts",
 	"late sleep forget recover restore cancel tables parts",
 	"copy late sleep recover undo tables parts",
+	"copy late sleep recover tables setback",
+	"copy late sleep forget recover restore tables setback",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -55,6 +57,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	play(t, 493, "copy late sleep forget recover restore tables fast")
 	play(t, 4381, "copy late sleep recover fast")
 	play(t, 12486, "copy late sleep forget recover restore fast")
+	// In these, a restore set the time back. A write was then hidden below its floor, and two writes got one id.
+	play(t, 223, "copy late sleep recover tables setback")
+	play(t, 5604, "copy late sleep recover tables setback")
+	play(t, 15151, "copy late sleep recover tables setback")
+	play(t, 19099, "copy late sleep forget recover restore tables setback")
+	play(t, 658, "copy late sleep forget recover restore tables setback")
 }
 
 type seeded struct {
@@ -162,6 +170,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 			w.recover(pick(w, w.shards...), w.now-pick[int64](w, second, minute))
 		case x >= 72 && x < 76 && len(restores) > 0:
 			pick(w, restores...)()
+		case x >= 76 && x < 80 && has("setback"):
+			cuts = append(cuts, w.now)
+			backups = append(backups, d.runAheadAndRestore())
 		default:
 			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
 		}
@@ -189,6 +200,22 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		}
 	}
 	return w
+}
+
+// runAheadAndRestore has the shards record ids under a fast time, until a restore drops those and sets the time back.
+// It returns a backup of the file from just before the restore, with writes that were queued offline.
+func (d *device) runAheadAndRestore() (backup file) {
+	cut := d.now
+	d.ahead = pick[int64](d.world, 100*second, 3*minute, hour, 30*day)
+	for _, d.offline = range []bool{false, true} {
+		for range 1 + d.rand.IntN(5) {
+			d.put(d.randomScan())
+		}
+		d.run(pick[int64](d.world, second, 7*second))
+	}
+	d.ahead, d.offline = 0, false
+	d.restore(cut)
+	return d.copy()
 }
 
 // quiesce lets what is on its way arrive, and nothing more leave.

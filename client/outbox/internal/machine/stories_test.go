@@ -107,14 +107,10 @@ func loseAClaimAfterHearing(w *world, d *device, fast int64) (backup file) {
 // runFast has the shards record a write under a time that is an hour fast. A restore then drops that write, and sets the time back.
 func runFast(w *world, d *device, key string) {
 	cut := w.now
-	w.intercept = func(call Call) (*Reply, bool) {
-		w.now += hour
-		defer func() { w.now -= hour }()
-		return w.serve(call, w.scans), true
-	}
+	w.ahead = hour
 	d.scan(key)
 	w.drain(5 * second)
-	w.intercept = nil
+	w.ahead = 0
 	w.sleep(minute)
 	w.restore(cut)
 }
@@ -511,6 +507,32 @@ var stories = []story{
 		w.sleep(2 * hour)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED"},
+	{"floor-dropped-by-a-restore", "A restore drops a floor's record and sets the time back. The write gets a lower id, whose claim is lost. The backup finds the write.", func(w *world, d *device) {
+		w.tables = true
+		key, _ := d.keyApartFromClaims()
+		runFast(w, d, key)
+		backup := loseAClaim(w, d)
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"floor-lowered", "A backlog is half sent below its floor when a recovery loses its claim. The writes that were sent are no sign of the others.", func(w *world, d *device) {
+		w.tables, w.maxInFlight = true, 1
+		key, claims := d.open().keyApartFromClaims()
+		runFast(w, d, key)
+		d.scanOffline(key, key, key)
+		for len(d.rows) > 2 {
+			w.run(millisecond)
+		}
+		w.quiesce()
+		w.recover(claims, 0)
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"void-id-just-ahead", "A restore sets the time back by 80 s. A write's next id is above the void one behind it, which a shard could soon take again.", func(w *world, d *device) {
+		w.ahead = 80 * second
+		withIDs(d, here, here, here)
+		w.ahead, w.maxInFlight = 0, 1
+		w.restore(w.now)
+		d.open().drain(minute)
+	}, "APPLIED APPLIED APPLIED"},
 	{"time-passes-an-id-again", "A shard records an id from a fast time. A put at the very moment that this time comes does not get the same id.", func(w *world, d *device) {
 		again := w.now + 50*second
 		w.greetFast(50 * second)

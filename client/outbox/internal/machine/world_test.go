@@ -31,6 +31,8 @@ type world struct {
 	late                                 []func()
 	// fast is the chance that a node tells a time which is ahead by up to ten minutes.
 	fast int
+	// ahead is how fast the shards' own time is, until a restore sets it back.
+	ahead int64
 	// parts is the chance that a random scan gets another part.
 	parts int
 	// refuses is what nodes say to the token, if anything. readOnly tokens may only ask.
@@ -279,6 +281,12 @@ func (d *device) call(call Call) {
 			answer(d.roundTrip/2, r)
 		}
 	})
+}
+
+func (w *world) serve(call Call, scans []*scan) *Reply {
+	w.now += w.ahead
+	defer func() { w.now -= w.ahead }()
+	return w.cluster.serve(call, scans)
 }
 
 // respond is the node's port, and a proxy in front of it.

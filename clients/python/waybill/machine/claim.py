@@ -5,7 +5,7 @@ from itertools import islice
 from typing import Iterator
 
 from .event import NO_MORE_IDS, Claim, parse_claim
-from .floor import above_floor
+from .floor import above_id, unused_seq
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
@@ -30,9 +30,9 @@ def claim(m: State, lanes: list[Lane]) -> None:
             record.stale = False
             m.launch(Flight(Call("read", stream=record.name, position=max(record.claims, 1)), record=record))
         elif writes := sorted((e for lane in its for e in lane.giving_up), key=by_number):
-            _claim_ids(m, record, writes[:MAX_ITEMS], NO_MORE_IDS)
+            _claim_ids(m, record, its, writes[:MAX_ITEMS], NO_MORE_IDS)
         elif writes := _unclaimed(m, its):
-            _claim_ids(m, record, writes, m.lineage)
+            _claim_ids(m, record, its, writes, m.lineage)
         calls += record.busy
 
 
@@ -59,11 +59,11 @@ def _claimable(m: State, lane: Lane) -> Iterator[Entry]:
         yield e
 
 
-def _claim_ids(m: State, record: Record, writes: list[Entry], lineage: str) -> None:
+def _claim_ids(m: State, record: Record, lanes: list[Lane], writes: list[Entry], lineage: str) -> None:
     """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
-    seq = m.next_seq()
+    seq = unused_seq(m, lanes)
     for e in writes:
-        seq = m.above(above_floor(m, seq, e), e.seq)
+        seq = above_id(m, seq, e.floor)
     seq += 1  # A search must not ask for this very id: if its record says LOST, that would pass for no sign.
     m.high = seq + len(writes) - 1
     m.used += weight_of(writes)

@@ -2,7 +2,7 @@
 
 import { claimOf, eventOf } from "./event.js";
 import type { Flight } from "./flight.js";
-import { aboveFloor } from "./floor.js";
+import { aboveId, unusedSeq } from "./floor.js";
 import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.js";
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
@@ -33,9 +33,9 @@ export function claim(m: Machine, lanes: Lane[]): void {
       s.stale = false;
       m.launch({ kind: "read", stream: s.name, position: Math.max(s.claims, 1) }, { stream: s });
     } else if (its.some((l) => l.givingUp.length > 0)) {
-      claimIDs(m, s, its.flatMap((l) => l.givingUp).sort(byNumber).slice(0, maxItems), noMoreIDs);
+      claimIDs(m, s, its, its.flatMap((l) => l.givingUp).sort(byNumber).slice(0, maxItems), noMoreIDs);
     } else {
-      claimIDs(m, s, unclaimed(m, its), m.lineage);
+      claimIDs(m, s, its, unclaimed(m, its), m.lineage);
     }
     calls += s.busy ? 1 : 0;
   }
@@ -79,12 +79,12 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
 }
 
 /** The claim has an identity of its own, as it would shut out the stream's writes to the record's shard. */
-function claimIDs(m: Machine, s: Stream, writes: Entry[], listed: string): void {
+function claimIDs(m: Machine, s: Stream, lanes: Lane[], writes: Entry[], listed: string): void {
   if (writes.length === 0) {
     return;
   }
   // One more, as a search must not ask for this very id: if its record says LOST, that would pass for no sign.
-  const seq = writes.reduce((least, { state }) => m.above(aboveFloor(m, least, state.floor), state.seq), m.nextSeq()) + 1;
+  const seq = writes.reduce((least, { state }) => aboveId(m, least, state.floor), unusedSeq(m, lanes)) + 1;
   m.high = seq + writes.length - 1;
   m.used += weightOf(writes);
   s.claimedAt = m.now;

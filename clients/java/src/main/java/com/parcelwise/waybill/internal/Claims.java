@@ -46,9 +46,9 @@ final class Claims {
                 read.call.position = Math.max(stream.claims, 1); // The page starts with the last claim that is known, to show that it is still there.
                 machine.launch(read);
             } else if (!givingUp.isEmpty()) {
-                claimIds(stream, givingUp, NO_MORE_IDS);
+                claimIds(stream, lanesOf.get(stream), givingUp, NO_MORE_IDS);
             } else {
-                claimIds(stream, unclaimed(lanesOf.get(stream)), contact.lineage);
+                claimIds(stream, lanesOf.get(stream), unclaimed(lanesOf.get(stream)), contact.lineage);
             }
             calls += stream.busy ? 1 : 0;
         }
@@ -129,14 +129,25 @@ final class Claims {
         return writes.subList(0, count);
     }
 
+    /** A seq above the ids that the lanes' writes have had. Each may be looked up again, so no other write may get it. */
+    private long unusedSeq(List<Lane> lanes) {
+        long seq = contact.nextSeq();
+        for (Lane lane : lanes) {
+            for (int i = 0; i < lane.writes.size() && lane.writes.get(i).seq != 0; i++) {
+                seq = contact.aboveId(seq, lane.writes.get(i).seq);
+            }
+        }
+        return seq;
+    }
+
     /** The claim goes under an identity of its own, as it would shut out the stream's writes to the record's shard. */
-    private void claimIds(Stream stream, List<Pending> writes, String lineage) {
+    private void claimIds(Stream stream, List<Lane> lanes, List<Pending> writes, String lineage) {
         if (writes.isEmpty()) {
             return;
         }
-        long seq = contact.nextSeq();
+        long seq = unusedSeq(lanes);
         for (Pending write : writes) {
-            seq = contact.above(contact.aboveFloor(seq, write.floor), write.seq);
+            seq = contact.aboveId(seq, write.floor);
         }
         seq++; // A search must not ask for this very id: if its record says LOST, that would pass for no sign.
         contact.high = seq + writes.size() - 1;

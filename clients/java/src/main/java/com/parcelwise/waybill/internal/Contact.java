@@ -89,9 +89,10 @@ final class Contact {
         return grace() + SECOND;
     }
 
-    /** A floor that no shard would take now is from before a restore that has set the time back, and has dropped its record. */
-    long aboveFloor(long seq, long floor) {
-        return farAhead(floor - lead()) ? seq : Math.max(seq, floor + 1);
+    /** An id that no shard would take now has no record: it never arrived, or a restore has dropped it and set the time back. */
+    long aboveId(long seq, long earlier) {
+        // The very next ids are those that another copy of the file, or a dropped history, would have given to other writes.
+        return earlier < seq || farAhead(earlier - lead()) ? seq : earlier + 1 + latest() % SECOND;
     }
 
     long nextSeq() {

@@ -55,10 +55,28 @@ final class Settling {
         machine.save(write);
     }
 
+    private static boolean isMarked(Stream stream) {
+        return stream.name.startsWith("/~", stream.name.lastIndexOf('/'));
+    }
+
     /** A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor. */
     private long olderFloor(Pending write) {
-        String name = write.record.name;
-        return name.startsWith("/~", name.lastIndexOf('/')) || machine.contact.farAhead(write.seq) ? 0 : write.seq;
+        return isMarked(write.record) || machine.contact.farAhead(write.seq) ? 0 : write.seq;
+    }
+
+    /** A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place. */
+    private void lowerFloors(Lane lane, Pending write) {
+        boolean evaluated = write.answer != null && (write.answer.is("APPLIED") || write.answer.because("CONDITION_FAILED"));
+        if (!evaluated || write.seq >= write.floor || !isMarked(write.record)) {
+            return;
+        }
+        for (Pending other : lane.writes) {
+            if (other.record == write.record && other.floor > write.seq) {
+                other.floor = write.seq;
+                machine.save(other);
+            }
+        }
+        write.record.floors.remove(lane.shard);
     }
 
     /**
@@ -67,6 +85,9 @@ final class Settling {
      */
     private long passFloor(Lane lane, int count) {
         Stream stream = lane.first().record;
+        for (Pending write : lane.writes.subList(0, count)) {
+            lowerFloors(lane, write);
+        }
         long floor = stream.floorIn(lane.shard);
         for (Pending write : lane.writes.subList(0, count)) {
             floor = Math.max(Math.max(floor, write.floor), Math.max(write.recordedSeq(), olderFloor(write)));
