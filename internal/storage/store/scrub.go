@@ -8,15 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 const (
 	scrubBytesPerSecond = 8 << 20
-	scrubBurst          = 256 << 10
-	// scrubSaving is how much is checked between two commits that only save how far the scrub has got.
-	scrubSaving = 256 << 20
+	// The first scrub has so many reads in flight, each of scrubBurst to largestBurst bytes. It makes them as large
+	// as the disk returns in about burstTime, as a client's read or a sync of the log may have to wait for them.
+	scrubReaders             = 4
+	scrubBurst, largestBurst = 256 << 10, 2 << 20
+	burstTime                = 4 * time.Millisecond
+	// scrubSaving is how much a reader checks between two commits that only save how far the scrub has got.
+	scrubSaving = 4 << 30
 	scrubPause  = 24 * time.Hour
 )
 
@@ -40,9 +46,8 @@ func (s *Store) Checked() bool {
 // ends. Most tables are seldom merged and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
-	throttle := newThrottle(ctx, s.pace, &s.scrubbing.calm)
-	for {
-		err := s.scrub(throttle)
+	for readers := scrubReaders; ; readers = 1 {
+		err := s.scrub(readers, func() *throttle { return newThrottle(ctx, s.paceReader, &s.scrubbing.calm) })
 		if ctx.Err() != nil {
 			return
 		}
@@ -54,36 +59,78 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 	}
 }
 
+// paceReader counts all readers together as one busy processor, since they mostly wait for the disk.
+func (s *Store) paceReader(ctx context.Context, took time.Duration) error {
+	if s.pace == nil {
+		return ctx.Err()
+	}
+	return s.pace(ctx, took/scrubReaders)
+}
+
 // scrub checks the present segments, in the order of their ids and round from where the last scrub stopped.
-func (s *Store) scrub(throttle *throttle) error {
+// The first of the readers is the calling goroutine.
+func (s *Store) scrub(readers int, newThrottle func() *throttle) error {
 	segments, from := s.current().all(), s.scrubbing.reached.Load()+1
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.id-from, b.id-from) })
-	unchecked, unsaved := fileSize(segments...), uint64(0)
+	s.scrubbing.unchecked.Store(fileSize(segments...))
+	queue := make(chan *segment, len(segments))
 	for _, next := range segments {
-		s.scrubbing.unchecked.Store(unchecked)
-		if err := s.scrubSegment(next, throttle); err != nil {
+		queue <- next
+	}
+	close(queue)
+	read := func() error {
+		err := (&scrubber{store: s, throttle: newThrottle()}).checkAll(queue)
+		for range queue { // After an error, the others need not go on.
+		}
+		return err
+	}
+	var others errgroup.Group
+	for range readers - 1 {
+		others.Go(read)
+	}
+	return cmp.Or(read(), others.Wait())
+}
+
+// A scrubber is one of a scrub's readers.
+type scrubber struct {
+	store    *Store
+	throttle *throttle
+	verifier table.Verifier
+}
+
+func (r *scrubber) checkAll(queue <-chan *segment) error {
+	s, unsaved := r.store, uint64(0)
+	for next := range queue {
+		if err := r.check(next); err != nil {
 			return err
 		}
 		s.scrubbing.reached.Store(next.id)
-		if unchecked, unsaved = unchecked-fileSize(next), unsaved+fileSize(next); unsaved >= scrubSaving {
+		s.scrubbing.unchecked.Add(-fileSize(next))
+		if unsaved += fileSize(next); unsaved >= scrubSaving {
 			if err := s.exclusively(func() error { return s.commit(&edit{}) }); err != nil {
 				return err
 			}
 			unsaved = 0
 		}
 	}
-	s.scrubbing.unchecked.Store(0)
 	return nil
 }
 
-func (s *Store) scrubSegment(checked *segment, throttle *throttle) error {
-	if !checked.holdUnlessGone() {
-		return nil // A merge has read it.
+func (r *scrubber) check(checked *segment) error {
+	s := r.store
+	for !checked.holdUnlessGone() {
+		// A merge has put what it read in a new file. But a patch keeps the old one, and may have read the kernel's copy.
+		if checked = checked.successor; checked == nil {
+			return nil
+		}
 	}
 	defer s.release([]*segment{checked})
 	for _, t := range checked.tables() {
-		err := checkTable(t, throttle, func(damage *table.Damage) bool { return s.harmless(damage) })
-		if err != nil {
+		// Heads go through the kernel's cache. After a reboot that brings back what every write reads.
+		if hasHeads := t == checked.main && checked.inTree(); !hasHeads && r.verifier.Verify(t, r.throttle.next) {
+			continue
+		}
+		if err := checkTable(t, r.throttle, func(damage *table.Damage) bool { return s.harmless(damage) }); err != nil {
 			return s.blame(err)
 		}
 	}
@@ -93,7 +140,7 @@ func (s *Store) scrubSegment(checked *segment, throttle *throttle) error {
 // checkTable reads all of a table from the disk. It goes on past the damage that passes accepts.
 func checkTable(t *table.Table, throttle *throttle, passes func(*table.Damage) bool) error {
 	for offset := int64(0); offset < t.Size; {
-		next, err := t.Check(offset, scrubBurst)
+		next, err := t.Check(offset, throttle.burst())
 		if damage, ok := errors.AsType[*table.Damage](err); err != nil && (!ok || !passes(damage)) {
 			return err
 		}
@@ -105,11 +152,12 @@ func checkTable(t *table.Table, throttle *throttle, passes func(*table.Damage) b
 	return nil
 }
 
-// throttle has the scrub rest after each scrubBurst. A nil one never does.
+// throttle has a reader of the scrub rest after each burst, and sizes the bursts. A nil one never rests.
 type throttle struct {
 	ctx  context.Context
 	pace func(context.Context, time.Duration) error
 	calm *atomic.Bool
+	size int
 
 	// unpaid bytes have been read since the last rest ended.
 	unpaid int
@@ -117,7 +165,22 @@ type throttle struct {
 }
 
 func newThrottle(ctx context.Context, pace func(context.Context, time.Duration) error, calm *atomic.Bool) *throttle {
-	return &throttle{ctx: ctx, pace: pace, calm: calm, since: time.Now()}
+	return &throttle{ctx: ctx, pace: pace, calm: calm, size: scrubBurst, since: time.Now()}
+}
+
+func (t *throttle) burst() int {
+	if t == nil {
+		return scrubBurst
+	}
+	return t.size
+}
+
+// next is read and then burst, or 0 once the scrub must end.
+func (t *throttle) next(read int) int {
+	if t.read(read) != nil {
+		return 0
+	}
+	return t.burst()
 }
 
 func (t *throttle) read(size int) error {
@@ -131,8 +194,7 @@ func (t *throttle) read(size int) error {
 	if t.calm.Load() {
 		return sleep.For(t.ctx, time.Second*time.Duration(t.unpaid)/scrubBytesPerSecond)
 	}
-	if t.pace == nil {
-		return t.ctx.Err()
-	}
-	return t.pace(t.ctx, time.Since(t.since))
+	took := max(time.Since(t.since), 1)
+	t.size = min(max(int(int64(t.unpaid)*int64(burstTime)/int64(took)), scrubBurst), largestBurst)
+	return t.pace(t.ctx, took)
 }

@@ -56,4 +56,4 @@ func (s *Store) runBeside(ctx context.Context) error {
 func (s *Store) Tidy() (more bool, err error) { return s.tidy(context.Background()) }
 
 // Scrub checks all of a simulated store's tables.
-func (s *Store) Scrub() error { return s.scrub(nil) }
+func (s *Store) Scrub() error { return s.scrub(1, func() *throttle { return nil }) }
