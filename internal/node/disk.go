@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/storage/directory"
 )
@@ -20,11 +22,14 @@ type disk struct {
 	reads   *reads
 	sectors *sectors
 	written *written
+	// window is shared by the files of copies.
+	window *semaphore.Weighted
 }
 
 // newDisk is for the node's directory at root.
 func newDisk(files vfs.FS, root string) disk {
-	return disk{files, &reads{}, &sectors{diskAnswers: func() bool { return directory.DiskAnswers(files, root) }}, &written{}}
+	answers := func() bool { return directory.DiskAnswers(files, root) }
+	return disk{files, &reads{}, &sectors{diskAnswers: answers}, &written{}, semaphore.NewWeighted(copyWindow)}
 }
 
 // Open implements vfs.FS. It may have to read the folder, and the file's inode.
@@ -42,6 +47,9 @@ func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options
 // Create implements vfs.FS.
 func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
+	if category == durable.Copies {
+		file = &windowedFile{File: file, window: d.window}
+	}
 	return d.watch(name, countedFile{file, d.written.counter(name, category)}, err)
 }
 

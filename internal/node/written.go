@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/store"
 )
 
@@ -60,7 +61,8 @@ func (n *Node) collectWritten(m metricSink) {
 	stored, _ := n.disk.written.under(n.directory.Store())
 	m.counter("written_shared_log_bytes", "Bytes written to the shared log.", shared)
 	m.counter("written_long_log_bytes", "Bytes written to the long log.", long)
-	m.counter("written_checkpoints_bytes", "Bytes written to the store by checkpoints and by copies of shards.", stored[vfs.WriteCategoryUnspecified])
+	m.counter("written_checkpoints_bytes", "Bytes written to the store by checkpoints and by copies of shards.",
+		stored[vfs.WriteCategoryUnspecified]+stored[durable.Copies])
 	m.counter("written_tree_merges_bytes", "Bytes written by merges of records.", stored[store.TreeMerges])
 	m.counter("written_completion_merges_bytes", "Bytes written by merges of completion records.", stored[store.CompletionMerges])
 	m.counter("written_event_merges_bytes", "Bytes written by merges of event files, which need format 9.", stored[store.EventMerges])

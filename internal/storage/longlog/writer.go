@@ -47,7 +47,11 @@ type writer struct {
 }
 
 func (l *Log) newWriter(of series) (*writer, error) {
-	file, err := l.config.FS.Create(l.path(volumeID{of.id, of.next}), vfs.WriteCategoryUnspecified)
+	category := vfs.WriteCategoryUnspecified
+	if of.id != 0 {
+		category = durable.Copies
+	}
+	file, err := l.config.FS.Create(l.path(volumeID{of.id, of.next}), category)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/durable"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -68,6 +69,7 @@ type stagedRun struct {
 func (s *Store) newStraightWriter(slot slot) *straightWriter {
 	w := &straightWriter{rows: s.newRowWriter(bottomLevel), slot: slot}
 	w.rows.borders = &borders{weight: s.sizes.bottomSegment()}
+	w.rows.heads.options.Category, w.rows.events.options.Category = durable.Copies, durable.Copies
 	if s.inFormat9.Load() {
 		w.runs, w.rows.events.headsCarry = map[uint64]*stagedRun{}, true
 	}
@@ -100,6 +102,7 @@ func (w *straightWriter) addStretch(s *stretch) {
 	run, store := w.run, w.rows.store
 	if run.files == nil && run.inTree >= store.sizes.stagePiece && store.pieces.reserveRun() {
 		run.files = store.newRunWriter(run.origin, run.origin, store.sizes.bottomSegment())
+		run.files.options.Category = durable.Copies
 	}
 	if run.files == nil {
 		run.inTree += len(s.events)

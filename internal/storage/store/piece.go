@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/durable"
 )
 
 // A piece is some frames of a snapshot, on their way to the disk. It has either
@@ -90,6 +91,7 @@ func (s *Store) commitPieces() {
 		}
 	}
 	b := s.newBatch()
+	b.rows.heads.options.Category, b.rows.events.options.Category, b.records.options.Category = durable.Copies, durable.Copies, durable.Copies
 	for _, p := range taken {
 		b.addPiece(p)
 	}
