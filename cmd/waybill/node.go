@@ -17,6 +17,8 @@ func newNodeCommand() *cobra.Command {
 		nodeVerb("drain", "Move everything off nodes, and wait until they hold nothing", "drained", (*admin.Client).Drain),
 		nodeVerb("undrain", "Let drained nodes take replicas again", "back in use", (*admin.Client).Undrain),
 		nodeVerb("remove", "Drain nodes, dead or alive, and take them out of the cluster", "removed", (*admin.Client).Remove),
+		newRemoveZoneCommand(),
+		newMayStopCommand(),
 		newDoWithoutCommand(),
 	)
 }

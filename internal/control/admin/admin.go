@@ -65,6 +65,8 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 	route("POST", "nodes/drain", h.setDraining(true))
 	route("POST", "nodes/undrain", h.setDraining(false))
 	route("POST", "nodes/do-without", h.doWithout)
+	route("POST", "nodes/may-stop", h.mayStop)
+	route("GET", "nodes/lost", h.lostNodes)
 	route("DELETE", "nodes/{name}", h.removeAndRevoke)
 	route("GET", "certificates", h.listCertificates)
 	route("GET", "certificates/revoked", h.revokedCertificates)

@@ -100,7 +100,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 		Nodes: nodes, Replicas: state.Replicas, OwnerZones: state.OwnerZones, MovesPerNode: j.cfg.MovesPerNode,
 		Slow:     nodesThatSay(seen, func(r cluster.Report) bool { return r.Slow }),
 		Full:     nodesThatSay(seen, func(r cluster.Report) bool { return len(r.NoRoomFor) > 0 }),
-		Capacity: capacities(seen), Dismissed: map[cluster.NodeID]bool{},
+		Capacity: Capacities(seen), Dismissed: map[cluster.NodeID]bool{},
 		RepairOnly: now.Sub(j.calmSince) < calmFor,
 	}
 	for _, n := range state.Nodes {

@@ -7,12 +7,12 @@ import (
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
-// capacities returns how many replicas would fill each disk that has been measured.
+// Capacities returns how many replicas would fill each disk that has been measured.
 //
 // Keys hash evenly, so all shards are taken to have the size of the usual one. A node turns away
 // one that is far larger and does not fit. The median leaves out nodes that have much to tidy away.
 // A node's shared log is small until it has had load, so room is left for that to reach the usual size too.
-func capacities(seen *survey.Survey) map[cluster.NodeID]float64 {
+func Capacities(seen *survey.Survey) map[cluster.NodeID]float64 {
 	var sizes []float64
 	var logs []uint64
 	for _, report := range seen.Reports {

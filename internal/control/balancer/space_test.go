@@ -14,5 +14,5 @@ func TestAnEmptyNodeKeepsRoomForItsLog(t *testing.T) {
 	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{
 		1: used, 2: used, 3: {Space: cluster.Space{Log: 2, Free: 418}}, 4: {Space: cluster.Space{Free: 50}},
 	}}
-	require.Equal(t, map[cluster.NodeID]float64{1: 30, 2: 30, 3: 30, 4: 0}, capacities(seen))
+	require.Equal(t, map[cluster.NodeID]float64{1: 30, 2: 30, 3: 30, 4: 0}, Capacities(seen))
 }

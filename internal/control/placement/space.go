@@ -48,3 +48,19 @@ func (l *layout) spread(amount float64, nodes []*holder) float64 {
 	}
 	return amount
 }
+
+// Room returns how many replicas of so many shards a view's nodes can hold, within their disks and the rule for zones.
+func Room(v View, shards int) (replicas int) {
+	l, inZone := newLayout(v), map[string]float64{}
+	for _, h := range l.nodes {
+		held := float64(shards)
+		if capacity, known := l.Capacity[h.ID]; known {
+			held = min(held, math.Floor(mustShed*capacity))
+		}
+		inZone[h.Zone] += held
+	}
+	for _, held := range inZone {
+		replicas += min(int(held), l.perZone*shards)
+	}
+	return replicas
+}
