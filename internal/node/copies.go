@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// ratePiece is the most that one copy sends or reads without a look at the rate.
-	ratePiece = 64 << 10
+	// ratePiece is the most that one copy sends or reads without a look at the rate. It fits in one of ferry's frames.
+	ratePiece = 63 << 10
 	// A copy's speed is measured over the last one to two of these. After one without any copy, the count starts again.
 	progressPeriod = 5 * time.Second
 )

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // A snapshot travels as frames. Each checksum covers all the frames so far, so
@@ -97,8 +98,9 @@ func (f *frameWriter) end() error {
 	return f.err
 }
 
-// readFrames hands over each frame of a snapshot, and reads nothing past its end mark.
+// readFrames hands over each frame of a snapshot, and reads nothing past its end mark. The items are good until take returns.
 func readFrames(r io.Reader, take func(frame) error) error {
+	var items []byte
 	header := make([]byte, frameHeaderSize)
 	for checksum := uint32(0); ; {
 		if err := readFull(r, header); err != nil {
@@ -111,7 +113,7 @@ func readFrames(r io.Reader, take func(frame) error) error {
 		if size > frameMaxSize {
 			return errCorruptSnapshot
 		}
-		items := make([]byte, size)
+		items = slices.Grow(items[:0], int(size))[:size]
 		if err := readFull(r, items); err != nil {
 			return err
 		}

@@ -20,6 +20,8 @@ type inspector struct {
 }
 
 func (in *inspector) passes(f frame) bool {
+	// The next frame may take this one's memory.
+	defer func() { in.name, in.field = bytes.Clone(in.name), bytes.Clone(in.field) }()
 	if f.part < max(in.part, partRecords) || f.part > partWrites {
 		return false
 	}

@@ -131,7 +131,7 @@ func (in *intake) takeAnyVersion(f frame) error {
 		if in.spool == nil {
 			in.spool = legacy.NewSpool(in.store.tables, func() uint64 { return in.store.lastNumber.Add(1) })
 		}
-		if !in.spool.Add(byte(f.part), f.items) {
+		if !in.spool.Add(byte(f.part), bytes.Clone(f.items)) {
 			return errCorruptSnapshot
 		}
 		return in.claimRoom(len(f.items))

@@ -84,7 +84,7 @@ func FuzzStage(f *testing.F) {
 	for _, stream := range [][]byte{sample, old} {
 		f.Add(stream)
 		require.NoError(f, readFrames(bytes.NewReader(stream), func(frame frame) error {
-			f.Add(frame.items)
+			f.Add(bytes.Clone(frame.items))
 			return nil
 		}))
 	}

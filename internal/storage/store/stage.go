@@ -94,6 +94,7 @@ func (in *intake) take(f frame) error {
 		return in.addStraight(f)
 	}
 	s.pieces.held.Add(int64(len(f.items)))
+	f.items = slices.Clone(f.items)
 	in.piece.frames, in.piece.size = append(in.piece.frames, f), in.piece.size+len(f.items)
 	return nil
 }

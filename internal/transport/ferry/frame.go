@@ -33,7 +33,7 @@ const (
 	pulse, silence = time.Second, 3 * time.Second
 	// window bounds what a sender keeps. It is twice what Linux lets a connection have in flight.
 	window = 8 << 20
-	// pieceSize bounds a frame's data, and what is read between two reports of it.
+	// pieceSize bounds a frame, and what is read between two reports of it.
 	pieceSize = 64 << 10
 )
 

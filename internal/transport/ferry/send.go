@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
@@ -37,6 +38,8 @@ type Copy struct {
 		// frames are those that the receiver may lack. They hold the bytes from base up to written.
 		frames        [][]byte
 		base, written uint64
+		// spent are those that it has. The last may still be on its way to a new connection.
+		spent [][]byte
 		// sent counts those that the present connection has had.
 		sent    int
 		stalled bool
@@ -52,7 +55,7 @@ func (s *Sender) Send(ctx context.Context, to cluster.NodeID) *Copy {
 }
 
 func (c *Copy) Write(p []byte) (n int, _ error) {
-	for piece := range slices.Chunk(p, pieceSize) {
+	for piece := range slices.Chunk(p, pieceSize-headerSize) {
 		if err := c.await(func(kept uint64) bool { return kept < window }); err != nil {
 			return n, err
 		}
@@ -90,7 +93,7 @@ func unlessTaken(err error) error {
 }
 
 func (c *Copy) add(kind byte, piece []byte) {
-	frame := append(appendHeader(make([]byte, 0, headerSize+len(piece)), kind, uint64(len(piece))), piece...)
+	frame := append(appendHeader(recycle.Get(headerSize + len(piece))[:0], kind, uint64(len(piece))), piece...)
 	c.mu.Lock()
 	c.mu.frames, c.mu.written = append(c.mu.frames, frame), c.mu.written+uint64(len(piece))
 	c.mu.Unlock()
@@ -186,6 +189,7 @@ func (c *Copy) forget(offset uint64) {
 	defer c.mu.Unlock()
 	for m := &c.mu; m.sent > 0 && m.frames[0][0] == data && m.base+uint64(len(m.frames[0])-headerSize) <= offset; {
 		m.base += uint64(len(m.frames[0]) - headerSize)
+		m.spent = append(m.spent, m.frames[0])
 		m.frames[0], m.frames, m.sent = nil, m.frames[1:], m.sent-1
 	}
 	c.mu.stalled = false
@@ -217,9 +221,14 @@ func (c *Copy) sendFrames(conn net.Conn, decided <-chan struct{}) error {
 	}
 }
 
+// nextFrame is called while no frame is being written.
 func (c *Copy) nextFrame() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, frame := range c.mu.spent {
+		recycle.Put(frame)
+	}
+	c.mu.spent = slices.Delete(c.mu.spent, 0, len(c.mu.spent))
 	if c.mu.sent == len(c.mu.frames) {
 		return nil
 	}
