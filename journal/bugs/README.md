@@ -630,6 +630,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
 - [saved-before-it-is-read-back](saved-before-it-is-read-back.md)
 - [scouts-shuffle-queue-after-outage](scouts-shuffle-queue-after-outage.md)
+- [scrub-passes-a-patched-file](scrub-passes-a-patched-file.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)
 - [second-shortening-drops-outcomes-early](second-shortening-drops-outcomes-early.md)

@@ -31,7 +31,7 @@ func DefaultSettings() Settings {
 		// This outlasts a weekend offline, or a token that is replaced days after it was revoked.
 		KeepOutcomes: 7 * 24 * time.Hour,
 		KeepLog:      48 * time.Hour,
-		CopyRate:     400e6,
+		CopyRate:     800e6,
 	}
 }
 

@@ -131,8 +131,8 @@
 // # Damage
 //
 // Followers are seldom read and the bottom seldom rewritten, so damage could lie unseen until the
-// other replicas were gone too. The scrub goes round all tables, and hurries for the first round after
-// a start (scrub.go). A pack is bad if it fails its checksum, or if the disk cannot return it. That costs
+// other replicas were gone too. The scrub goes round all tables, and goes at the disk's speed for the first
+// round after a start (scrub.go). A pack is bad if it fails its checksum, or if the disk cannot return it. That costs
 // the shards that may be in it (salvage.go). A bad manifest or a missing file costs the whole store.
 //
 // # Locks
