@@ -2548,7 +2548,7 @@ type HistoryPage struct {
 	// If the request had a cursor: one for what follows this page. Unlike a position, it
 	// cannot be taken for a place in another history of the same name. In the order NEWEST, the last page has none.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Cluster time, if a request over HTTP had max_stale. It tells an empty page from a gateway's `{}`.
+	// Cluster time, if a request over HTTP had max_stale or the order NEWEST. It tells an empty page from a gateway's `{}`.
 	Now           uint64 `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

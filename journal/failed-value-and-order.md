@@ -42,4 +42,5 @@ Python's outbox keeps them beside a row's outcome and not in it, since 1.3.0 ref
 
 The simulator's ledger works out `failedOp` and `current` for itself. It demands both in format 9 and forbids them in format 8, and a part's value must be one that its record has had since the write was made.
 Some of its reads of feeds go backwards in format 9. The audit's search must place each failed write where its record had the value that it was told.
+On real processes, the tests in `test/parts_test.go` and `test/history_order_test.go` check both features while nodes are killed and paused, and `test/backup_erased_test.go` searches a backup for a part's state.
 The conformance cases `failed-condition`, `history-newest-first`, `old-format-tells-no-value` and `old-format-refuses-an-order` cover the four libraries, and the last two also run on nodes of 1.3.0.

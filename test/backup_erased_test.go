@@ -17,6 +17,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // latestImages returns all their bytes.
@@ -87,6 +88,42 @@ func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
 	_, err = hub.Outcome(t.Context(), refused.ID)
 	require.ErrorIs(t, err, client.ErrNotApplied)
 	require.ErrorContains(t, err, "since been erased")
+}
+
+// The part's record is in another shard than the outcome, so the outcome's shard never hears of its erasure.
+func TestNewImagesLackTheStateThatFailedAPart(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, Env: draftFormat}
+	old, text, bag := start(t, config), rand.Text(), "bag"
+	for api.ShardOf(bag, 2) == api.ShardOf("truck", 2) {
+		bag += "g"
+	}
+	hub := old.library("hub")
+	_, err := hub.Write(t.Context(), bag, client.Set("state", text))
+	require.NoError(t, err)
+	w := loadBag("truck", bag)
+	receipt, _ := hub.WriteWith(t.Context(), w.Key, w.Ops, w.With)
+	_, err = hub.Write(t.Context(), bag, client.Delete("state"))
+	require.NoError(t, err)
+
+	var dir string
+	for began := time.Now(); ; time.Sleep(2 * time.Second) {
+		dir = t.TempDir()
+		begin(t, nil, "backup", "--to", dir, old.addr()).succeeds()
+		if !bytes.Contains(latestImages(t, dir), []byte(text)) {
+			break
+		}
+		require.Less(t, time.Since(began), patience, "each new image has the text")
+	}
+	fresh := old.another(config)
+	begin(t, nil, "restore", "--from", dir, fresh.addr()).succeeds()
+	for library, want := range map[*client.Client]string{hub: text, fresh.library("hub"): ""} {
+		_, err = library.Outcome(t.Context(), receipt.ID)
+		var refused *client.RefusedError
+		require.ErrorAs(t, err, &refused)
+		require.Equal(t, new(uint32(1)), refused.FailedOp)
+		require.Equal(t, want, refused.Current.GetState())
+	}
 }
 
 func TestAnErasedRecordsTextLeavesTheFolderOfABackupThatFollows(t *testing.T) {

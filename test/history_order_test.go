@@ -1,19 +1,24 @@
 package test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 func positionsIn(page *api.HistoryPage) (positions []uint64) {
@@ -111,6 +116,56 @@ func TestAHistoryIsReadBackwardsByEveryWayIn(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrLostPlace)
 	_, err = library.ConsumeNewestFirst("feed", "none", 0).Next(ctx)
 	require.Equal(t, io.EOF, err)
+}
+
+// A reader must begin at or above every acknowledged event, and then get each earlier one once.
+func TestAHistoryIsReadBackwardsWhileNodesFail(t *testing.T) {
+	c := start(t, devcluster.Config{Env: draftFormat, Shards: 4})
+	libraries, ctx := c.libraries(6), t.Context()
+	var acknowledged atomic.Uint64
+	var texts sync.Map
+	write := func(library *client.Client) {
+		text := rand.Text()
+		receipt, err := library.Write(ctx, "feed", client.Append("history", text))
+		if !assert.NoError(t, err) {
+			return
+		}
+		position := receipt.Results[0].GetPosition()
+		texts.Store(position, text)
+		for seen := uint64(0); seen < position && !acknowledged.CompareAndSwap(seen, position); seen = acknowledged.Load() {
+		}
+	}
+	readBack := func(library *client.Client) {
+		next, begun := acknowledged.Load(), false
+		consumer := library.ConsumeNewestFirst("feed", "history", 0)
+		for page, err := consumer.Next(ctx); err != io.EOF && assert.NoError(t, err); page, err = consumer.Next(ctx) {
+			if !begun {
+				next, begun = max(next, page.Events[0].Position), true
+			}
+			for _, e := range page.Events {
+				if text, known := texts.Load(next); e.Position != next || known && text != e.Event {
+					t.Errorf("the event at %d is %v, and should have the text %v", next, e, text)
+					return
+				}
+				next--
+			}
+		}
+		assert.Zero(t, next, "the history ends early")
+	}
+	stop := sync.OnceFunc(repeatedly(len(libraries), func(i int) {
+		if i < 4 {
+			write(libraries[i])
+		} else {
+			readBack(libraries[i])
+		}
+	}))
+	defer stop()
+	for round := range effort.Of(1, 3) {
+		c.killAndPause(round)
+	}
+	stop()
+	require.NotZero(t, acknowledged.Load())
+	readBack(libraries[0])
 }
 
 // numberIn takes a number that was left out for 0.

@@ -74,7 +74,7 @@ func TestThirtyRacersLoadATruckOfTenWithTenBags(t *testing.T) {
 				_, err := racer.WriteWith(t.Context(), w.Key, w.Ops, w.With)
 				if refused, _ := errors.AsType[*client.RefusedError](err); err == nil {
 					told.Add(1)
-				} else if refused == nil || refused.FailedKey != truck {
+				} else if refused == nil || refused.FailedKey != truck || refused.Current.GetTotal() != 10 {
 					t.Errorf("%s: %v", bag, err)
 				}
 				if record, _ := racer.Get(t.Context(), bag); record.GetStates()["state"] == "loaded" {
@@ -118,6 +118,9 @@ func (b bank) change(library *client.Client, which []int, amounts ...int64) (tot
 	answer := &api.Answer{Outcome: api.Outcome_APPLIED, Results: receipt.Results, With: receipt.With}
 	if refused, _ := errors.AsType[*client.RefusedError](err); refused != nil && refused.Cause == api.Cause_CONDITION_FAILED {
 		answer = api.Refusal(refused.Cause, refused.Reason)
+		if answer.FailedOp, answer.Current = refused.FailedOp, refused.Current; answer.Current == nil {
+			b.t.Errorf("%v, and the balance is not told", err)
+		}
 		for i, part := range w.With {
 			if part.Key == refused.FailedKey {
 				answer.FailedPart = new(uint32(i))

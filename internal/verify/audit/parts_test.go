@@ -23,6 +23,20 @@ func appliedWith(own, part int) *api.Response {
 	return response
 }
 
+// overload is loadBag with a part whose condition always fails.
+func overload(client string, when int) *api.WriteRequest {
+	w := loadBag(client, when)
+	w.With[0].Ops[0].GetAdd().Max = new(int64(0))
+	return w
+}
+
+func failedOn(totalOfPart int) *api.Response {
+	response := refusal(api.Cause_CONDITION_FAILED)
+	answer := response.GetAnswer()
+	answer.FailedPart, answer.FailedOp, answer.Current = new(uint32), new(uint32), applied(totalOfPart).GetAnswer().Results[0]
+	return response
+}
+
 func count(total int64) *api.Record { return &api.Record{Counters: map[string]int64{"c": total}} }
 
 // Each story is told twice: as an honest store would, and with one lie.
@@ -61,6 +75,14 @@ func TestBrokenWritesWithPartsAreFound(t *testing.T) {
 			w, failed := loadBag("a", 0), refusal(api.Cause_CONDITION_FAILED)
 			w.With[0].Ops[0].GetAdd().Max, failed.GetAnswer().FailedPart = new(int64(lie)), new(uint32)
 			s.send(0, w, failed)
+		}},
+		"a part is told a total that its record never had": {audit.Linearizable, func(s *story, lie int) {
+			s.send(0, loadBag("a", 0), appliedWith(1, 1))
+			s.send(10, overload("b", 10), failedOn(1+lie))
+		}},
+		"a look-up is told another total": {audit.SameAnswer, func(s *story, lie int) {
+			s.send(0, overload("a", 0), failedOn(0))
+			s.lookUp(10, overload("a", 0), failedOn(lie))
 		}},
 	} {
 		var honest, lying story
