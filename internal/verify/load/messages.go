@@ -65,7 +65,8 @@ func errorResponse(err error) *api.Response {
 		return &api.Response{Response: &api.Response_NotFound{NotFound: &api.Empty{}}}
 	}
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
-		return (&api.Answer{Outcome: refusal.Outcome, Cause: refusal.Cause, Reason: refusal.Reason}).Response()
+		answer := &api.Answer{Outcome: refusal.Outcome, Cause: refusal.Cause, Reason: refusal.Reason, FailedOp: refusal.FailedOp, Current: refusal.Current}
+		return answer.Response()
 	}
 	return nil
 }
