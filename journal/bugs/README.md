@@ -368,6 +368,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
+- [merge-of-hot-heads-comes-in-bursts](merge-of-hot-heads-comes-in-bursts.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)

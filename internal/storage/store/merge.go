@@ -42,6 +42,8 @@ func (c *rowCursor) stretchesOfHead() *eventCursor {
 type row struct {
 	head
 	histories
+	// superseded is the weight of the older heads that went into the sum. A merge earns credit for those too, and so must pay for them.
+	superseded int
 }
 
 const headsOnly, withEvents = false, true
@@ -93,11 +95,13 @@ func (s *Store) mergeRows(segments []*segment, wanted span, events bool, visit f
 	for t := newTournament(cursors); err == nil && t.more(noSlot) && t.first().compare(wanted.end) < 0; {
 		newest := t.first()
 		sum.slot, sum.key, sum.value = newest.slot, append(sum.key[:0], newest.key...), append(sum.value[:0], newest.value...)
-		sum.histories = histories{sources: sum.sources[:0]}
+		sum.histories, sum.superseded = histories{sources: sum.sources[:0]}, 0
 		err = cmp.Or(sum.addOlder(newest.stretchesOfHead(), &sum.point), t.advance())
 		for err == nil && t.more(noSlot) && t.first().slot == sum.slot && bytes.Equal(t.first().key, sum.key) {
-			sum.value = fields.Under(sum.value, t.first().value)
-			err = cmp.Or(sum.addOlder(t.first().stretchesOfHead(), &sum.point), t.advance())
+			older := t.first()
+			sum.value = fields.Under(sum.value, older.value)
+			sum.superseded += len(older.key) + len(older.value) + len(older.stretches) + itemWeight
+			err = cmp.Or(sum.addOlder(older.stretchesOfHead(), &sum.point), t.advance())
 		}
 		if err == nil {
 			err = visit(&sum)

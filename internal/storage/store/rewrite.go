@@ -83,7 +83,7 @@ func (r *rewrite) copyTo(w *rowWriter) func(*row) error {
 		return r.did(len(s.events))
 	}
 	return func(sum *row) error {
-		if err := cmp.Or(w.err, r.did(len(sum.value)+itemWeight)); err != nil || !r.keeps(sum.slot, math.MaxUint64) {
+		if err := cmp.Or(w.err, r.did(len(sum.value)+itemWeight+sum.superseded)); err != nil || !r.keeps(sum.slot, math.MaxUint64) {
 			return err
 		}
 		// Cuts and an erased record's head must stay while they have something older to hide.
