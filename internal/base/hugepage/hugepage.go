@@ -14,4 +14,6 @@
 //     That is nearly always one of those, so the copy, which others may wait for, takes under a millisecond.
 //
 // This needs Linux 6.7. journal/memory.md has the measurements.
+//
+// The code of the program can have huge pages too (program_linux.go).
 package hugepage
