@@ -22,6 +22,8 @@ const (
 	// A process with less than smallHeap has little to gain, and starts sooner without.
 	smallHeap  = 64 << 20
 	scanPeriod = 250 * time.Millisecond
+	// A heap at its limit takes faults all the time, and its scans find next to nothing.
+	longestPeriod = time.Second
 	// rest lets those who waited for one copy get on before the next.
 	rest = time.Millisecond
 	// In an overloaded process the rest is this many times the work, which would otherwise take most of a
@@ -44,7 +46,7 @@ func Collapse(ctx context.Context, heap *Heap, overloaded func() bool) error {
 		return err
 	}
 	defer c.close()
-	for sleep.For(ctx, scanPeriod) == nil {
+	for period := scanPeriod; sleep.For(ctx, period) == nil; {
 		if size, _, _ := readHeap(); size < smallHeap {
 			continue
 		}
@@ -52,7 +54,11 @@ func Collapse(ctx context.Context, heap *Heap, overloaded func() bool) error {
 		if err != nil {
 			return err
 		}
-		c.sweep(ctx, append(due, heap.ahead()...), overloaded)
+		due = append(due, heap.ahead()...)
+		c.sweep(ctx, due, overloaded)
+		if period = min(2*period, longestPeriod); len(due) > collapsedAtOnce {
+			period = scanPeriod
+		}
 	}
 	return nil
 }

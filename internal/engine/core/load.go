@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/model/call"
 	"github.com/parcelwise/waybill/internal/model/call/fair"
@@ -29,6 +30,8 @@ var loadsPerJob = [efforts]int{oneHead: 64, fewPacks: 16, manyPages: 16, scan: 8
 // maxScanJobs leaves most of the host's threads to the calls.
 const maxScanJobs = 8
 
+const maxSpareJobs = 64
+
 // load is an owner's read of the store.
 type load struct {
 	slot   *slot
@@ -46,7 +49,8 @@ type loads struct {
 	waiting [efforts][]load
 	jobs    [efforts]int
 	// long has those of manyPages, until their turns come.
-	long fair.Lines[*load]
+	long  fair.Lines[*load]
+	spare []*loadJob
 }
 
 func (l *lane) queueHead(shard uint32, read func(state.Reader) error, done func()) {
@@ -87,28 +91,52 @@ func (c *Core) startLoads() {
 			if effort == scan && c.loads.jobs[scan] == maxScanJobs {
 				break
 			}
-			c.startLoadJob(effort, slices.Clone(job))
+			c.startLoadJob(effort, job)
 			started += len(job)
 		}
 		c.loads.waiting[effort] = slices.Delete(waiting, 0, started)
 	}
 }
 
-func (c *Core) startLoadJob(effort effort, job []load) {
+// A loadJob serves one batch of loads after another, as nearly every write to an old store needs a load.
+type loadJob struct {
+	effort effort
+	loads  []load
+	began  time.Duration
+	read   func() error
+	done   func()
+}
+
+// startLoadJob copies the list.
+func (c *Core) startLoadJob(effort effort, loads []load) {
 	c.loads.jobs[effort]++
-	read := func() error {
-		return c.config.Store.Together(len(job), func(i int, store state.Reader) error { return job[i].read(store) })
+	job := c.newLoadJob()
+	job.effort, job.loads, job.began = effort, append(job.loads, loads...), c.now.Mono
+	c.host.Load(job.read, job.done)
+}
+
+func (c *Core) newLoadJob() *loadJob {
+	if last := len(c.loads.spare) - 1; last >= 0 {
+		job := c.loads.spare[last]
+		c.loads.spare = c.loads.spare[:last]
+		return job
 	}
-	began := c.now.Mono
-	c.host.Load(read, func() {
-		if effort != scan {
-			c.observer.Read(len(job), began)
+	job := new(loadJob)
+	readOne := func(i int, store state.Reader) error { return job.loads[i].read(store) }
+	job.read = func() error { return c.config.Store.Together(len(job.loads), readOne) }
+	job.done = func() {
+		if job.effort != scan {
+			c.observer.Read(len(job.loads), job.began)
 		}
-		c.loads.jobs[effort]--
-		for _, load := range job {
+		c.loads.jobs[job.effort]--
+		for _, load := range job.loads {
 			c.endLoad(load)
 		}
-	})
+		if job.loads = emptied(job.loads); len(c.loads.spare) < maxSpareJobs {
+			c.loads.spare = append(c.loads.spare, job)
+		}
+	}
+	return job
 }
 
 func (c *Core) endLoad(load load) {

@@ -201,7 +201,7 @@ func (o *Owner) loadHead(h *head, t *task) {
 	}
 	o.env.Stats.HeadLoads++
 	l := o.env.newHeadLoad()
-	l.owner, l.head = o, head{key: bytes.Clone(h.key), id: h.id}
+	l.owner, l.head = o, head{key: append(l.key, h.key...), id: h.id}
 	o.env.LoadHead(o.shard, l.read, l.done)
 	o.considerWarmUp()
 }
@@ -229,7 +229,7 @@ func (env *Env) newHeadLoad() *headLoad {
 		if !l.owner.resigned {
 			l.owner.headLoaded(l.head)
 		}
-		l.owner, l.head, l.next, env.spareLoads = nil, head{}, env.spareLoads, l
+		l.owner, l.head, l.next, env.spareLoads = nil, head{key: l.key[:0]}, env.spareLoads, l
 	}
 	return l
 }

@@ -1,15 +1,20 @@
 package longlog
 
 import (
-	"slices"
-	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// spareSpaces are where a track's entries are grouped by shard.
-var spareSpaces = sync.Pool{New: func() any { return new([]byte) }}
+// A workspace is the memory of one flush after another. Loans may come for any track's shards at any time,
+// so it has only the spots of the entries, and one shard's bytes at a time.
+type workspace struct {
+	spots [tracks][]spot
+	body  []byte
+}
+
+var spareWorkspaces = make(recycle.Few[workspace], 1)
 
 // A flush writes the frozen tapes as a volume. It takes no track's lock to read, as only other jobs change what it reads.
 type flush struct {
@@ -27,11 +32,10 @@ type flush struct {
 	err    error
 	// done counts the tapes' bytes that are written, of size.
 	done, size int
-	// dealt has the tracks whose entries are grouped already. A body is nil once it is written.
-	dealt [tracks]struct {
-		space  *[]byte
-		bodies [][]byte
-	}
+	// dealt has the spots of each track's shards, or nil until they are needed. A shard's are nil once it is written.
+	dealt [tracks][][]spot
+	// space is set while there is a writer.
+	space *workspace
 }
 
 // BeginCheckpoint marks the present end, while no Append runs. The returned
@@ -88,6 +92,7 @@ func (f *flush) begin() bool {
 		// If the tape does not fit, all before it has gone. So it leaves no gap.
 		if fits, f.err = l.makeRoom(room); f.err == nil && fits && f.size > 0 {
 			f.writer, f.err = l.newWriter(l.own)
+			f.space = spareWorkspaces.Get()
 		}
 	}
 	return f.writer != nil
@@ -97,16 +102,13 @@ func (f *flush) begin() bool {
 func (f *flush) writeShard(shard uint32, texts []state.Text) {
 	k, slot := f.log.trackOf(shard)
 	dealt := &f.dealt[shard%tracks]
-	if dealt.space == nil {
-		size := k.frozen.size()
-		dealt.space = spareSpaces.Get().(*[]byte)
-		*dealt.space = slices.Grow((*dealt.space)[:0], size)
-		dealt.bodies = k.frozen.deal((*dealt.space)[:size])
+	if *dealt == nil {
+		*dealt = k.frozen.deal(&f.space.spots[shard%tracks])
 	}
-	s, body := &k.shards[slot], dealt.bodies[slot]
+	s, body := &k.shards[slot], k.frozen.gather(f.space.body[:0], (*dealt)[slot])
 	f.writer.texts = texts
 	f.writer.addAll(block{shard: shard, generation: s.generation, before: s.filed, dictionary: k.frozen.source}, body, s.cut.Index)
-	f.done, dealt.bodies[slot] = f.done+len(body), nil
+	f.done, f.space.body, (*dealt)[slot] = f.done+len(body), body, nil
 }
 
 func (f *flush) finish(pause func(done float64)) error {
@@ -134,11 +136,9 @@ func (f *flush) endVolume(pause func(done float64)) error {
 			f.writeShard(uint32(slot*tracks+i), nil)
 			pause(float64(f.done) / float64(f.size))
 		}
-		if dealt := &f.dealt[i]; dealt.space != nil {
-			spareSpaces.Put(dealt.space)
-			dealt.space, dealt.bodies = nil, nil
-		}
 	}
+	spareWorkspaces.Put(f.space)
+	f.space, f.dealt = nil, [tracks][][]spot{}
 	number := l.own.next
 	l.each(func(shard uint32, s *shardLog) {
 		if s.cut.Index > s.filed.Index {

@@ -123,26 +123,44 @@ func (t *tape) size() (sum int) {
 	return sum
 }
 
-// deal returns each slot's entries as one body. They lie in space, which must have the tape's size.
-func (t *tape) deal(space []byte) [][]byte {
-	bodies := make([][]byte, len(t.chains))
+// deal returns the spots of each slot's records, in order. They lie in space, which it may replace by a larger one.
+func (t *tape) deal(space *[]spot) [][]spot {
+	count := 0
+	for _, c := range t.chains {
+		count += int(c.count)
+	}
+	*space = slices.Grow((*space)[:0], count)
+	spots, rest := make([][]spot, len(t.chains)), (*space)[:count]
 	for slot, c := range t.chains {
-		bodies[slot], space = space[:0:c.size], space[c.size:]
+		spots[slot], rest = rest[:0:c.count], rest[c.count:]
 	}
 	for n, used := range append(t.used, len(t.open)) {
 		for offset := 0; offset < used; {
 			chunk := t.chunks[n]
-			slot, body := order.Uint32(chunk[offset+4:]), chunk[offset+recordHeader:]
-			_, size := firstEntry(body, 0)
+			slot, at := order.Uint32(chunk[offset+4:]), spot(n<<chunkBits|offset)
 			// Records before the chain's first are of a replica that has been replaced.
-			if c := &t.chains[slot]; c.count > 0 && spot(n<<chunkBits|offset) >= c.first {
-				bodies[slot] = append(bodies[slot], body[:size]...)
-				prefetch.After(bodies[slot], prefetchSize)
+			if c := &t.chains[slot]; c.count > 0 && at >= c.first {
+				spots[slot] = append(spots[slot], at)
 			}
+			_, size := firstEntry(chunk[offset+recordHeader:], 0)
 			offset += recordHeader + size
 		}
 	}
-	return bodies
+	return spots
+}
+
+// gather appends the entries at some spots to a body.
+func (t *tape) gather(body []byte, spots []spot) []byte {
+	const fetchedAhead = 4
+	for i, s := range spots {
+		if i+fetchedAhead < len(spots) {
+			prefetch.After(t.at(spots[i+fetchedAhead])[:0], prefetchSize)
+		}
+		record := t.at(s)[recordHeader:]
+		_, size := firstEntry(record, 0)
+		body = append(body, record[:size]...)
+	}
+	return body
 }
 
 func (t *tape) empty() {

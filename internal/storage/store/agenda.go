@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -10,28 +12,68 @@ import (
 )
 
 // A shortlist has all the deadlines that it was given below until. It lowers that to keep to its room.
+// A node has hundreds of thousands of them, so they have no pointers for the collector to follow.
 type shortlist struct {
-	deadlines []state.Deadline
+	deadlines []listed
+	keys      []byte
 	until     state.Deadline
 	room      int
+}
+
+// listed is a deadline, with where its key is in keys.
+type listed struct {
+	at  uint64
+	key int
 }
 
 func isBelow(key []byte, at uint64, until state.Deadline) bool {
 	return at != 0 && (at < until.At || at == until.At && string(key) < until.Key)
 }
 
+func (l *shortlist) key(d listed) []byte {
+	r := codec.NewReader(l.keys[d.key:])
+	return r.Bytes()
+}
+
+func (l *shortlist) deadline(d listed) state.Deadline {
+	return state.Deadline{At: d.at, Key: string(l.key(d))}
+}
+
+func (l *shortlist) compare(a, b listed) int {
+	if a.at != b.at {
+		return cmp.Compare(a.at, b.at)
+	}
+	return bytes.Compare(l.key(a), l.key(b))
+}
+
+// put reports whether the list is due to be trimmed.
+func (l *shortlist) put(key []byte, at uint64) (overfull bool) {
+	l.deadlines = append(l.deadlines, listed{at, len(l.keys)})
+	l.keys = codec.AppendBytes(l.keys, key)
+	return len(l.deadlines) > 2*l.room
+}
+
 func (l *shortlist) add(key []byte, at uint64) {
-	if isBelow(key, at, l.until) {
-		if l.deadlines = append(l.deadlines, state.Deadline{At: at, Key: string(key)}); len(l.deadlines) > 2*l.room {
-			l.trim()
-		}
+	if isBelow(key, at, l.until) && l.put(key, at) {
+		l.trim()
 	}
 }
 
+// trim sorts the list, cuts it down to its room, and frees the rest.
 func (l *shortlist) trim() {
-	if slices.SortFunc(l.deadlines, state.Deadline.Compare); len(l.deadlines) > l.room {
-		l.until = l.deadlines[l.room]
-		l.deadlines = slices.Delete(l.deadlines, l.room, len(l.deadlines))
+	old := *l
+	slices.SortFunc(old.deadlines, old.compare)
+	kept := slices.CompactFunc(old.deadlines, func(a, b listed) bool { return old.compare(a, b) == 0 })
+	if len(kept) > l.room {
+		l.until, kept = old.deadline(kept[l.room]), kept[:l.room]
+	}
+	size := 0
+	for _, d := range kept {
+		size += 1 + len(old.key(d))
+	}
+	l.deadlines, l.keys = make([]listed, 0, len(kept)), make([]byte, 0, size)
+	for _, d := range kept {
+		l.put(old.key(d), d.at)
 	}
 }
 
@@ -41,12 +83,11 @@ type agenda struct {
 	unasked int
 
 	mu sync.Mutex
-	// deadlines has, by key, all that are below until.
-	deadlines map[string]uint64
-	until     state.Deadline
-	room      int
-	// inOrder lists them, with some that have gone since. It is nil if one was added.
-	inOrder []state.Deadline
+	// The list has some that have gone or moved since. present has the others, by their keys' hashes.
+	// Should two of those ever collide, the next search finds the one that was lost.
+	shortlist
+	present  map[uint64]uint64
+	unsorted bool
 	// searching is set from when a search is called for.
 	searching bool
 	// meanwhile is set during a search. It has the deadlines, or 0, of the records that were written since that began.
@@ -59,28 +100,27 @@ func (a *agenda) note(key []byte, at uint64) {
 		a.meanwhile[string(key)] = at
 	}
 	if !isBelow(key, at, a.until) {
-		delete(a.deadlines, codec.ViewString(key))
+		delete(a.present, hashBytes(key))
 		return
 	}
-	if a.deadlines[string(key)], a.inOrder = at, nil; len(a.deadlines) > 2*a.room {
+	if a.present[hashBytes(key)], a.unsorted = at, true; a.put(key, at) {
 		a.sort()
 	}
 }
 
+func (a *agenda) isGone(d listed) bool { return a.present[hashBytes(a.key(d))] != d.at }
+
 // sort also cuts the agenda down to its room.
 func (a *agenda) sort() {
-	list := shortlist{until: a.until, room: a.room}
-	for key, at := range a.deadlines {
-		list.deadlines = append(list.deadlines, state.Deadline{At: at, Key: key})
-	}
-	a.fill(list)
+	a.deadlines = slices.DeleteFunc(a.deadlines, a.isGone)
+	a.fill(a.shortlist)
 }
 
 func (a *agenda) fill(list shortlist) {
 	list.trim()
-	a.inOrder, a.until, a.deadlines = list.deadlines, list.until, make(map[string]uint64, len(list.deadlines))
-	for _, d := range list.deadlines {
-		a.deadlines[d.Key] = d.At
+	a.shortlist, a.unsorted, a.present = list, false, make(map[uint64]uint64, len(list.deadlines))
+	for _, d := range a.deadlines {
+		a.present[hashBytes(a.key(d))] = d.at
 	}
 }
 
@@ -88,7 +128,7 @@ func (a *agenda) fill(list shortlist) {
 func (a *agenda) needsSearch(now uint64, room int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.searching || a.until.At > now || 2*len(a.deadlines) > room {
+	if a.searching || a.until.At > now || 2*len(a.present) > room {
 		return false
 	}
 	a.searching, a.room = true, room
@@ -118,18 +158,18 @@ func (a *agenda) endSearch(found shortlist, whole bool) {
 func (a *agenda) due(after state.Deadline, now uint64, limit int) (due []state.Deadline) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.inOrder == nil {
+	if a.unsorted {
 		a.sort()
 	}
-	for len(a.inOrder) > 0 && a.deadlines[a.inOrder[0].Key] != a.inOrder[0].At {
-		a.inOrder = a.inOrder[1:]
+	for len(a.deadlines) > 0 && a.isGone(a.deadlines[0]) {
+		a.deadlines = a.deadlines[1:]
 	}
-	for _, d := range a.inOrder[sort.Search(len(a.inOrder), func(i int) bool { return a.inOrder[i].Compare(after) > 0 }):] {
-		if d.At > now || len(due) == limit {
+	for _, d := range a.deadlines[sort.Search(len(a.deadlines), func(i int) bool { return a.deadline(a.deadlines[i]).Compare(after) > 0 }):] {
+		if d.at > now || len(due) == limit {
 			break
 		}
-		if a.deadlines[d.Key] == d.At {
-			due = append(due, d)
+		if !a.isGone(d) {
+			due = append(due, a.deadline(d))
 		}
 	}
 	return due

@@ -138,7 +138,7 @@ func (l *agedLoad) read() {
 			require.NoError(l.b, in.main.Load())
 			over++
 		}
-		having += len(v.mayHave(at))
+		having += len(v.mayHave(nil, at))
 	}
 	l.b.ReportMetric(float64(having)/samples, "segments/history")
 	l.b.ReportMetric(float64(over)/samples, "filters/key")

@@ -75,7 +75,7 @@ func TestAbsentHeadsSeldomReachTheDisk(t *testing.T) {
 	(&parcels{writer: newWriter(2)}).checkpoint(t, s, 5000)
 	v, admitted := s.current(), 0
 	for i := range 10_000 {
-		admitted += len(v.mayHave(point{v.shards[0].slot, fmt.Append(nil, "absent", i)}))
+		admitted += len(v.mayHave(nil, point{v.shards[0].slot, fmt.Append(nil, "absent", i)}))
 	}
 	require.Less(t, admitted, 50)
 }

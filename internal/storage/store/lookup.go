@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync"
+
 	"github.com/parcelwise/waybill/internal/base/codec"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/table"
@@ -8,17 +10,21 @@ import (
 
 // forRecord chooses the segments that may have a record.
 func forRecord(key string) func(*view, slot) []*segment {
-	return func(v *view, slot slot) []*segment { return v.mayHave(point{slot, codec.View(key)}) }
+	return func(v *view, slot slot) []*segment { return v.mayHave(nil, point{slot, codec.View(key)}) }
 }
 
 // Head implements state.Reader.
 func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
-	r, err := s.read(shard, forRecord(key))
+	h := headSearches.Get().(*headSearch)
+	defer h.end()
+	r, err := s.readInto(h.backlogs[:0], shard, func(v *view, slot slot) []*segment {
+		h.point, h.store = point{slot, codec.View(key)}, s.Store
+		return v.mayHave(h.segments[:0], h.point)
+	})
 	if err != nil {
 		return nil, err
 	}
 	defer r.finish(&err)
-	h := &headSearch{point: point{r.slot, codec.View(key)}, store: s.Store}
 	for i := 0; !h.whole && i < len(r.backlogs); i++ {
 		if older := r.backlogs[i].head(key); older != nil {
 			h.add(older)
@@ -44,6 +50,22 @@ type headSearch struct {
 	store *Store
 	in    *segment
 	place [1]table.Place
+	// The rest is room that would otherwise be garbage. visit is lookInPack.
+	backlogs [2]backlog
+	segments [4]*segment
+	visit    func(i int, last, pack []byte) error
+}
+
+// Nearly every write to an old store needs a search.
+var headSearches = sync.Pool{New: func() any {
+	h := new(headSearch)
+	h.visit = h.lookInPack
+	return h
+}}
+
+func (h *headSearch) end() {
+	*h = headSearch{visit: h.visit}
+	headSearches.Put(h)
 }
 
 func (h *headSearch) add(older []byte) {
@@ -69,7 +91,7 @@ func (h *headSearch) lookIn(in *segment, packs table.Reader) error {
 		return err
 	}
 	h.in, h.place[0] = in, place
-	return packs.Read(h.place[:], h.lookInPack)
+	return packs.Read(h.place[:], h.visit)
 }
 
 func (h *headSearch) lookInPack(_ int, last, pack []byte) error {

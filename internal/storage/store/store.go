@@ -158,8 +158,8 @@ func newStore(config Config) *Store {
 	s.tables = table.NewSet(table.Config{FS: s.fs, Dir: s.dir, Memory: cmp.Or(config.FilterMemory, defaultFilterMemory), Watch: config.Watch})
 	s.active.Store(newTape())
 	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), stageMemory
-	// A deadline takes about 100 bytes, and a node owns a third of its shards.
-	s.agendas.pool, s.agendas.byShard = int(stageMemory/64), map[uint32]*agenda{}
+	// A deadline takes about 70 bytes, and a node owns a third of its shards.
+	s.agendas.pool, s.agendas.byShard = int(stageMemory/128), map[uint32]*agenda{}
 	s.slots.staged = map[slot]bool{}
 	s.old.cacheSize = config.CacheSize
 	s.wakeTidier()

@@ -91,8 +91,8 @@ func (v *view) all() []*segment {
 	return slices.Concat(v.within(span{end: point{slot: noSlot}}), v.records, v.files)
 }
 
-// mayHave returns the segments whose filters admit a record, newest first.
-func (v *view) mayHave(p point) (segments []*segment) {
+// mayHave appends the segments whose filters admit a record, newest first.
+func (v *view) mayHave(segments []*segment, p point) []*segment {
 	hash := p.hash()
 	for s := range v.over(p) {
 		if s.mayHave(p, hash) {
@@ -170,8 +170,13 @@ func (s *Store) readByCursors(shard uint32, choose func(*view, slot) []*segment)
 }
 
 // read holds the segments that choose picks, until the reading is finished.
-func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
-	r.store = s
+func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (reading, error) {
+	return s.readInto(nil, shard, choose)
+}
+
+// readInto is read, given room for the backlogs.
+func (s *Store) readInto(backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
+	r.store, r.backlogs = s, backlogs
 	if err := s.failure.check(); err != nil {
 		return r, err
 	}

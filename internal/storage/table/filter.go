@@ -2,13 +2,12 @@ package table
 
 import (
 	"runtime"
-	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/FastFilter/xorfilter"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 // A filter is a binary fuse filter with fingerprints of one byte or two. It takes an eighth more than
@@ -41,43 +40,43 @@ func (f *filter) admits(hash uint64) (ok bool) {
 	return ok
 }
 
-type filterBuilder struct {
-	xorfilter.BinaryFuseBuilder
-	bySlice []uint64
-}
+// These are enough for a checkpoint and a merge.
+var filterBuilders = make(recycle.Few[xorfilter.BinaryFuseBuilder], 2)
 
-var filterBuilders = sync.Pool{New: func() any { return new(filterBuilder) }}
-
-// share returns the hashes of each slice.
-func (b *filterBuilder) share(hashes []uint64, count int) [][]uint64 {
+// share returns the hashes of each slice. It reorders them in place, as a copy would take more memory than all else in a merge.
+func share(hashes []uint64, count int) [][]uint64 {
 	shares, sizes := make([][]uint64, count), make([]int, count)
 	for _, hash := range hashes {
 		sizes[sliceOf(hash, count)]++
 	}
-	b.bySlice = slices.Grow(b.bySlice[:0], len(hashes))
-	for i, room := 0, b.bySlice[:len(hashes)]; i < count; i++ {
+	for i, room := 0, hashes; i < count; i++ {
 		shares[i], room = room[:0:sizes[i]], room[sizes[i]:]
 	}
-	for _, hash := range hashes {
-		share := &shares[sliceOf(hash, count)]
-		*share = append(*share, hash)
+	for i := range shares {
+		// The first hash that is not yet in its share changes places with what is there.
+		for len(shares[i]) < sizes[i] {
+			next := &shares[i][:sizes[i]][len(shares[i])]
+			home := &shares[sliceOf(*next, count)]
+			*home = (*home)[:len(*home)+1]
+			*next, (*home)[len(*home)-1] = (*home)[len(*home)-1], *next
+		}
 	}
 	return shares
 }
 
 // appendFilter makes a single slice if rest is nil. Otherwise it calls rest between slices.
 func appendFilter[T uint8 | uint16](buf []byte, hashes []uint64, rest func()) ([]byte, error) {
-	builder := filterBuilders.Get().(*filterBuilder)
+	builder := filterBuilders.Get()
 	defer filterBuilders.Put(builder)
 	shares := [][]uint64{hashes}
 	if count := len(hashes) / sliceKeys; rest != nil && count > 1 {
-		shares = builder.share(hashes, count)
+		shares = share(hashes, count)
 	}
-	for i, share := range shares {
+	for i, hashes := range shares {
 		if i > 0 {
 			rest()
 		}
-		f, err := xorfilter.BuildBinaryFuse[T](&builder.BinaryFuseBuilder, share)
+		f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
 		if err != nil {
 			return buf, err
 		}

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/model/compact"
 )
 
@@ -46,6 +46,8 @@ type Writer struct {
 	options Options
 	info    Info
 	*scratch
+	// hashes is nil until the first is noted, as most tables have no filter.
+	hashes []uint64
 	// file is nil until the first write, and has written bytes.
 	file    vfs.File
 	written int64
@@ -57,15 +59,15 @@ type Writer struct {
 type scratch struct {
 	// unwritten follows what is in the file.
 	unwritten, compressed []byte
-	hashes                []uint64
 	index                 indexBuilder
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+// These are enough for a checkpoint and two merges.
+var scratches, spareHashes = make(recycle.Few[scratch], 8), make(recycle.Few[[]uint64], 4)
 
 // Create starts a table, whose number must not be in use. Finish or Abort must follow.
 func (s *Set) Create(number uint64, options Options) *Writer {
-	return &Writer{set: s, options: options, info: Info{Number: number}, scratch: scratches.Get().(*scratch)}
+	return &Writer{set: s, options: options, info: Info{Number: number}, scratch: scratches.Get()}
 }
 
 // Size returns the bytes that the packs so far take on the disk.
@@ -76,6 +78,9 @@ func (w *Writer) Keys() int { return len(w.hashes) }
 
 // Note has the filter admit a hash. Repeats are allowed, but slow unless they come together.
 func (w *Writer) Note(hash uint64) {
+	if w.hashes == nil {
+		w.hashes = *spareHashes.Get()
+	}
 	if n := len(w.hashes); n == 0 || w.hashes[n-1] != hash {
 		w.hashes = append(w.hashes, hash)
 	}
@@ -202,9 +207,12 @@ func (w *Writer) Abort() {
 		_, _ = w.file.Close(), w.set.fs.Remove(w.set.Path(w.info.Number))
 	}
 	if s := w.scratch; s != nil {
-		s.unwritten, s.hashes = s.unwritten[:0], s.hashes[:0]
+		s.unwritten = s.unwritten[:0]
 		s.index = indexBuilder{entries: s.index.entries[:0], marks: s.index.marks[:0]}
 		scratches.Put(s)
 	}
-	w.file, w.scratch = nil, nil
+	if w.hashes != nil {
+		spareHashes.Put(new(w.hashes[:0]))
+	}
+	w.file, w.scratch, w.hashes = nil, nil, nil
 }

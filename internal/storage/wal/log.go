@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 const (
@@ -51,7 +53,8 @@ type Log struct {
 		sync.Mutex
 		writer writer
 		idle   []byte // the buffer that Append gets next
-		err    error  // once set, the state of the disk is unknown
+		review recycle.Review
+		err    error // once set, the state of the disk is unknown
 	}
 
 	// dropping is held throughout DropBefore.
@@ -116,7 +119,7 @@ func (l *Log) Sync() (synced uint64, err error) {
 	}
 	l.mu.batch, s.idle = s.idle[:0], nil
 	l.mu.Unlock()
-	if cap(batch) <= maxKeptBuffer {
+	if cap(batch) <= maxKeptBuffer && s.review.Keeps(batch) {
 		s.idle = batch
 	}
 	if len(batch) == 0 {

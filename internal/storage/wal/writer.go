@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/recycle"
 )
 
 const (
@@ -35,6 +36,7 @@ type writer struct {
 	file    vfs.File // the segment's file again, since reads go through the cache
 	partial []byte   // the content of the segment's last, partly filled block, to be written again
 	buffer  []byte
+	review  recycle.Review
 }
 
 // write makes batch durable at position. If the batch is the first of a
@@ -135,7 +137,7 @@ func (w *writer) fileSizeFor(content int64) int64 {
 // alignedBuffer returns memory that starts on a block boundary.
 func (w *writer) alignedBuffer(length int) []byte {
 	buffer := slices.Grow(w.buffer[:0], length+blockSize)
-	if cap(buffer) <= maxKeptBuffer {
+	if w.buffer = nil; cap(buffer) <= maxKeptBuffer && w.review.Keeps(buffer[:length+blockSize]) {
 		w.buffer = buffer
 	}
 	return durable.Aligned(buffer)[:length]

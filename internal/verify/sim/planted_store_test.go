@@ -50,7 +50,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-keeps-an-old-deadline", breaks: TrueStore,
 		file: "storage/store/agenda.go",
-		old:  "delete(a.deadlines, codec.ViewString(key))", new: "",
+		old:  "delete(a.present, hashBytes(key))", new: "",
 	},
 	{
 		name: "store-cuts-a-later-history", breaks: TrueStore,
@@ -95,7 +95,7 @@ var plantedStoreBugs = []plantedBug{
 	{
 		name: "store-checkpoint-forgets-an-erasure", breaks: TrueStore,
 		file: "storage/store/batch.go",
-		old:  "!b.view.mayHaveBelow(h.point, topLevel, nil)", new: "len(b.view.mayHave(h.point)) <= 1",
+		old:  "!b.view.mayHaveBelow(h.point, topLevel, nil)", new: "len(b.view.mayHave(nil, h.point)) <= 1",
 	},
 	{
 		name: "store-salvages-and-tells-nobody", breaks: Liveness,
