@@ -48,7 +48,7 @@ func (c *Core) takeTurns(lap time.Duration) {
 
 // admit gives the lanes the calls that have waited longest, and leave to admit new ones if there is still room.
 func (c *Core) admit(in *Input) {
-	round := admission.Round{Took: in.Took, Unread: in.Unread, Congested: c.standing.congested}
+	round := admission.Round{Took: in.Took, Unread: in.Unread, Congested: c.standing.congested || c.standing.buffersFull}
 	for _, packet := range in.Packets {
 		round.Received += len(packet.Data)
 	}
