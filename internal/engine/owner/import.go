@@ -90,12 +90,12 @@ func (o *Owner) awaitImportMark(t *task, file uint64) (known bool) {
 
 // takePieces does as many as suit one entry, and counts them in mark. If it returns false, the task waits or is answered.
 func (o *Owner) takePieces(t *task, pieces [][]byte, mark *api.ImportMark) (goOn bool) {
-	if !o.HasRoom() {
-		o.awaitRoom(t)
-		return false
-	}
 	var p record.Piece
 	for weight := 0; len(pieces) > 0 && weight < record.MaxPieceWeight; pieces, weight = pieces[1:], weight+p.Weight() {
+		if !o.HasRoom() {
+			o.awaitRoom(t)
+			return false
+		}
 		if refusal := o.decodePiece(pieces[0], &p); refusal != nil {
 			o.answer(t, refusal)
 			return false
@@ -119,7 +119,7 @@ func (o *Owner) takePieces(t *task, pieces [][]byte, mark *api.ImportMark) (goOn
 func (o *Owner) decodePiece(encoded []byte, p *record.Piece) *api.Answer {
 	err := p.Decode(encoded)
 	if err == nil {
-		err = p.Check(o.open().times.Time)
+		err = p.Check(o.times().Time) // To open an entry before the head is there would take the room that the piece then needs.
 	}
 	switch {
 	case errors.Is(err, record.ErrSeqAhead):
@@ -149,6 +149,7 @@ func (o *Owner) loadImportedHeads(h head, t *task, later [][]byte) {
 func (o *Owner) takePiece(p *record.Piece, h *head, mark *api.ImportMark) {
 	times, evaluator := &o.open().times, &o.env.evaluator
 	created, resumed := false, false
+	h.latest = o.env.copyHead(h.latest) // Each change uses the cache, and the next builds on the same head.
 	if p.Begins && len(h.latest) == 0 {
 		if p.ExpiresAt != 0 && p.ExpiresAt <= times.Time {
 			mark.Expired++

@@ -51,6 +51,10 @@ func recordAfter(happened []happening) *api.Record {
 			clear(r.States)
 			clear(r.Histories)
 		}
+		if whole := h.change.Record; whole != nil {
+			maps.Copy(r.Counters, whole.Counters)
+			maps.Copy(r.Histories, whole.Histories)
+		}
 		for i, op := range h.change.Ops {
 			switch result := h.change.Results[i]; {
 			case op.GetAdd() != nil:
@@ -76,6 +80,9 @@ func recordAfter(happened []happening) *api.Record {
 func expiredAt(happened []happening, e *loggedEntry) bool {
 	var due uint64
 	for i, h := range happened {
+		if at := h.change.Record.GetExpiresAt(); at != 0 {
+			due = at - h.entry.times.Skipped
+		}
 		for _, op := range h.change.Ops {
 			if expire := op.GetExpire(); expire != nil {
 				d, _ := setDeadline(expire, new(write), h.entry)
@@ -205,7 +212,8 @@ func (w *world) takeChange(s *subscriber, change *api.Change) {
 	const positionsPerEntry = 100_000
 	happened, index := sh.ledger.happened[key], position/positionsPerEntry
 	sh.position, change.Position = position, 0
-	if change.Kind == api.Change_RECORD {
+	// A record that an import has created is a change like any other. One from a copy comes after its entry's changes.
+	if change.Kind == api.Change_RECORD && (position+1)%positionsPerEntry == 0 {
 		count := countUpTo(happened, index)
 		change.Record.ExpiresAt = 0
 		if want := recordAfter(happened[:count]); sh.known[key] || s.request.From != api.ChangesRequest_RECORDS || !want.EqualVT(change.Record) {
@@ -226,7 +234,7 @@ func (w *world) takeChange(s *subscriber, change *api.Change) {
 	}
 	w.checkHad(s, sh, key, sh.had[key]+skipped)
 	sh.had[key], sh.known[key], sh.changed = sh.had[key]+skipped+1, true, true
-	w.reach([...]Mark{api.Change_WRITE: ChangeGiven, api.Change_FOLLOW_UP: FollowUpGiven, api.Change_EXPIRY: ExpiryGiven}[change.Kind])
+	w.reach([...]Mark{api.Change_WRITE: ChangeGiven, api.Change_FOLLOW_UP: FollowUpGiven, api.Change_EXPIRY: ExpiryGiven, api.Change_RECORD: ImportGiven}[change.Kind])
 }
 
 func countUpTo(happened []happening, index uint64) (count int) {

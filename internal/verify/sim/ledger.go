@@ -186,6 +186,8 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 			// Reads show whether those of histories' ends are right, and checkNoted seeks those of follow-ups.
 		case entry.IsPrivate(logged.Key):
 			w.recordPrivate(l, e, &logged)
+		case isImported(logged.Key):
+			w.recordImported(l, e, &logged)
 		case len(logged.Client) == 0 && isFeed(string(logged.Key)):
 			w.recordOnFeed(l, e, &logged)
 		case len(logged.Client) == 0:

@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, PartMarks, PartDisasterMarks, FeedMarks, ChangeMarks, RecoveredMarks, ForkMarks, DarkMarks, AwayMarks, TrustMarks, RepairMarks, []Mark{KeepersGivenUp, FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, PartMarks, PartDisasterMarks, FeedMarks, ChangeMarks, RecoveredMarks, ForkMarks, DarkMarks, AwayMarks, TrustMarks, RepairMarks, ImportMarks, []Mark{KeepersGivenUp, FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {
@@ -144,6 +144,8 @@ func marksFrom(first uint64) []Mark {
 		return TrustMarks
 	case first/ExpiringSeeds == ClockSeeds/ExpiringSeeds && first >= SettingSeeds:
 		return SettingMarks
+	case first/ExpiringSeeds == FollowUpSeeds/ExpiringSeeds && first >= ImportSeeds:
+		return ImportMarks
 	case first < CrowdedSeeds:
 		return slices.Concat(Marks, ClockMarks)
 	}

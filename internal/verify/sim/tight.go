@@ -103,7 +103,12 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 			continue
 		}
 		for r := entry.Read(e.Data); r.Next(&write); {
-			if len(write.Client) > 0 && !write.IsNote() && 2*(size-last) >= bound {
+			// A piece of an import is one write, though each of its events is logged as one. Only a record's first piece shows where it begins.
+			begins := len(write.Client) > 0 && !write.IsNote()
+			if isImported(write.Key) {
+				begins = len(write.Client) == 0 && !write.Erases()
+			}
+			if begins && 2*(size-last) >= bound {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
 			}
 			encoded := len(entry.AppendWrite(nil, &write))

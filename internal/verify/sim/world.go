@@ -78,6 +78,9 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= SettingSeeds {
 		return runWithSettings(seed, log)
 	}
+	if seed/ExpiringSeeds == FollowUpSeeds/ExpiringSeeds && seed >= ImportSeeds {
+		return runWithImports(seed, log)
+	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
 	shape.strict = isStrict(seed)
@@ -193,6 +196,10 @@ type world struct {
 	consumers   []*consumer
 	subscribers []*subscriber
 
+	// files are those that are being imported, and imported has their records that exist.
+	files    []*importFile
+	imported map[string]*importedRecord
+
 	ledgers []*ledger
 	time    timeline
 
@@ -213,6 +220,7 @@ func newWorld(shape shape, dice dice, log io.Writer) *world {
 		disks:     make(map[cluster.DiskID]*disk),
 		writes:    make(map[writeID]*write),
 		followUps: make(map[string]*followUp),
+		imported:  make(map[string]*importedRecord),
 		lineages:  make(map[lineage]*ledger),
 		digest:    xxhash.New(),
 		reached:   make(map[Mark]int),

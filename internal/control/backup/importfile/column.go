@@ -37,6 +37,8 @@ type column struct {
 	role role
 	// guessedOn is the line whose value decided the role, or 0.
 	guessedOn int
+	// sum is that of a counter in the rows so far.
+	sum int64
 }
 
 func (s *sheet) takeHeader(cells []string, key string) error {
@@ -98,6 +100,10 @@ func (c *column) take(p *record.Piece, line int, cell string) error {
 		if err != nil {
 			return fmt.Errorf("%q is a counter, and %.40q is not a whole number of 64 bits: save it without separators, in a unit such as cents", c.name, value)
 		}
+		if total == c.sum && total != 0 && totalLabel.Match(p.Key) {
+			return fmt.Errorf("%q has the sum of the rows above, so this row is a spreadsheet's total and no record: delete it", c.name)
+		}
+		c.sum += total
 		return setOnce(c, &p.Counters, record.PieceCounter{Field: field, Total: total}, func(other record.PieceCounter) (bool, bool) {
 			return string(other.Field) == c.name, other.Total == total
 		})
@@ -120,6 +126,9 @@ func (c *column) take(p *record.Piece, line int, cell string) error {
 	p.ExpiresAt = at
 	return err
 }
+
+// totalLabel matches what stands in the keys' column of a row that sums up the others.
+var totalLabel = regexp.MustCompile(`(?i)(totals?|sum|summe|gesamt):?$`)
 
 // setOnce adds a field to a list, unless an earlier row of the record has done so.
 func setOnce[F any](c *column, list *[]F, field F, compare func(F) (sameName, sameValue bool)) error {

@@ -111,6 +111,8 @@ func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 	switch {
 	case slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }):
 		err = errors.New("the text is not UTF-8: save the file as CSV UTF-8, or name its encoding, such as --encoding windows-1252")
+	case slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\x00") }):
+		err = errors.New("the row has a NUL character, so the file may be damaged")
 	case s.columns == nil:
 		err = s.takeHeader(cells, key)
 	case !slices.ContainsFunc(cells, isFilled), len(cells) == 1 && footer.MatchString(cells[0]):

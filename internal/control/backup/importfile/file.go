@@ -86,7 +86,7 @@ func Read(ctx context.Context, file io.Reader, options Options, visit func(Piece
 	switch text := bytes.TrimSpace(start); {
 	case len(text) == 0 && err == io.EOF:
 		return &Contents{Notes: []string{"the file is empty"}}, nil
-	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.IndexByte(start, 0) >= 0:
+	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.IndexByte(start[:min(len(start), 16)], 0) >= 0, bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return nil, &LineError{1, errors.New("this is no text: unpack it, save the sheet as CSV, or name its --encoding")}
 	case bytes.HasPrefix(text, []byte("[")) && bytes.HasPrefix(bytes.TrimSpace(text[1:]), []byte("{")):
 		return nil, &LineError{1, errors.New("this is a list in JSON, and an import needs one record on each line: convert it with jq -c '.[]'")}
