@@ -219,3 +219,30 @@ func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
 		require.Equal(t, c.swept, files[0].deadShare >= files.worthSweeping(c.mostGarbage()), name)
 	}
 }
+
+// Each parcel lives for 12 checkpoints, so more runs have gathered than a merge takes, and the oldest have garbage.
+func TestAtAPeakEventsThatSoonDieAreNotMerged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const life, perCheckpoint = 12, 100
+		config := slowConfig(vfs.NewMem(), 16<<10)
+		config.sizes.runFanIn, config.sizes.widestMerge = life/2, 100
+		s, _ := mustOpen(t, config)
+		defer s.Close()
+		write := func(parcel int, w entry.Write) {
+			w.Key = fmt.Append(nil, "parcel/", parcel)
+			s.Apply(uint32(parcel%testShards), entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
+		}
+		for parcel := range 10 * life * perCheckpoint {
+			write(parcel, entry.Write{Head: []byte("head"), Events: []entry.Event{{Field: []byte("history"), Position: 1, Text: make([]byte, 250)}}})
+			if old := parcel - life*perCheckpoint; old >= 0 {
+				write(old, entry.Write{})
+			}
+			if time.Sleep(5 * time.Millisecond); parcel%perCheckpoint == perCheckpoint-1 {
+				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: format9})())
+			}
+		}
+		require.Zero(t, s.Tidied().Runs)
+		require.Less(t, len(s.current().files), 3*life)
+	})
+}

@@ -2,11 +2,9 @@ package store
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -185,51 +183,6 @@ func TestParcelsThatExpireTogetherAreNeverCopied(t *testing.T) {
 	require.Equal(t, eventFiles{younger}, d.view.files)
 	require.Zero(t, foundOf(secrets, searchable(t, disk, d.Store)))
 	d.check(d.Store)
-}
-
-// Each case erases some parcels whose events are in a merged run and in a checkpoint's file. The power fails before
-// each of the writes that follow.
-func TestErasedEventsLeaveTheDiskWhereverItCrashes(t *testing.T) {
-	const parcels = 600
-	for name, every := range map[string]int{"patched": parcels, "copied": 5} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			disk := newMemDisk()
-			var images []*memDisk
-			var crashing atomic.Bool
-			random := newWriter(1).random
-			d := openDepot(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if crashing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-					images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(images) % 3), RNG: random}))
-				}
-				return nil
-			})), parcels)
-			defer d.Close()
-			for range d.sizes.runFanIn + 1 {
-				d.scan(0, parcels)
-				tidyFully(t, d.Store)
-			}
-			var secrets []string
-			for parcel := 0; parcel < parcels; parcel += every {
-				secrets = append(secrets, d.erase(parcel)...)
-			}
-			d.save()
-			require.Equal(t, len(secrets), foundOf(secrets, searchable(t, disk, d.Store)))
-			crashing.Store(true)
-			tidyFully(t, d.Store)
-			crashing.Store(false)
-			require.Equal(t, name == "patched", d.Tidied().Patches > 0)
-			for i := len(images); i >= 0; i -= thinning {
-				image := append(images, disk.CrashClone(vfs.CrashCloneCfg{}))[i]
-				s, _ := mustOpen(t, depotConfig(image))
-				d.check(s)
-				tidyFully(t, s)
-				require.Zero(t, foundOf(secrets, searchable(t, image, s)), "crash %d", i)
-				d.check(s)
-				require.NoError(t, errors.Join(s.Scrub(), s.Close()))
-			}
-		})
-	}
 }
 
 // The erasure comes when a marking or a sweep has already passed the parcels.

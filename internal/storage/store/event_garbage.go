@@ -125,11 +125,14 @@ func (s *Store) markingIsDue(v *survey, all []*segment, purge deadline) bool {
 }
 
 // addSweep takes as many of the files as one chore should. It takes neighbours in key, which share a walk of the tree.
+// A file without live events is not even read, so those count only by their weight.
 func (v *survey) addSweep(due []*segment) {
 	slices.SortStableFunc(due, func(a, b *segment) int { return a.start.compare(b.start) })
 	count := 0
-	for weight := 0; count < min(len(due), v.sizes.runFanIn) && weight < 2*v.sizes.fullCell(); count++ {
-		weight += due[count].weight()
+	for weight, read := 0, 0; count < len(due) && read < v.sizes.runFanIn && weight < 2*v.sizes.fullCell(); count++ {
+		if weight += due[count].weight(); due[count].dead < due[count].items {
+			read++
+		}
 	}
 	if count == 0 {
 		return

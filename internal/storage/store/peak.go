@@ -38,8 +38,8 @@ func (s *Store) gaugeWrites(v *survey) {
 }
 
 // paceRunMerges lets the merges of runs wait that have not begun, or else hastens them if many are due.
-// Files with garbage don't wait, as each sweep of a few of them would walk the whole tree.
-func (v *survey) paceRunMerges() {
+// Files with garbage wait too, as they may soon die whole. But if a purge is due, each sweep of a few of them would walk the whole tree.
+func (v *survey) paceRunMerges(purge deadline) {
 	var fresh []*chore
 	runs, widest := 0, max(v.sizes.widestMerge, v.sizes.runFanIn)
 	for _, c := range v.chores {
@@ -48,7 +48,9 @@ func (v *survey) paceRunMerges() {
 		}
 	}
 	for _, c := range fresh {
-		c.waits = v.atPeak && runs < widest && !slices.ContainsFunc(c.inputs, func(file *segment) bool { return file.dead > 0 })
+		c.waits = v.atPeak && runs < widest && !slices.ContainsFunc(c.inputs, func(file *segment) bool {
+			return file.dead > 0 && purge.overdue(file.taintedAt)
+		})
 	}
 	v.fallBehind(onEventFiles, 3*runs/widest-3)
 }

@@ -151,6 +151,7 @@ func (s *Store) planPurge(v *survey, all []*segment) error {
 	for _, c := range v.chores[first:] {
 		c.purges = true
 	}
+	v.paceRunMerges(rows)
 	s.planEventGarbage(v, all, rows)
 	// A purge that never pauses must not keep the manifest waiting, nor have it written after each step.
 	m := &s.manifest

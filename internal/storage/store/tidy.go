@@ -133,7 +133,6 @@ func (s *Store) survey() (*survey, error) {
 	}
 	s.gaugeWrites(v)
 	v.planMerges()
-	v.paceRunMerges()
 	v.planConversion()
 	if err := s.planPurge(v, all); err != nil {
 		return nil, err
