@@ -38,7 +38,7 @@ func hasFewEvents(segments []*segment) bool {
 
 // carriedLately has what some heads carried that were lately read from the disk. A reader of a history has often
 // just asked for the head, and need not read that pack again. An entry is never out of date, as it names its segment.
-type carriedLately [1024]struct {
+type carriedLately [4096]struct {
 	sync.Mutex
 	segment uint64
 	slot    slot
@@ -57,13 +57,13 @@ func (c *carriedLately) note(in *segment, hash uint64, h *head) {
 	e.segment, e.slot, e.size = in.id, h.slot, len(h.appendAsPack(e.pack[:0]))
 }
 
-// find returns nil if the head must be read.
-func (c *carriedLately) find(in *segment, hash uint64, record point) []byte {
+// appendTo adds nothing if the head must be read.
+func (c *carriedLately) appendTo(buf []byte, in *segment, hash uint64, record point) []byte {
 	e := &c[hash%uint64(len(c))]
 	e.Lock()
 	defer e.Unlock()
 	if r := codec.NewReader(e.pack[:e.size]); e.segment != in.id || e.slot != record.slot || !bytes.Equal(r.Bytes(), record.key) {
-		return nil
+		return buf
 	}
-	return bytes.Clone(e.pack[:e.size])
+	return append(buf, e.pack[:e.size]...)
 }

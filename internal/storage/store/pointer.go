@@ -162,8 +162,9 @@ func (r *pageResolver) add(s *stretch) error {
 func (r *pageResolver) flush() error {
 	pending := r.pending
 	r.pending = r.pending[:0]
-	cursors, probes := make([]eventCursor, len(pending)), make([]*probe, len(pending))
-	for i, to := range pending {
+	probes := newProbeSet()
+	defer probes.release()
+	for _, to := range pending {
 		file := r.files.find(to.origin, *r.record)
 		if file == nil {
 			return errDangling
@@ -173,14 +174,11 @@ func (r *pageResolver) flush() error {
 			return errFileGone
 		}
 		defer r.store.releaseInBackground([]*segment{file})
-		keys := newProbeKeys(*r.record, to.field, to.first, to.last(), to.last()+1)
-		probes[i] = &probe{store: r.store, table: file.main, record: *r.record, probeKeys: keys}
-		cursors[i].source = probes[i]
-		defer cursors[i].close()
+		probes.add(r.store, file.main, *r.record, probes.keysFor(*r.record, to.field, to.first, to.last(), to.last()+1))
 	}
-	err := fetch(r.packs, probes)
+	err := probes.fetch(r.packs, func(*probe) bool { return true })
 	for i := 0; err == nil && i < len(pending); i++ {
-		err = cursors[i].follow(r.record, &pending[i], r.page.fillFromStretch)
+		err = probes.all[i].cursor.follow(r.record, &pending[i], r.page.fillFromStretch)
 	}
 	return err
 }
