@@ -58,6 +58,8 @@ type survey struct {
 	sweepable eventFiles
 	// idle is set if there are next to no writes, and atPeak if there are very many.
 	idle, atPeak bool
+	// turnsOver is set if events have lately died at least half as fast as they came.
+	turnsOver bool
 	// filtersFit is set if the memory holds all tables' filters.
 	filtersFit bool
 	// spareRoom is how much of the disk a merge of runs may fill before it frees any.

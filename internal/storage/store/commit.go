@@ -46,7 +46,8 @@ func (s *Store) commit(e *edit) error {
 		s.inflow.add(s.taped.Load(), e.added)
 	}
 	for _, added := range e.added {
-		e.marked = append(e.marked, added.hides.commit(next, &s.marking)...)
+		changed, events := added.hides.commit(next)
+		e.marked, s.marking.hidden, s.inflow.eventsHidden = append(e.marked, changed...), s.marking.hidden+events, s.inflow.eventsHidden+events
 		if added.cuts > 0 && added.taintedAt == 0 {
 			added.taintedAt = s.now()
 		}

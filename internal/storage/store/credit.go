@@ -44,10 +44,14 @@ type inflow struct {
 	taped   int64
 	size    float64
 	weights [kinds]float64
+	// These are the bytes of events that have come and that cuts have hidden. They go back further, as the second is from samples.
+	eventsSaved, eventsHidden float64
 }
 
 func (f *inflow) add(taped int64, saved []*segment) {
-	const kept = 0.75
+	const kept, keptLonger = 0.75, 0.95
+	f.eventsSaved = keptLonger*f.eventsSaved + float64(totalSize(those(saved, (*segment).isEventFile)))
+	f.eventsHidden *= keptLonger
 	f.taped, f.size = taped, kept*f.size+float64(taped-f.taped)
 	for k := range f.weights {
 		f.weights[k] *= kept

@@ -221,11 +221,17 @@ func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
 }
 
 // Each parcel lives for 12 checkpoints, so more runs have gathered than a merge takes, and the oldest have garbage.
-func TestAtAPeakEventsThatSoonDieAreNotMerged(t *testing.T) {
+func TestEventsThatSoonDieAreNotMerged(t *testing.T) {
+	t.Run("at a peak", func(t *testing.T) { playShortLives(t, 16<<10, 0) })
+	// Here the store merges until it has seen events die.
+	t.Run("at a usual rate", func(t *testing.T) { playShortLives(t, 1<<20, 3) })
+}
+
+func playShortLives(t *testing.T, speed, livesToLearn int) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const life, perCheckpoint = 12, 100
-		config := slowConfig(vfs.NewMem(), 16<<10)
+		config := slowConfig(vfs.NewMem(), speed)
 		config.sizes.runFanIn, config.sizes.widestMerge = life/2, 100
 		s, _ := mustOpen(t, config)
 		defer s.Close()
@@ -233,7 +239,11 @@ func TestAtAPeakEventsThatSoonDieAreNotMerged(t *testing.T) {
 			w.Key = fmt.Append(nil, "parcel/", parcel)
 			s.Apply(uint32(parcel%testShards), entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
 		}
+		var merges uint64
 		for parcel := range 10 * life * perCheckpoint {
+			if parcel == livesToLearn*life*perCheckpoint {
+				merges = s.Tidied().Runs
+			}
 			write(parcel, entry.Write{Head: []byte("head"), Events: []entry.Event{{Field: []byte("history"), Position: 1, Text: make([]byte, 250)}}})
 			if old := parcel - life*perCheckpoint; old >= 0 {
 				write(old, entry.Write{})
@@ -242,7 +252,7 @@ func TestAtAPeakEventsThatSoonDieAreNotMerged(t *testing.T) {
 				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: format9})())
 			}
 		}
-		require.Zero(t, s.Tidied().Runs)
+		require.Equal(t, merges, s.Tidied().Runs)
 		require.Less(t, len(s.current().files), 3*life)
 	})
 }

@@ -34,21 +34,21 @@ func (h hiding) add(v *view, record point, cuts cuts) {
 	}
 }
 
-// commit returns the segments of the tree that it has changed. What it adds in event files counts towards the next
-// marking. It is called under Store.writing.
-func (h hiding) commit(v *view, next *marking) (changed []*segment) {
+// commit returns the segments of the tree that it has changed, and about how many more bytes are hidden in event files.
+// It is called under Store.writing.
+func (h hiding) commit(v *view) (changed []*segment, events float64) {
 	if len(h) == 0 {
-		return nil
+		return nil, 0
 	}
 	for _, in := range v.all() {
 		if more := h[in] &^ in.hidden; more != 0 && in.isEventFile() {
-			in.hidden, next.hidden = in.hidden|more, next.hidden+in.shareIn(more)*float64(in.size)
+			in.hidden, events = in.hidden|more, events+in.shareIn(more)*float64(in.size)
 		} else if more != 0 {
 			in.hidden, changed = in.hidden|more, append(changed, in)
 		}
 	}
 	clear(h)
-	return changed
+	return changed, events
 }
 
 // takeHidden reports whether cuts hide so much that to rewrite all the rest would be worth it. They then count no more.

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// A merge of runs only saves reads of histories, so it can wait until a peak of writes is over.
-// Up to widestMerge runs may wait so. journal/even-merges.md says what that costs.
+// A merge of runs only saves reads of histories, so it can wait until a peak of writes is over. It also waits while
+// events die so young that their copies would soon be garbage. Up to widestMerge runs may wait so.
+// journal/even-merges.md says what that costs.
 
 // A peak is forgotten within about peakMemory, and the last writes before a pause within about pauseMemory.
 const peakMemory, pauseMemory = 15 * time.Second, 500 * time.Millisecond
@@ -34,12 +35,15 @@ func (s *Store) gaugeWrites(v *survey) {
 		applied, speed := s.applied(), float64(s.tempo.speed)
 		v.idle = s.inflow.lately.note(applied, pauseMemory) < speed/4096
 		v.atPeak = s.inflow.usually.note(applied, peakMemory) > speed/2 && !v.idle
+		v.turnsOver = s.inflow.eventsHidden > s.inflow.eventsSaved/2 && !v.idle
 	}
 }
 
 // paceRunMerges lets the merges of runs wait that have not begun, or else hastens them if many are due.
 // Files with garbage wait too, as they may soon die whole. But if a purge is due, each sweep of a few of them would walk the whole tree.
 func (v *survey) paceRunMerges(purge deadline) {
+	// While about as many events die as come, the inputs' share of all events is also that of a life which they span.
+	const leastSpansPerLife = 4
 	var fresh []*chore
 	runs, widest := 0, max(v.sizes.widestMerge, v.sizes.runFanIn)
 	for _, c := range v.chores {
@@ -48,7 +52,8 @@ func (v *survey) paceRunMerges(purge deadline) {
 		}
 	}
 	for _, c := range fresh {
-		c.waits = v.atPeak && runs < widest && !slices.ContainsFunc(c.inputs, func(file *segment) bool {
+		diesSoon := v.turnsOver && leastSpansPerLife*totalSize(c.inputs) > totalSize(v.files)
+		c.waits = (v.atPeak || diesSoon) && runs < widest && !slices.ContainsFunc(c.inputs, func(file *segment) bool {
 			return file.dead > 0 && purge.overdue(file.taintedAt)
 		})
 	}
