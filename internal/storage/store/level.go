@@ -22,6 +22,8 @@ const (
 type cell struct {
 	span
 	segments []*segment
+	// recurs is the result of recurring, once that has been called.
+	recurs []float64
 }
 
 // A level is its cells, in order. It is never changed in place.

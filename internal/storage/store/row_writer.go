@@ -21,7 +21,8 @@ type rowWriter struct {
 	events stretchWriter
 	censusTaker
 	// key is the present record's. It lies in the open pack of heads.
-	key []byte
+	key  []byte
+	hash uint64
 }
 
 // compressesAll is only for format 8. Coded packs gain too little from it.
@@ -57,7 +58,8 @@ func (w *rowWriter) addHead(h *head, cuts cuts) {
 	w.key = p.pack[len(p.pack)-len(h.key):]
 	p.pack = codec.AppendBytes(p.pack, h.value)
 	w.events.beginRecord(point{h.slot, w.key})
-	p.table().Note(h.hash())
+	w.hash = h.hash()
+	p.table().Note(w.hash)
 	w.count(sample{slot: h.slot}, len(p.pack)-before)
 	w.items, w.mainSize = w.items+1, w.mainSize+len(p.pack)-before
 	if at := fields.ExpiresAt(h.value); at != 0 {
@@ -82,6 +84,7 @@ func (w *rowWriter) endRow() {
 		w.heads.pack, w.events.held = appendCarried(w.heads.pack, w.events.held), w.events.held[:0]
 		w.count(sample{slot: w.slot}, len(w.heads.pack)-before)
 		w.carries = true
+		w.carriers.add(w.hash)
 	}
 }
 

@@ -33,6 +33,7 @@ func TestScrubChecksAFileThatWasPatchedWhileItWaited(t *testing.T) {
 func TestEveryReaderOfAScrubReportsDamageOnARealDisk(t *testing.T) {
 	t.Chdir(t.TempDir())
 	d := settledDepot(t, vfs.Default, 600)
+	d.scan(0, 600)
 	require.NoError(t, d.scrub(scrubReaders, noThrottle))
 	require.Zero(t, d.Stats().UncheckedBytes)
 	var tables []*table.Table

@@ -68,7 +68,8 @@ type census struct {
 	// cuts counts the records that have any, and erasures those that were erased.
 	cuts, erasures int
 	// carries is set if any head carries stretches.
-	carries bool
+	carries  bool
+	carriers carriers
 	// onlyShort is set if it is known that no record fills a pack of events. It is not stored.
 	onlyShort bool
 	// lowest and highest bound the deadlines of heads, or the seqs of completion records.

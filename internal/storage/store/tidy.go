@@ -139,6 +139,7 @@ func (s *Store) survey() (*survey, error) {
 	}
 	v.planGarbage(all)
 	v.planJoins()
+	v.planGathering()
 	return v, s.forgetOld()
 }
 
