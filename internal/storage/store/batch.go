@@ -17,6 +17,8 @@ type batch struct {
 	// file, if set, takes the events, and rows gets pointers to them.
 	file   *runWriter
 	lender *lender
+	// inherited has pointers that the heads get besides (inherit.go).
+	inherited inheritance
 	// erases is set once a cut may hide events that were saved before.
 	erases bool
 	// view has all that the batch's slots held before.
@@ -197,10 +199,13 @@ func (b *batch) addRow(h *head, erased bool) {
 		}
 	} else if entry.IsPrivate(h.key) && b.view.mayHaveBelow(h.point, topLevel, nil) {
 		cuts = overwriting
+	} else if len(b.inherited.byKey) > 0 {
+		b.inherited.beginRecord(h.key)
 	}
 	if len(h.value) > 0 || len(cuts) > 0 {
 		b.rows.addHead(h, cuts)
 		b.addEvents(h.point)
+		b.inherited.addBefore(nil, &b.rows.events)
 	}
 	b.events = b.events[:0]
 }
@@ -219,6 +224,7 @@ func (b *batch) addEvents(record point) {
 		} else {
 			b.file.addEvent(e)
 			b.lender.add(e)
+			b.inherited.addBefore(e, &b.rows.events)
 			b.rows.events.addPointer(e.field, e.position, pointer{b.file.highest, 1})
 		}
 	}

@@ -32,6 +32,7 @@ var (
 	targetWidest     = flag.Int("target.widest", defaultSizes.widestMerge, "how many runs of event files one merge may take")
 	targetEarly      = flag.Int("target.early", 0, "erase one parcel in so many early, if this is not 0")
 	targetRefill     = flag.Bool("target.refill", false, "replace each shard by its own snapshot just before the measured days")
+	targetCached     = flag.Float64("target.cached", 0, "the share of scans whose heads the owner has in memory")
 	targetDays       = flag.Int("target.days", 45, "the days that are measured, after 155")
 )
 
@@ -142,6 +143,9 @@ func (l *targetLoad) runDay(day int) {
 var targetStates = strings.Fields(`labelled picked_up at_origin_depot at_origin_hub in_transit at_destination_hub
 	sorted at_delivery_depot out_for_delivery delivered`)
 
+// owns reports whether the store is a shard's owner, which reads a parcel's head before each scan.
+func owns(shard uint32) bool { return shard%3 == 0 }
+
 func (l *targetLoad) scan(parcel int) {
 	l.lengths[parcel]++
 	w, length, state := &l.write, l.lengths[parcel], targetStates[l.lengths[parcel]%10]
@@ -157,7 +161,10 @@ func (l *targetLoad) scan(parcel int) {
 		binary.LittleEndian.PutUint64(w.Events[0].Text[at:], l.random.Uint64())
 	}
 	var shard uint32
-	shard, w.Key = l.place(parcel)
+	if shard, w.Key = l.place(parcel); owns(shard) && l.random.Float64() >= *targetCached {
+		_, err := l.store.Head(shard, string(w.Key))
+		require.NoError(l.b, err)
+	}
 	l.apply(shard)
 }
 
@@ -235,12 +242,16 @@ func (l *targetLoad) measure(kind string, work func() error) {
 func (l *targetLoad) sample() {
 	s := l.store
 	l.sizes = append(l.sizes, fileSize(s.view.all()...))
-	for kind, newest := range map[string]int{"under way": int(targetWay * l.perDay), "of any age": l.b.N} {
-		for i := range 50 {
-			parcel := len(l.lengths) - 1 - (len(l.sizes)+i*newest/50)%newest
+	for age, newest := range map[string]int{"under way": int(targetWay * l.perDay), "of any age": l.b.N} {
+		for i := range 149 {
+			parcel := len(l.lengths) - 1 - (len(l.sizes)+i*newest/149)%newest
 			shard, key := l.place(parcel)
 			if l.erased[parcel] {
 				continue
+			}
+			kind := age + ", follower"
+			if owns(shard) {
+				kind = age + ", owner"
 			}
 			l.measure("a head "+kind, func() error { _, err := s.Head(shard, string(key)); return err })
 			l.measure("a last event "+kind, func() error {
@@ -260,14 +271,14 @@ func (l *targetLoad) report() {
 	writes, parcels, written, kept := float64(l.writes), float64(l.b.N), 0.0, 0.0
 	for _, kind := range slices.Sorted(maps.Keys(l.costs)) {
 		if c := l.costs[kind]; strings.HasPrefix(kind, "a ") {
-			fmt.Printf("%-24s %9.2f reads, of %d bytes in all", kind, float64(c.reads)/float64(c.times), c.read/c.times)
+			fmt.Printf("%-34s %9.2f reads, of %d bytes in all", kind, float64(c.reads)/float64(c.times), c.read/c.times)
 			if c.waves > 0 {
 				fmt.Printf(", in %.2f waves", float64(c.waves)/float64(c.times))
 			}
 			fmt.Println()
 		} else {
 			written += float64(c.written) / writes
-			fmt.Printf("%-24s %9.1f bytes written a write, %6.1f read\n", kind, float64(c.written)/writes, float64(c.read)/writes)
+			fmt.Printf("%-34s %9.1f bytes written a write, %6.1f read\n", kind, float64(c.written)/writes, float64(c.read)/writes)
 		}
 	}
 	for _, size := range l.sizes {

@@ -50,7 +50,7 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
 		origin := s.lastNumber.Add(1)
-		b.rows.events.headsCarry = true
+		b.rows.events.headsCarry, b.rows.events.files = true, b.view.files
 		if b.file = s.newRunWriter(origin, origin, 0); c.Borrow != nil {
 			b.lender = s.newLender(b.file, c.Borrow)
 		}
@@ -110,7 +110,9 @@ func (b *batch) addTape(frozen *tape, shards []uint32, tenancies map[uint32]tena
 		if i+1 < len(shards) {
 			upcoming = frozen.backlog(shards[i+1]).appendChunks(upcoming)
 		}
-		b.upcoming = upcoming
+		if b.upcoming = upcoming; b.file != nil {
+			b.inherited.beginSlot(frozen.notes.take(tenancies[shard].slot))
+		}
 		b.add(tenancies[shard].slot, chunks)
 		b.lender.lend(shard)
 	}

@@ -51,7 +51,8 @@
 // of many gigabytes makes merges of that size, each time that it has doubled.
 //
 // In format 9 a checkpoint also writes an event file (event_file.go), and the tree gets only pointers (pointer.go),
-// which the heads carry (carried.go). Runs of event files are merged with their neighbours in age, in steps (event_merge.go). Events that were
+// which the heads carry (carried.go). A new head inherits the pointers of the last, if that was just read (inherit.go).
+// Runs of event files are merged with their neighbours in age, in steps (event_merge.go). Events that were
 // saved in format 8, or that came in a small snapshot, stay in the tree until they are erased.
 // Those of a large snapshot go to event files by the deadlines of their records (event_stage.go).
 //
@@ -116,7 +117,8 @@
 //   - conversion;
 //   - erased bytes whose time is up (purge.go), and dead events in event files (event_garbage.go);
 //   - room: erased records, expired completion records, and shards that have left (garbage.go);
-//   - neighbouring bottom cells that are small.
+//   - neighbouring bottom cells that are small;
+//   - segments that have pointers of the same records (gather.go).
 //
 // A chore that is about to fill the disk is broken off, and tried again later (room.go).
 //
@@ -144,6 +146,7 @@
 //
 // model_test.go runs random calls on the store and on the model, with crashes. fault_test.go fails
 // each write and spoils each file. layout_test.go grows stores of several levels.
-// event_file_test.go repeats the fault tests in format 9, and searches the disk for erased text. The simulator runs whole
+// event_file_test.go repeats the fault tests in format 9, and searches the disk for erased text. event_crash_test.go
+// does so after a crash at each write of a patch, a sweep and a merge of runs. The simulator runs whole
 // clusters on this store, with packs of a few bytes (simulation.go).
 package store

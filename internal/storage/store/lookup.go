@@ -18,7 +18,7 @@ func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
 	h := headSearches.Get().(*headSearch)
 	defer h.end()
 	r, err := s.readInto(h.backlogs[:0], shard, func(v *view, slot slot) []*segment {
-		h.point, h.store = point{slot, codec.View(key)}, s.Store
+		h.point, h.store, h.active = point{slot, codec.View(key)}, s.Store, s.active.Load()
 		return v.mayHave(h.segments[:0], h.point)
 	})
 	if err != nil {
@@ -46,6 +46,8 @@ type headSearch struct {
 	point
 	value []byte
 	whole bool
+	// active is the tape that gets the record's next write, or an earlier one.
+	active *tape
 	// These say where the search is.
 	store *Store
 	in    *segment
@@ -99,7 +101,9 @@ func (h *headSearch) lookInPack(_ int, last, pack []byte) error {
 		return nil
 	}
 	return findHead(h.place[0].Dictionary, last, pack, h.key, func(found head) {
-		found.slot = h.slot
+		if found.slot = h.slot; h.value == nil {
+			h.active.notePointers(&found)
+		}
 		h.add(found.value)
 		h.store.carriedLately.note(h.in, h.hash(), &found)
 	})

@@ -42,6 +42,7 @@ func agreeFrom(t *testing.T, untilUpgrade *rapid.Generator[int], expiring, dropp
 		m.expiring, m.dropping = expiring, dropping
 		m.stepwise = rapid.Bool().Draw(t, "stepwise")
 		m.untilUpgrade = untilUpgrade.Draw(t, "checkpoints before the upgrade")
+		m.roomyHeads = m.untilUpgrade >= 0 && rapid.Bool().Draw(t, "roomy heads")
 		disk := newMemDisk()
 		if old != nil {
 			disk, m.model, m.now = old.disk(t), old.model(t), afterOldSample
@@ -73,6 +74,8 @@ type machine struct {
 	*writer
 	// stepwise keeps the store from tidying unasked, so that calls meet it at every stage of that.
 	stepwise bool
+	// roomyHeads lets heads carry and inherit many pointers, which tiny packs have no room for.
+	roomyHeads bool
 	// untilUpgrade counts the checkpoints that are still to be written in format 8. It is negative if all are.
 	untilUpgrade int
 	disk         *crashingDisk
@@ -116,6 +119,10 @@ func (d *crashingDisk) beforeOp(op errorfs.Op) error {
 func (m *machine) start(t *rapid.T, disk *memDisk) (checkpoint state.Checkpoint) {
 	m.disk = &crashingDisk{memDisk: disk}
 	config := testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(m.disk.beforeOp)))
+	if m.roomyHeads {
+		config.sizes = new(tinySizes)
+		config.sizes.pack, config.sizes.widePack = 600, 900
+	}
 	if m.stepwise {
 		config = stepwise(config)
 	}
@@ -153,7 +160,16 @@ func (m *machine) close(t *rapid.T) {
 func drawShard(t *rapid.T) uint32 { return rapid.Uint32Range(0, testShards-1).Draw(t, "shard") }
 
 func (m *machine) apply(t *rapid.T) {
-	m.write(m.store, m.model, drawShard(t), rapid.IntRange(0, 12).Draw(t, "writes"))
+	m.decide(t, drawShard(t), rapid.IntRange(0, 12).Draw(t, "writes"))
+}
+
+// decide makes writes. In all shards but the last it first reads the heads, as an owner does.
+func (m *machine) decide(t *rapid.T, shard uint32, writes int) {
+	for i := 0; shard < testShards-1 && i < len(testKeys); i++ {
+		_, err := m.store.Head(shard, testKeys[i])
+		require.NoError(t, err)
+	}
+	m.write(m.store, m.model, shard, writes)
 }
 
 func (m *machine) read(t *rapid.T) {
@@ -204,7 +220,7 @@ func (m *machine) endCheckpoint(t *rapid.T) {
 // manyCheckpoints makes enough segments for merges.
 func (m *machine) manyCheckpoints(t *rapid.T) {
 	for range rapid.IntRange(1, fanIn).Draw(t, "checkpoints") {
-		m.write(m.store, m.model, m.random.Uint32N(testShards), 2)
+		m.decide(t, m.random.Uint32N(testShards), 2)
 		m.beginCheckpoint(t)
 	}
 }

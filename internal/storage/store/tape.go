@@ -49,6 +49,7 @@ type tape struct {
 	size atomic.Int64
 	// holders are the store and its readings. The last to let go frees the blocks for reuse.
 	holders atomic.Int32
+	notes   pointerNotes
 }
 
 // A track has the shards whose numbers leave the same remainder.
