@@ -3,7 +3,7 @@
 A tester who wrote none of the code had half an hour and four cores of a busy machine. The runs used real nodes of commit d56f9dc6 in format 9, once each, unless a row says otherwise.
 **No run lost confirmed data, gave a wrong answer or kept erased text past the cluster's `erase-within`.** There were two finds:
 
-- [dead-photos-keep-their-room](../bugs/dead-photos-keep-their-room.md), which is open.
+- [dead-photos-keep-their-room](../bugs/dead-photos-keep-their-room.md), which has since been fixed.
 - [dev-raises-erase-within](../bugs/dev-raises-erase-within.md), which is fixed. It voided the first search for erased text, which was then repeated.
 
 ## The promises, and what was tried
