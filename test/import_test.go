@@ -221,3 +221,16 @@ func TestOnlyAnAdminImports(t *testing.T) {
 	require.Contains(t, c.verb(node, "import", fileWith(t, "key,cents\n1Z9,4000\n")).succeeds(), "created 1 records")
 	c.verb(node, "import", fileWith(t, strings.Replace(parcelLine("a", 1), `"1700000000000000"`, fmt.Sprint(api.MaxSeq), 1))).fails("later than the cluster's time")
 }
+
+// TestImportPage runs the commands of the page as they stand, but on free ports.
+func TestImportPage(t *testing.T) {
+	t.Parallel()
+	ports, err := devcluster.ReservePorts(6)
+	require.NoError(t, err)
+	defer ports.Release()
+	page, err := os.ReadFile("../docs/operators/import.md")
+	require.NoError(t, err)
+	text := fmt.Sprintf("```sh\nexport %s\ntrap 'kill $(jobs -p); wait' EXIT\n```\n%s", draftFormat[0], page)
+	text = strings.NewReplacer("7400", fmt.Sprint(ports.First), "7500", fmt.Sprint(ports.First+30)).Replace(text)
+	runPage(t, "", codeBlock.FindAllStringSubmatch(text, -1))
+}

@@ -1,4 +1,4 @@
-// Package backup copies a cluster's data out, and back in: the verbs backup, restore and export.
+// Package backup copies a cluster's data out, and back in: the verbs backup, restore, export and import.
 // A forced recovery (recover.go) is a restore from a surviving replica.
 //
 // It is a client with an admin token, so nodes need no way to the destination. It takes an image

@@ -20,8 +20,8 @@ const (
 	counterKind, historyKind, deadlineKind = 1, 3, 4
 	// A change's operations have these in their top three bits.
 	shortAppend, shortAdd, shortMove, shortSet = 4, 5, 6, 7
-	// The change of a follow-up begins with this, and then has its answer.
-	followUpFlag = 1
+	// The change of a follow-up begins with the first of these, and then has its answer. That of a part or of an imported event has both.
+	followUpFlag, partFlag = 1, 8
 	// An answer has its outcome, and then its results. It may end with one of two fields for the digest of its key.
 	outcomeSize, resultTag, labelTag, guardTag = 2, 3<<3 | 2, 14<<3 | 1, 15<<3 | 1
 	// A result that is a deadline begins with this.
@@ -87,6 +87,8 @@ func (e *Encoder) write() int {
 	if client < seq {
 		e.step(e.done, seq, opClient, 0)
 		e.out = e.AppendClient(e.out, in[client:seq])
+	}
+	if client < seq || binary.LittleEndian.Uint64(in[seq:])<<8 != 0 { // The creation of an imported record has a seq and no client.
 		e.step(seq, seq+seqSize, opSeq, 0)
 		e.out = appendSeq(e.out, in[seq:], e.time)
 	}
@@ -121,7 +123,7 @@ func appendSeq(buf, seq []byte, time uint64) []byte {
 
 // change makes holes of the amounts that are added. Like the functions below, it takes the entry up to its part's end.
 func (e *Encoder) change(in []byte, at int) {
-	if at < len(in) && in[at] == followUpFlag {
+	if at < len(in) && in[at]&^partFlag == followUpFlag {
 		answer, end := stringAt(in, at+1)
 		if at = end; end != unknown {
 			e.results(in[:end], answer+outcomeSize, 0)
