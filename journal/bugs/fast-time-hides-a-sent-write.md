@@ -37,4 +37,4 @@ The last two are from reasoning, and have no script.
 
 **Test.** The stories `fast-time-in-the-opening`, `fast-time-in-an-old-opening` and `fast-id-in-a-backup` apply a write twice without the fix, and so does seed 493 in `TestSeedsThatOnceFailed`.
 `fast-time-in-the-file` and `fast-time-in-an-old-file` are for an earlier opening's time. All four libraries follow their transcripts.
-For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, and `floors_test.go` in `engine/owner`. No test has yet made real nodes tell the fast time themselves.
+For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, `floors_test.go` in `engine/owner`, and `outbox_floor_test.go` in `test`. No test has yet made real nodes tell the fast time themselves.
