@@ -38,3 +38,4 @@ The first is an ordinary recovery, in which one old machine of three can serve n
 
 **Test.** `TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord` and `TestRecoveryOnMachinesThatRanACopyNeedsTheOperatorsWord` in `test`, the cases `keo`, `kco` and `fss` of
 `TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes` in `internal/control/backup`, and `TestMachineTellsOfARunOnlyOnceItsDirectoryHasStopped` in `internal/storage/rundir`.
+`test/known/guard-forgets-a-moved-disk` plays the second of the two histories on real nodes, and is expected to fail.
