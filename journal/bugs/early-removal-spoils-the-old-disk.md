@@ -18,6 +18,30 @@ The recovery needs both n3 and n4 started on empty directories. It listed 29 wri
 
 **Cause.** Beside a gone node, the owner removes the lost voter before the copy begins (`leavesEarly` in `membership/plan.go`). So a few seconds on the wrong directory cost the node its vote in all of its shards, until they have all been copied again.
 
-**Not tried.** The owner could wait some minutes before that removal, so that a mistake which is soon corrected costs nothing. A reboot in those minutes would then [wait for the dead node](long-dead-node-stops-a-refill.md), as in 1.3.0.
+**Tried: a delay.** With [this patch](../runs/delay-the-early-removal.patch), the owner waits until the node has run on its new disk for five minutes. A mistake that is corrected sooner then costs nothing.
+But a reboot in those minutes [waits for the dead node](long-dead-node-stops-a-refill.md), as in 1.3.0, and the fault tests forbid that. So the patch was not kept.
+
+| | As it is | With the delay |
+|---|---|---|
+| This bug's script | No answer | The two nodes serve. |
+| The four histories of `TestReplacedDiskHelpsNoMoveThatARebootCouldMiss` | No write is lost. | No write is lost. |
+| The four stories of a reboot during a refill beside a gone node | All serve. | None serves. |
+| The simulator's seeds 1 to 100, of which 14 have such a reboot | All mend. | 13 do not mend. |
+
+**No design can have everything.** A shard is on A, B and C, the refill of B has begun, and G is listed as gone. We would like three things:
+
+1. If A and C reboot, they serve without G.
+2. If C dies and B gets its old disk back, A and B go on as in 1.3.0. That includes rebuilding C's replica on G, if G returns.
+3. A shard does not serve without a confirmed write that G has.
+
+In one history the power fails now, and A, C and the new disk of B start again. In the other, demand 2 moves the shard to G, which confirms a write. Then G stops, A and the catalog are put back to now, and the same three disks start.
+Those disks are the same in both histories, and no other node answers. Demand 1 has them serve in the first, and demand 3 forbids that in the second.
+
+| Design | What it gives up |
+|---|---|
+| 1.3.0 | Demand 1. `node remove` of G ends the wait. |
+| The early removal | Demand 2. A forced recovery ends the wait. |
+| The delay | Demand 1 for five minutes, and demand 2 after that. |
+| The refill's entry lists the gone nodes. A reboot passes over those, and the shard does not move to them until every voter knows that the list is withdrawn. | Only the rebuild on G in demand 2, so this gives up least. It is not built. It needs a new format, the balancer must know of the list, and [two earlier rules](replaced-disk-runs-again.md) for passing over a node each lost a write. |
 
 **Test.** `test/known/early-removal-spoils-the-old-disk` is expected to fail. It passes on 1.3.0, and if n4 is removed first.
