@@ -120,7 +120,7 @@ It spoils a name in each kind of dictionary, and it counts the reads of a head a
 
 Six lines of the coding and of [staged runs](staged-runs.md) were broken by hand. Five failed a test at once. The sixth, which checks the key of a remembered head, needed a new test.
 At d9e7bc5e the simulator ran 4,000 fresh seeds of the real store in format 9, and 4,000 with an upgrade. One failed: in seed 3005000000007803769 a disk that had been put back was taken for a fork.
-That seed has no wrong answer and no error of the store. It resembles [what is left of an earlier bug](bugs/old-disk-forks-from-a-fellow.md), but it was not traced.
+That seed has no wrong answer and no error of the store. Its cause was [a late packet from a destroyed disk](bugs/old-disk-forks-from-a-fellow.md), and is fixed.
 
 ## What is left
 

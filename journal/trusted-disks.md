@@ -36,7 +36,7 @@ The first only announces the setting, and all nodes must have that edit before t
 ## What we measured
 
 Of 2,000 fresh seeds of the family `TrustSeeds`, a replica went on by the setting in 1,041, and none gave a wrong answer. One failed, 7750000000001001397:
-half a minute after the setting was turned off, a disk that had been put back five times [passed for a fork](bugs/old-disk-forks-from-a-fellow.md).
+half a minute after the setting was turned off, a disk that had been put back five times [passed for a fork](bugs/old-disk-forks-from-a-fellow.md). That is fixed.
 
 Each of the three planted bugs in `planted_trust_test.go` loses a write in its story.
 

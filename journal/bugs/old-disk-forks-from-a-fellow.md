@@ -1,6 +1,6 @@
 # old-disk-forks-from-a-fellow
 
-**State.** Fixed, unless the only fellow that heard the lost run crashed in that moment. Nothing is lost.
+**State.** Fixed, but for the cases under "Left". Nothing is lost.
 
 **Found by** the simulator's seed 3000000000000990247, at 3cd7484e.
 
@@ -21,9 +21,19 @@ The last tells it from a copy of the witness. That has served with some of those
 
 **Cost.** A pass over the node's replicas for each packet of a peer that it ignores, while it is in doubt.
 
+**Third fix,** for a disk that is put back twice, as in seed 7750000000001001397. A peer keeps the trail that a run showed when the two first met, and the run may own up to more afterwards.
+So two peers can hold different trails of one lost run. The disk owned up by whichever came first, and then found nothing new in the other peer's mark. It so missed the first lost run, whose witnesses later accused it.
+A run that has yet to take part now weighs every peer's trail before it clears that peer's mark (`retold` in `identity/judge.go`). The verdict is the one that the disk would have reached had that peer come first, so it heeds no disk that it could not heed before.
+
+**Fourth fix.** Seed 3005000000007803769 had no fork between running disks. A packet from a peer's destroyed disk came 13 s late, just after the peer's new disk had been cut off, and its verdict stood until the next packet.
+A disk that its node has replaced now accuses only while it goes on sending (`Accuser` in `liveness/witness.go`). Each packet is still judged by itself.
+
 **Left.** Only a node that shares no shard with the disk remembers a lost run which took part, as the fellow that heard it has forgotten that. The two still ignore each other.
 A copy in which this disk and that node served, and the fellow had an empty disk, leaves the same marks.
 To close that, a run would have to wait until a fellow has synced its mark, which adds a sync to every start. That is not built.
+
+The second fix also fails if two voters of one shard remember the lost run, and the voters of the disk's other shards do not. Neither witness can second the other.
+With the lost run they are a majority of that shard, so a copy of the three that has confirmed writes leaves the same marks.
 
 **Tried** before that. The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
 That passed the scripts of both bugs, but not the seed above, in which shards had moved onto both nodes. We ran 4,000 seeds of five nodes with only old disks, crashes, cuts and moves:
@@ -39,7 +49,7 @@ It was not kept. It took about 190 lines, a new part of the packet and two lists
 
 Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree on all that they have applied, but so would a copy whose lost run had only voted or acknowledged.
 
-**In format 9** the accuser may also be a voter that the disk has [gone on without by a statement](../statements.md#what-is-left). Seed 7750000000001001397 showed a false fork at commit 279686b68.
+**In format 9** the accuser may also be a voter that the disk has [gone on without by a statement](../statements.md#what-is-left).
 It would not be safe simply to let the second fix cover such a voter. That fix rests on the shared replicas having stood still, and these have served. If the accuser is from a copy, both histories then have writes.
 The two would first have to compare their logs while they still ignore each other. That is not built.
 
@@ -47,4 +57,5 @@ The two would first have to compare their logs while they still ignore each othe
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
 For the second fix, `TestRunThatOnlyOneFellowSawIsNoFork` and `TestCopyOfAFellowStopsNoOtherShard` there.
+For the third, `TestOldDiskOwnsUpToTheLostRunsInEveryPeersTrail` there, and for the fourth `TestReplacedDiskAccusesOnlyWhileItSends` in `internal/engine/liveness`.
 `test/known/old-disk-forks-from-a-fellow` shows what is left, and is expected to fail.

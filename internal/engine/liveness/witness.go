@@ -40,6 +40,10 @@ func (w *witness) against(boot identity.Mark) sighting {
 	return w.witnessed
 }
 
+func (w *witness) isFormer(disk cluster.DiskID) bool {
+	return slices.ContainsFunc(w.former, func(m sighting) bool { return m.Disk == disk })
+}
+
 // see takes a later mark. An empty one, which format 4 logged, forgets all.
 func (w *witness) see(s sighting) {
 	if s.Disk == 0 {
@@ -73,9 +77,10 @@ func (t *Table) Evidence(from cluster.NodeID, h *Heartbeat) identity.Evidence {
 }
 
 // Accuser returns a peer whose mark shows that our disk has forked, or 0.
+// A disk that its node has replaced accuses only while it goes on sending, as a late packet may outlive it.
 func (t *Table) Accuser() cluster.NodeID {
 	for _, p := range t.peers {
-		if p.verdict == identity.Forked {
+		if p.verdict == identity.Forked && (t.now < p.judgedAt+t.contact || !p.isFormer(p.claims.Disk)) {
 			return p.id
 		}
 	}

@@ -2,10 +2,12 @@ package liveness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
@@ -57,5 +59,20 @@ func TestPeerThatIgnoresUsHasNotAcceptedUs(t *testing.T) {
 	for node, h := range map[cluster.NodeID]Heartbeat{2: {}, 3: {Witnessed: id.Mark(0), Ack: 1}, 4: {Retired: true}} {
 		table.Receive(node, &h, identity.Sound, 2)
 		require.Equal(t, node != 2, table.Accepted(node))
+	}
+}
+
+func TestReplacedDiskAccusesOnlyWhileItSends(t *testing.T) {
+	id := &identity.Identity{Disk: 1}
+	require.NoError(t, id.Begin(1, 0))
+	replaced, present := identity.Mark{Disk: 2}, identity.Mark{Disk: 3}
+	for mark, accuser := range map[identity.Mark]cluster.NodeID{replaced: 0, present: 2} {
+		table := New(1, id)
+		table.Restore(Marks{2: {witnessed: sighting{Mark: present}, former: []sighting{{Mark: replaced}}}})
+		table.Receive(2, &Heartbeat{Mark: mark}, identity.Forked, time.Minute)
+		table.Advance(time.Minute, Condition{}, Pace{})
+		require.EqualValues(t, 2, table.Accuser())
+		table.Advance(time.Minute+timeout.Longest, Condition{}, Pace{})
+		require.Equal(t, accuser, table.Accuser())
 	}
 }

@@ -42,7 +42,13 @@ type Evidence struct {
 func (id *Identity) Judge(e Evidence) Verdict {
 	skipped, lack := slices.Contains(id.Skipped, e.From), func(m Mark) bool { return id.Owes(e.From, m) }
 	lacks, lacksRun := lack(e.Seen), func(m Mark) bool { return lack(m.start()) }
+	// We may have owned up to the run that it saw by another peer's trail, which named fewer lost runs than its own.
+	retold := !lacks && id.Fails(e.Seen) && !id.TakesPart()
 	switch {
+	case retold && e.Trail == nil:
+		return Unclear
+	case retold && slices.ContainsFunc(e.Trail, lacksRun) && id.tookPartOnlyIn(e.marks()):
+		return Behind
 	case !lacks && !skipped:
 		return Sound
 	case slices.Contains(id.GivenUp, e.From):
@@ -69,11 +75,11 @@ func (id *Identity) Judge(e Evidence) Verdict {
 func (e Evidence) marks() Trail { return append(slices.Clip(e.Trail), e.Seen) }
 
 // Lacks reports whether the disk neither lives up to a mark, nor has owned up to that.
-func (id *Identity) Lacks(m Mark) bool { return id.fails(m) && !id.Missed.has(m) }
+func (id *Identity) Lacks(m Mark) bool { return id.Fails(m) && !id.Missed.has(m) }
 
 // Owes is Lacks for the mark of one peer. Nothing was made up for with the word of one that was skipped.
 func (id *Identity) Owes(peer cluster.DiskID, m Mark) bool {
-	return id.Lacks(m) || id.fails(m) && slices.Contains(id.Skipped, peer)
+	return id.Lacks(m) || id.Fails(m) && slices.Contains(id.Skipped, peer)
 }
 
 // tookPartOnlyIn reports whether a trail has the last run that took part, up to its end. A running volume may have been copied.

@@ -22,7 +22,7 @@ func (id *Identity) Weigh(kept Mark, logEnd uint64) {
 	switch {
 	case kept.Disk != id.Disk:
 		id.Unproven = true
-	case len(id.Runs) == 0 || id.fails(kept):
+	case len(id.Runs) == 0 || id.Fails(kept):
 		id.InDoubt, id.Cut = true, true
 	case !kept.SameBoot(id.Mark(0)):
 		id.Unproven = true // It has run elsewhere since.

@@ -55,6 +55,38 @@ func TestRunThatOnlyOneFellowSawIsNoFork(t *testing.T) {
 	})
 }
 
+// A disk is put back twice. n1 met the second lost run before that had owned up to the first, and n2 met it afterwards.
+// The disk must learn of the first from n2, even if it hears n1 sooner.
+func TestOldDiskOwnsUpToTheLostRunsInEveryPeersTrail(t *testing.T) {
+	shape := calmShape(5)
+	shape.shards = 2
+	tellOn(t, shape, func(s script) {
+		n1, n2, victim, witnesses := s.machine(1), s.machine(2), s.machine(3), s.machines[3:]
+		s.place(0, 3, 4, 5)
+		s.place(1, 1, 2, 3)
+		s.rest()
+		victim.backUp()
+		s.cut(victim, n1, 4*time.Second)
+		victim.restart(killed, 0)
+		s.runFor(3 * time.Second)
+		for _, m := range witnesses {
+			m.stop(killed)
+		}
+		for range 2 {
+			victim.stop(powerCut)
+			s.runFor(2 * time.Second)
+			s.putBack(victim)
+			s.cut(victim, n2, time.Second)
+			victim.start()
+			s.runFor(5 * time.Second)
+		}
+		for _, m := range witnesses {
+			m.start()
+		}
+		s.runFor(10 * time.Second)
+	})
+}
+
 // To n3 alone this looks the same. But n1 does not heed the copy either, so neither gives way, and their other shard serves on.
 func TestCopyOfAFellowStopsNoOtherShard(t *testing.T) {
 	before := func(s script) {

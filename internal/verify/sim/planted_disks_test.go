@@ -221,7 +221,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "fork-cleared-before-a-skipped-node", breaks: SameEntries, script: "TestCopyOwnsUpToNoNodeThatItDidWithout", maskedByPast: true,
 		file: "engine/liveness/table.go",
-		old:  "t.identity.Owes(h.Mark.Disk, h.Witnessed)", new: "t.identity.Lacks(h.Witnessed)",
+		old:  "t.identity.Fails(h.Witnessed)", new: "t.identity.Lacks(h.Witnessed)",
 	},
 	{
 		name: "fork-feared-of-a-lost-idle-run", breaks: NoPanic, script: "TestOldDiskOwnsUpToTheIdleRunsThatItLost", maskedByWords: true,
