@@ -27,15 +27,15 @@ func BenchmarkAbsentKey(b *testing.B) {
 }
 
 func BenchmarkBuildFilter(b *testing.B) {
-	hashes := make([]uint64, 300_000)
-	for i := range hashes {
-		hashes[i] = rand.Uint64()
+	var all hashes
+	for range 300_000 {
+		all.add(rand.Uint64())
 	}
 	for b.Loop() {
-		_, err := appendFilter[uint16](nil, hashes, func() {})
+		_, err := appendFilter[uint16](nil, &all, nil, func() {})
 		require.NoError(b, err)
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(hashes)), "ns/key")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*all.count), "ns/key")
 }
 
 // BenchmarkLocate searches indexes of more than the processor's caches hold.

@@ -23,6 +23,7 @@
 // coarse. Each is loaded at its first use. Large ones lie outside Go's heap. A Set
 // keeps them within a budget (budget.go): short of memory it gives up filters first, which
 // costs a read in vain for each table without one, and then indexes, which must be read again.
+// The fine filters of the latest tables also share a few sieves, of a byte a key, which spare most look-ups their filters (sieve.go).
 // A dictionary has at most 72 KiB. It is loaded, counted, checked and patched as a part of the index, so it costs no read of its own.
 //
 // # Reading
@@ -30,7 +31,7 @@
 // A thread that waits for one read costs more than the read. So look-ups are written plainly, and
 // Together runs many as coroutines: once each wants packs, all those go to the disk at once (read.go).
 // On Linux, a pack that the kernel has not cached is read past its cache, which halves the cost.
-// One that is asked for again soon is read through the cache, and so stays there (fetch.go).
+// One that is asked for a third time soon is read through the cache, and so stays there (fetch.go).
 //
 // # Patches
 //

@@ -40,43 +40,30 @@ func (f *filter) admits(hash uint64) (ok bool) {
 	return ok
 }
 
-// These are enough for a checkpoint and a merge.
-var filterBuilders = make(recycle.Few[xorfilter.BinaryFuseBuilder], 2)
-
-// share returns the hashes of each slice. It reorders them in place, as a copy would take more memory than all else in a merge.
-func share(hashes []uint64, count int) [][]uint64 {
-	shares, sizes := make([][]uint64, count), make([]int, count)
-	for _, hash := range hashes {
-		sizes[sliceOf(hash, count)]++
-	}
-	for i, room := 0, hashes; i < count; i++ {
-		shares[i], room = room[:0:sizes[i]], room[sizes[i]:]
-	}
-	for i := range shares {
-		// The first hash that is not yet in its share changes places with what is there.
-		for len(shares[i]) < sizes[i] {
-			next := &shares[i][:sizes[i]][len(shares[i])]
-			home := &shares[sliceOf(*next, count)]
-			*home = (*home)[:len(*home)+1]
-			*next, (*home)[len(*home)-1] = (*home)[len(*home)-1], *next
-		}
-	}
-	return shares
+type filterBuilder struct {
+	xorfilter.BinaryFuseBuilder
+	slice []uint64
 }
 
-// appendFilter makes a single slice if rest is nil. Otherwise it calls rest between slices.
-func appendFilter[T uint8 | uint16](buf []byte, hashes []uint64, rest func()) ([]byte, error) {
+// These are enough for a checkpoint and a merge.
+var filterBuilders = make(recycle.Few[filterBuilder], 2)
+
+// appendFilter makes a single slice if rest is nil. Otherwise it calls rest between slices. A sieve, if given, gets the hashes too.
+func appendFilter[T uint8 | uint16](buf []byte, all *hashes, shared *sieve, rest func()) ([]byte, error) {
 	builder := filterBuilders.Get()
 	defer filterBuilders.Put(builder)
-	shares := [][]uint64{hashes}
-	if count := len(hashes) / sliceKeys; rest != nil && count > 1 {
-		shares = share(hashes, count)
+	count := 1
+	if rest != nil {
+		count = max(all.count/sliceKeys, 1)
 	}
-	for i, hashes := range shares {
+	for i := range count {
 		if i > 0 {
 			rest()
 		}
-		f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
+		if builder.slice = all.appendSlice(builder.slice[:0], i, count); shared != nil {
+			shared.add(builder.slice)
+		}
+		f, err := xorfilter.BuildBinaryFuse[T](&builder.BinaryFuseBuilder, builder.slice)
 		if err != nil {
 			return buf, err
 		}

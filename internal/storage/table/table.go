@@ -28,6 +28,7 @@ type Config struct {
 type Set struct {
 	fs     vfs.FS
 	dir    string
+	sieves sieves
 	budget budget
 	files  files
 	watch  func(wait func())
@@ -57,6 +58,8 @@ func (s *Set) Path(number uint64) string { return s.fs.PathJoin(s.dir, Name(numb
 // A Table may be read by many goroutines at once.
 type Table struct {
 	// These are nil until they are needed.
+	// sieve is set if this process wrote the table, with a fine filter.
+	sieve  *sieve
 	filter atomic.Pointer[filter]
 	index  atomic.Pointer[index]
 
@@ -106,8 +109,11 @@ func (t *Table) Remove() error {
 	return errors.Join(closeErr, err)
 }
 
-// MayHave is false only for a hash that the writer was not told of. It never waits, so it is true until the filter is loaded.
+// MayHave is false only for a hash that the writer was not told of. It never waits, so it may be true until the filter is loaded.
 func (t *Table) MayHave(hash uint64) bool {
+	if t.sieve != nil && !t.sieve.admits(hash) {
+		return false
+	}
 	f := t.filter.Load()
 	return f == nil || f.admits(hash)
 }

@@ -46,8 +46,7 @@ type Writer struct {
 	options Options
 	info    Info
 	*scratch
-	// hashes is nil until the first is noted, as most tables have no filter.
-	hashes []uint64
+	hashes hashes
 	// file is nil until the first write, and has written bytes.
 	file    vfs.File
 	written int64
@@ -63,7 +62,7 @@ type scratch struct {
 }
 
 // These are enough for a checkpoint and two merges.
-var scratches, spareHashes = make(recycle.Few[scratch], 8), make(recycle.Few[[]uint64], 4)
+var scratches = make(recycle.Few[scratch], 8)
 
 // Create starts a table, whose number must not be in use. Finish or Abort must follow.
 func (s *Set) Create(number uint64, options Options) *Writer {
@@ -74,17 +73,10 @@ func (s *Set) Create(number uint64, options Options) *Writer {
 func (w *Writer) Size() int64 { return w.written + int64(len(w.unwritten)) }
 
 // Keys returns how many hashes were noted.
-func (w *Writer) Keys() int { return len(w.hashes) }
+func (w *Writer) Keys() int { return w.hashes.count }
 
 // Note has the filter admit a hash. Repeats are allowed, but slow unless they come together.
-func (w *Writer) Note(hash uint64) {
-	if w.hashes == nil {
-		w.hashes = *spareHashes.Get()
-	}
-	if n := len(w.hashes); n == 0 || w.hashes[n-1] != hash {
-		w.hashes = append(w.hashes, hash)
-	}
-}
+func (w *Writer) Note(hash uint64) { w.hashes.add(hash) }
 
 // Add copies a pack whose items have the keys from first to last. Those must be above all earlier ones.
 func (w *Writer) Add(first, last, pack []byte) {
@@ -153,20 +145,22 @@ func (w *Writer) Finish() (*Table, error) {
 	info := &w.info
 	info.indexAt = w.Size()
 	indexMemory := w.addPart(w.index.appendTo(w.unwritten, w.Dictionary), nil)
-	info.filterAt, info.Keys = w.Size(), len(w.hashes)
+	info.filterAt, info.Keys = w.Size(), w.hashes.count
 	var filterMemory *memory
+	var shared *sieve
 	switch {
 	case info.Keys > 0 && w.options.Coarse:
-		filterMemory = w.addPart(appendFilter[uint8](w.unwritten, w.hashes, w.options.Rest))
+		filterMemory = w.addPart(appendFilter[uint8](w.unwritten, &w.hashes, nil, w.options.Rest))
 	case info.Keys > 0:
-		filterMemory = w.addPart(appendFilter[uint16](w.unwritten, w.hashes, w.options.Rest))
+		shared = w.set.sieves.withRoomFor(info.Keys, int(w.set.budget.limit/64))
+		filterMemory = w.addPart(appendFilter[uint16](w.unwritten, &w.hashes, shared, w.options.Rest))
 	}
 	info.Size, info.Last = w.Size(), slices.Clip(info.Last)
 	if w.write(len(w.unwritten)); w.err != nil {
 		return nil, w.err
 	}
 	t, file := w.set.Open(*info), w.file
-	w.file = nil
+	t.sieve, w.file = shared, nil
 	if err := errors.Join(file.Sync(), file.Close(), t.adopt(indexMemory, filterMemory)); err != nil {
 		_ = t.Remove() // The caller must cope with files that a crash leaves, and so with this one.
 		return nil, err
@@ -211,8 +205,6 @@ func (w *Writer) Abort() {
 		s.index = indexBuilder{entries: s.index.entries[:0], marks: s.index.marks[:0]}
 		scratches.Put(s)
 	}
-	if w.hashes != nil {
-		spareHashes.Put(new(w.hashes[:0]))
-	}
-	w.file, w.scratch, w.hashes = nil, nil, nil
+	w.hashes.free()
+	w.file, w.scratch = nil, nil
 }
