@@ -42,7 +42,7 @@ type budget struct {
 func splitMemory(total int64) budget {
 	b := budget{
 		// Below 1 GiB the cache gives way, as a busy heap that lacks room is collected without a pause.
-		heads:      min(max((total-2*MinMemory)/4, total/16), total/8),
+		heads:      min(max((total-640<<20)/3, total/32), total/8),
 		blocks:     total / 32,
 		checkpoint: min(total/32, 256<<20),
 		records:    min(total/128, 32<<20),

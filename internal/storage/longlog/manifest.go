@@ -37,6 +37,7 @@ type listed struct {
 func (l *Log) save(coming []listed) error {
 	l.measure()
 	m := manifest{clock: l.now(), renewed: l.Renewed(), own: l.own}
+	m.shards = make([]listed, 0, tracks*len(l.tracks[0].shards)+len(coming))
 	l.each(func(shard uint32, s *shardLog) {
 		if s.held() {
 			m.shards = append(m.shards, listed{shard, *s})

@@ -116,9 +116,15 @@ type asked []atomic.Uint32
 // newAsked remembers packs that would fill about a quarter of a budget.
 func newAsked(memory int64) asked { return make(asked, memory/(4*page)+1) }
 
-// again notes a pack, and reports whether it was there already.
+// again notes a pack, and reports whether it was there twice already. On an old store, chance brings one in twenty a second time.
 func (a asked) again(p Place) bool {
 	hash := (p.table.Number<<40 + uint64(p.offset) + 1) * 0x9e3779b97f4a7c15
-	short := uint32(hash ^ hash>>32)
-	return a[hash>>32*uint64(len(a))>>32].Swap(short) == short
+	const twice = 1
+	short, slot := uint32(hash^hash>>32)&^twice, &a[hash>>32*uint64(len(a))>>32]
+	was := slot.Load()
+	if was&^twice == short {
+		short |= twice
+	}
+	slot.Store(short)
+	return was == short
 }

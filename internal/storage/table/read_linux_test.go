@@ -47,10 +47,10 @@ func TestColdPacksComeInOneWaitAndRepeatedOnesFromTheCache(t *testing.T) {
 	// Where the file is in memory, or the kernel is too old to tell, every pack takes the other way.
 	direct := table.inCache(0, 1) == uncached
 
-	for round := range 3 {
+	for round := range 4 {
 		waits = 0
 		require.NoError(t, lookUpTogether(table, keys, jobs))
-		if reads := disk.reads.Swap(0); direct && round == 0 {
+		if reads := disk.reads.Swap(0); direct && round < 2 {
 			require.Equal(t, 2, waits, "one for each turn")
 			require.Zero(t, reads)
 		} else {

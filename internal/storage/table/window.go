@@ -5,11 +5,12 @@ import "sync"
 // A cursor's reads grow from firstWindow, so that a short scan wastes little and a long one waits seldom.
 const firstWindow = 16 << 10
 
-// largestWindow follows the budget, as a merge has dozens of cursors, and each two windows. When there are hundreds, they share that memory.
+// largestWindow follows the budget. Each cursor has two windows, and when there are many cursors, they share a sixteenth of it.
 func (s *Set) largestWindow() int {
 	const usualCursors = 256
 	usual := min(max(s.budget.limit/2048, 64<<10), 256<<10)
-	return int(max(usual*usualCursors/max(s.cursors.Load(), usualCursors), firstWindow))
+	all := min(s.budget.limit/32, usualCursors*usual)
+	return int(max(min(all/max(s.cursors.Load(), 1), usual), firstWindow))
 }
 
 // A window is a run of whole packs.
