@@ -20,11 +20,23 @@ const (
 type coldSpells struct {
 	// loading is how long the reads took that have ended in this period.
 	loading atomic.Int64
+	// lately counts cold periods in millionths, with less weight for older ones.
+	lately atomic.Int64
 }
 
 func (c *coldSpells) noteLoad(began time.Time) { c.loading.Add(int64(time.Since(began))) }
 
-func (c *coldSpells) wasCold() bool { return time.Duration(c.loading.Swap(0)) >= coldPeriod }
+// wasCold ends a period.
+func (c *coldSpells) wasCold() bool {
+	cold := time.Duration(c.loading.Swap(0)) >= coldPeriod
+	if c.lately.Store(c.lately.Load() * (warmPeriods - 1) / warmPeriods); cold {
+		c.lately.Add(1e6)
+	}
+	return cold
+}
+
+// share returns how many of the last warmPeriods or so were cold, from 0 to 1. The few seconds in which a new owner fills its cache count for little.
+func (c *coldSpells) share() float64 { return float64(c.lately.Load()) / (1e6 * warmPeriods) }
 
 func (c *coldSpells) run(ctx context.Context) {
 	for sleep.For(ctx, coldPeriod) == nil {

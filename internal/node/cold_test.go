@@ -42,3 +42,18 @@ func TestOnlyAColdSpellAddsProcessors(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALongColdSpellCountsInFull(t *testing.T) {
+	var spells coldSpells
+	shareAfter := func(periods int, loading time.Duration) float64 {
+		for range periods {
+			spells.loading.Add(int64(loading))
+			spells.wasCold()
+		}
+		return spells.share()
+	}
+	require.Zero(t, shareAfter(warmPeriods, coldPeriod/2))
+	require.Less(t, shareAfter(warmPeriods/5, 3*coldPeriod), 0.2)
+	require.InDelta(t, 0.99, shareAfter(5*warmPeriods, coldPeriod), 0.01)
+	require.Less(t, shareAfter(5*warmPeriods, 0), 0.01)
+}

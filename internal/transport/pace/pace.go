@@ -43,6 +43,9 @@ type Pacer struct {
 	// Fixed, if above 0, is the delay whatever the load. It must be set before Run.
 	Fixed time.Duration
 
+	// Cold, if set, returns the share of the recent past in which calls have waited for reads of the disk. It must be set before Run.
+	Cold func() float64
+
 	pacing atomic.Pointer[Pacing]
 	// pressure goes from 0 to 1.
 	pressure float64
@@ -90,6 +93,10 @@ func (p *Pacer) observe(use use) {
 	var pacing Pacing
 	if p.thrift.on && (use.cores >= busyCores || use.cores >= idleCores && p.Pacing().Round > 0) {
 		pacing = pacingFor(cores.Count(), p.pressure)
+	}
+	if p.Cold != nil {
+		// A slow read and the rounds around it take about half of maxDelay.
+		pacing.Delay = time.Duration(float64(pacing.Delay) * (1 - p.Cold()/2))
 	}
 	p.pacing.Store(&pacing)
 }

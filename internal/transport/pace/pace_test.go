@@ -79,3 +79,13 @@ func TestHasteThatHasNoRoomIsSeldomTried(t *testing.T) {
 	waiting, _ = afterABurst(0.95, 0.5)
 	require.Equal(t, 10*time.Minute, waiting)
 }
+
+func TestWritesThatWaitForReadsWaitLessForCompany(t *testing.T) {
+	warm, cold := Pacer{Cold: func() float64 { return 0 }}, Pacer{Cold: func() float64 { return 1 }}
+	for range 100 {
+		warm.observe(use{cores: 4, share: 0.95})
+		cold.observe(use{cores: 4, share: 0.95})
+	}
+	require.Positive(t, warm.Pacing().Delay)
+	require.Equal(t, Pacing{Delay: warm.Pacing().Delay / 2, Round: warm.Pacing().Round}, cold.Pacing())
+}
