@@ -95,6 +95,12 @@ func (n *Node) runRounds() {
 	}
 }
 
+// roundsAreLate reports whether a busy node's last two rounds have taken twice as long as its pace asks.
+func (n *Node) roundsAreLate() bool {
+	round := n.pacer.Pacing().Round
+	return round > 0 && n.mono()-time.Duration(n.roundMono.Load()) > 4*round
+}
+
 func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()

@@ -120,7 +120,7 @@ func (r *rewrite) rest() {
 			r.credit.left = mostSaved
 		}
 		switch {
-		case r.credit.left < 0:
+		case r.credit.left < 0, r.credit.left < mostSaved/2 && r.store.givesWay():
 			r.pace.rest(0)
 			continue
 		case first && r.credit.left > mostSaved/2:

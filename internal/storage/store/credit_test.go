@@ -256,3 +256,17 @@ func playShortLives(t *testing.T, speed, livesToLearn int) {
 		require.Less(t, len(s.current().files), 3*life)
 	})
 }
+
+func TestAMergeGivesWayOnlyUntilItHasSavedSomeCredit(t *testing.T) {
+	for late, takes := range map[bool]time.Duration{false: rest, true: time.Second / 8} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Store{tempo: defaultTempo, late: func() bool { return late }}
+			s.active.Store(newTape())
+			r := &rewrite{chore: new(chore), store: s, ctx: t.Context(), credit: credit{earnedAt: time.Now()}}
+			r.allowance.Store(&allowance{perSecond: slowestSpeed})
+			began := time.Now()
+			r.rest()
+			require.InDelta(t, takes, time.Since(began), float64(rest))
+		})
+	}
+}

@@ -20,3 +20,6 @@ func (p *pacer) rest(urgency int) {
 	time.Sleep(rest >> min(max(urgency, 0), maxUrgency))
 	p.rested = time.Now()
 }
+
+// givesWay reports whether background work should use up the time that it has in hand.
+func (s *Store) givesWay() bool { return s.late != nil && s.late() }

@@ -32,6 +32,9 @@ func (s *Store) newSchedule(frozen *tape) schedule {
 func (p schedule) due() float64 {
 	byWrites := float64(p.store.Buffered()) / (aimedShare * p.size)
 	byTime := time.Since(p.began).Seconds() / min(p.size/slowestSpeed, longestCheckpoint.Seconds())
+	if p.store.givesWay() {
+		return aimedShare * max(byWrites, byTime)
+	}
 	return max(byWrites, byTime)
 }
 

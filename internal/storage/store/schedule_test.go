@@ -28,13 +28,17 @@ func TestACheckpointCommitsNothingIfWhatIsBesideItFails(t *testing.T) {
 
 func TestACheckpointKeepsPaceWithTheWrites(t *testing.T) {
 	const size = 64 << 20
-	for name, c := range map[string]struct{ refill, takes time.Duration }{
-		"busy":       {500 * time.Millisecond, 400 * time.Millisecond},
-		"overloaded": {50 * time.Millisecond, 40 * time.Millisecond},
-		"idle":       {time.Hour, longestCheckpoint},
+	for name, c := range map[string]struct {
+		refill, takes time.Duration
+		late          bool
+	}{
+		"busy":       {500 * time.Millisecond, 400 * time.Millisecond, false},
+		"giving way": {500 * time.Millisecond, 500 * time.Millisecond, true},
+		"overloaded": {50 * time.Millisecond, 40 * time.Millisecond, false},
+		"idle":       {time.Hour, longestCheckpoint, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, frozen := &Store{}, newTape()
+			s, frozen := &Store{late: func() bool { return c.late }}, newTape()
 			s.active.Store(newTape())
 			frozen.size.Store(size)
 			began, pause := time.Now(), s.newSchedule(frozen).follower()

@@ -43,6 +43,8 @@ type Config struct {
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
+	// Late, if set, reports whether calls are waiting for processors just now. Merges and checkpoints then rest, as far as they have time to.
+	Late func() bool
 	// Pace, if set, is told how long background work has just run, and waits until it may go on.
 	Pace func(ctx context.Context, busy time.Duration) error
 	// Watch, if set, runs each wait for the disk that does not go through FS.
@@ -66,6 +68,7 @@ type Store struct {
 
 	simulation *Simulation
 	pace       func(context.Context, time.Duration) error
+	late       func() bool
 	usage      func() (vfs.DiskUsage, error)
 	compress   func() bool
 	askFormats func() cluster.Formats
@@ -144,6 +147,7 @@ func newStore(config Config) *Store {
 		log:        cmp.Or(config.Logger, slog.Default()),
 		failure:    &failure{notify: config.OnFailure},
 		pace:       config.Pace,
+		late:       config.Late,
 		usage:      config.Usage,
 		compress:   config.Compress,
 		askFormats: config.Formats,
