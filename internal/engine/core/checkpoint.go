@@ -85,6 +85,7 @@ func (c *Core) checkpoint() {
 	c.host.Parallel(len(c.lanes), func(i int) { summaries[i] = c.lanes[i].restate() })
 	checkpoint.Summaries = slices.Concat(summaries...)
 	c.standing.room.flushing = c.config.Store.Buffered()
+	checkpoint.Room = c.bufferRoom()
 	if c.layout.Formats.Uses(cluster.Format9) {
 		checkpoint.Borrow = c.long.Borrow
 	}
@@ -96,6 +97,12 @@ func (c *Core) checkpoint() {
 	c.afterSync(func() {
 		c.host.Go(finish, func() { c.standing.room.checkpointEnded(); c.tellDropped(); c.truncateLog() })
 	})
+}
+
+// bufferRoom returns what the store may buffer before the node admits no calls, as a late checkpoint still holds its own buffer.
+func (c *Core) bufferRoom() int64 {
+	size := c.config.CheckpointSize
+	return max((maxCheckpointsBehind+1)*size-c.standing.room.flushing, size)
 }
 
 // nextReplayFrom returns where recovery is to start, once a checkpoint that begins now has ended.

@@ -125,6 +125,8 @@ type Checkpoint struct {
 	Summaries  []Summary
 	// Formats says in which format the checkpoint may be written. The store does not keep it.
 	Formats cluster.Formats
+	// Room, if set, is how many bytes may be buffered meanwhile before calls must wait for the checkpoint. The store does not keep it.
+	Room int64
 	// Beside, if set, makes durable whatever must be so before the checkpoint is. It may run on another goroutine.
 	// It calls pause every so often with the share of its work that is done, and so keeps the checkpoint's pace.
 	Beside func(pause func(done float64)) error

@@ -42,7 +42,7 @@ func (s *Store) startBeside(c state.Checkpoint, plan schedule) (await func() err
 }
 
 func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint32]state.Summary) error {
-	plan := s.newSchedule(frozen)
+	plan := s.newSchedule(frozen, c.Room)
 	awaitBeside := s.startBeside(c, plan)
 	if c.Formats.Uses(cluster.Format9) {
 		s.inFormat9.Store(true)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 )
@@ -20,17 +21,19 @@ const (
 // It goes by the writes that have come meanwhile. So the checkpoint rests only while it is ahead of them: journal/long-run.md.
 type schedule struct {
 	store *Store
-	size  float64
-	began time.Time
+	// room is what may be buffered before the checkpoint is late.
+	size, room float64
+	began      time.Time
 }
 
-func (s *Store) newSchedule(frozen *tape) schedule {
-	return schedule{s, float64(max(frozen.size.Load(), 1)), time.Now()}
+func (s *Store) newSchedule(frozen *tape, room int64) schedule {
+	size := max(frozen.size.Load(), 1)
+	return schedule{s, float64(size), float64(min(size, cmp.Or(room, size))), time.Now()}
 }
 
 // due returns the share of the work that should be done by now.
 func (p schedule) due() float64 {
-	byWrites := float64(p.store.Buffered()) / (aimedShare * p.size)
+	byWrites := float64(p.store.Buffered()) / (aimedShare * p.room)
 	byTime := time.Since(p.began).Seconds() / min(p.size/slowestSpeed, longestCheckpoint.Seconds())
 	if p.store.givesWay() {
 		return aimedShare * max(byWrites, byTime)

@@ -31,17 +31,19 @@ func TestACheckpointKeepsPaceWithTheWrites(t *testing.T) {
 	for name, c := range map[string]struct {
 		refill, takes time.Duration
 		late          bool
+		room          int64
 	}{
-		"busy":       {500 * time.Millisecond, 400 * time.Millisecond, false},
-		"giving way": {500 * time.Millisecond, 500 * time.Millisecond, true},
-		"overloaded": {50 * time.Millisecond, 40 * time.Millisecond, false},
-		"idle":       {time.Hour, longestCheckpoint, false},
+		"busy":          {500 * time.Millisecond, 400 * time.Millisecond, false, 0},
+		"giving way":    {500 * time.Millisecond, 500 * time.Millisecond, true, 0},
+		"short of room": {1500 * time.Millisecond, 400 * time.Millisecond, false, size / 3},
+		"overloaded":    {50 * time.Millisecond, 40 * time.Millisecond, false, 0},
+		"idle":          {time.Hour, longestCheckpoint, false, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, frozen := &Store{late: func() bool { return c.late }}, newTape()
 			s.active.Store(newTape())
 			frozen.size.Store(size)
-			began, pause := time.Now(), s.newSchedule(frozen).follower()
+			began, pause := time.Now(), s.newSchedule(frozen, c.room).follower()
 			go func() {
 				for sleep.For(t.Context(), time.Millisecond) == nil {
 					s.active.Load().size.Store(int64(size * time.Since(began) / c.refill))
