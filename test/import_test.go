@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -210,6 +211,21 @@ func TestAnImportFinishesWhatACutHasQueued(t *testing.T) {
 		}
 		require.Zero(t, sum)
 	}
+}
+
+// lateLine makes its line only when it is read, as a pipe from a running cluster does.
+type lateLine func() string
+
+func (l lateLine) Read(p []byte) (int, error) { return copy(p, l()), io.EOF }
+
+func TestAnImportTakesAnEventFromAfterItBegan(t *testing.T) {
+	c := start(t, devcluster.Config{Env: draftFormat, Nodes: 1})
+	file := lateLine(func() string { // The other cluster is also a little ahead.
+		return strings.Replace(parcelLine("a", 1), "1700000000000000", fmt.Sprint(c.now(c.Node("n1"))+300_000), 1)
+	})
+	result, err := backup.Import(t.Context(), &admin.Client{Addr: c.Addresses()[0]}, backup.ImportConfig{File: file, Say: func(string) {}})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.Created)
 }
 
 func TestOnlyAnAdminImports(t *testing.T) {

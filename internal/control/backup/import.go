@@ -2,13 +2,16 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
@@ -79,17 +82,16 @@ func Import(ctx context.Context, client *admin.Client, config ImportConfig) (*Im
 	defer cluster.close()
 	im := &importer{ImportConfig: config, cluster: cluster, shards: cluster.view().Settings.Shards}
 	// This also finds a lack of the role or of the format before a long file is read.
-	response, err := im.send(ctx, &api.Import{})
-	if err != nil {
+	if _, err := im.send(ctx, &api.Import{}); err != nil {
 		return nil, err
 	}
-	im.Options.Now = response.Now
+	im.Options.Now = api.MaxSeq // The file may be a pipe from a cluster that goes on writing, so checkShards looks at the time.
 	if im.spool, err = newSpool(im.Scratch, im.shards); err != nil {
 		return nil, err
 	}
 	defer im.spool.file.Close()
 	if err = im.read(ctx); err == nil {
-		err = im.checkKeys(ctx)
+		err = im.checkShards(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nThis run has imported nothing", err)
@@ -131,9 +133,7 @@ func (im *importer) read(ctx context.Context) error {
 		im.queued[shard][key], count = queued, count+len(queued)
 		var encoded []byte
 		for _, q := range queued {
-			if encoded = api.AppendMessage(encoded, q.QueuedFollowUp); q.Seq > im.Options.Now {
-				return &importfile.LineError{Line: q.Line, Err: fmt.Errorf("the seq %d %w", q.Seq, record.ErrSeqAhead)}
-			}
+			encoded = api.AppendMessage(encoded, q.QueuedFollowUp)
 		}
 		im.file += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
 	}
@@ -154,24 +154,41 @@ func (im *importer) eachPiece(shard uint32, visit func(importfile.Piece) error) 
 	})
 }
 
-// checkKeys refuses a file that has a key twice. It holds the keys of only a few shards at a time.
-func (im *importer) checkKeys(ctx context.Context) error {
+// checkShards refuses a file that has a key twice, or a seq from the future. It holds the keys of only a few shards at a time.
+func (im *importer) checkShards(ctx context.Context) error {
+	response, err := im.send(ctx, &api.Import{})
+	if err != nil {
+		return err
+	}
+	// Another cluster's clocks may be a little ahead. The owners then make the import wait.
+	const ahead = 10 * time.Second
+	now := response.Now + uint64(ahead.Microseconds())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), perNode))
 	for shard := range uint32(im.shards) {
-		group.Go(func() error {
-			lines := map[string]int{}
-			return im.eachPiece(shard, func(p importfile.Piece) error {
-				key, begins := record.KeyOfPiece(p.Data)
-				if earlier, seen := lines[string(key)]; begins && seen {
-					return &importfile.LineError{Line: p.Line, Err: fmt.Errorf("line %d has the key %q too: a record takes one line of JSON, or rows of CSV that follow one another", earlier, key)}
-				}
-				lines[string(key)] = p.Line
-				return ctx.Err()
-			})
-		})
+		group.Go(func() error { return im.checkShard(ctx, shard, now) })
 	}
 	return group.Wait()
+}
+
+func (im *importer) checkShard(ctx context.Context, shard uint32, now uint64) error {
+	for _, queued := range im.queued[shard] {
+		if i := slices.IndexFunc(queued, func(q importfile.Queued) bool { return q.Seq > now }); i >= 0 {
+			return &importfile.LineError{Line: queued[i].Line, Err: fmt.Errorf("the seq %d %w", queued[i].Seq, record.ErrSeqAhead)}
+		}
+	}
+	lines, piece := map[string]int{}, new(record.Piece)
+	return im.eachPiece(shard, func(p importfile.Piece) error {
+		err := cmp.Or(piece.Decode(p.Data), piece.Check(now))
+		if earlier, seen := lines[string(piece.Key)]; piece.Begins && seen {
+			err = fmt.Errorf("line %d has the key %q too: a record takes one line of JSON, or rows of CSV that follow one another", earlier, piece.Key)
+		}
+		if err != nil {
+			return &importfile.LineError{Line: p.Line, Err: err}
+		}
+		lines[string(piece.Key)] = p.Line
+		return ctx.Err()
+	})
 }
 
 // sendAll keeps a few shards of each node busy.
