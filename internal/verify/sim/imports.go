@@ -31,7 +31,7 @@ const (
 	ImportErased  Mark = "an imported record expired before its history was whole"
 )
 
-const importedPrefix = "imported/"
+const importedPrefix, mostFiles = "imported/", 20
 
 func isImported(key []byte) bool { return strings.HasPrefix(string(key), importedPrefix) }
 
@@ -45,6 +45,8 @@ type importFile struct {
 	created map[string]bool
 	// done is the mark that an importer was last told, once that covers all pieces.
 	done *api.ImportMark
+	// paused holds its importers back.
+	paused bool
 }
 
 func runWithImports(seed uint64, log io.Writer) Result {
@@ -58,17 +60,23 @@ func runWithImports(seed uint64, log io.Writer) Result {
 		w.startClients()
 		w.startFaults()
 		// With the most files, an owner can't keep all their marks in memory.
-		for id := range pick[uint64](d, 1, 3, 20) {
+		files := pick[uint64](d, 1, 3, mostFiles)
+		for id := range files {
 			for shard := range uint32(min(w.shape.shards, 2)) {
 				w.after(d.between(0, w.shape.faultTime), func() { w.startImport(id+1, shard) })
 			}
 		}
 		w.runFor(w.shape.faultTime)
 		w.runUntil(func() bool { return w.now >= w.zombieUntil })
+		// With the tightest limits a node commits only one piece in each round trip. Dozens of importers would
+		// then queue for longer than the shortest window, and be an overload where the cluster is meant to be calm.
+		for _, f := range w.files {
+			f.paused = files == mostFiles && w.shape.limits[limit.PendingBytes] != 0
+		}
 		w.settle()
-		// With the tightest limits a node commits only one piece in each round trip.
 		patience := mendTime
 		for _, f := range w.files {
+			f.paused = false
 			patience += time.Duration(len(f.pieces)) * 100 * time.Millisecond
 		}
 		w.await(patience, w.unimported)
@@ -120,7 +128,7 @@ func (w *world) importFrom(f *importFile, after uint64) {
 		return
 	}
 	goOn := sync.OnceFunc(func() { w.after(w.dice.between(0, 400*time.Millisecond), func() { w.importFrom(f, after) }) })
-	if !w.layout().Formats.Uses(cluster.Format9) {
+	if f.paused || !w.layout().Formats.Uses(cluster.Format9) {
 		goOn()
 		return
 	}
