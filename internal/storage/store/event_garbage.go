@@ -12,7 +12,7 @@ import (
 //
 //  1. A checkpoint that erases or trims anything taints all event files, as it does not know which have the events.
 //  2. A marking walks the tree, and counts and weighs each file's live events (event_sample.go). It reads no event file.
-//     A file that has no others is clean again.
+//     A file that has no others is clean again. Between markings, the samples alone estimate the garbage.
 //  3. A sweep copies the live events of files that have dead ones, or patches those files (event_patch.go).
 //     It waits until a file's taint is overdue, or the room is worth having.
 //     By then most files that have begun to expire have nothing left to copy.
@@ -33,7 +33,10 @@ type marking struct {
 	// taintedAt is the first taint that no marking has seen, or 0.
 	taintedAt uint64
 	// hidden is about how many bytes of events have come under cuts since the last marking began.
-	hidden float64
+	// Of those, estimated are in the files' shares of garbage already.
+	hidden, estimated float64
+	// begun is set once a marking has. Until then the samples lack what was hidden before the store was opened.
+	begun bool
 }
 
 // liveEvents is what a marking has found of one event file.
@@ -70,9 +73,10 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 	if v.planWriteBacks(); firstTainted(v.sweepable) == 0 {
 		return
 	}
+	treeWeight := totalWeight(those(all, (*segment).inTree))
+	mustMark := s.estimateGarbage(v, treeWeight) || s.isTimeToMark(treeWeight, purge)
 	enough := v.sweepable.worthSweeping(v.mostGarbage())
 	var due []*segment
-	mustMark := s.markingIsDue(v, all, purge)
 	for _, file := range v.sweepable {
 		switch overdue := purge.overdue(file.taintedAt); {
 		case file.taken() || file.patch != nil:
@@ -112,16 +116,34 @@ func (s *segment) weighGarbage() {
 
 func (s *segment) liveSize() float64 { return (1 - s.deadShare) * float64(s.size) }
 
-// markingIsDue reports whether enough events may have died to be worth a walk of the tree. If few have, the store still
-// marks now and then. That clears the taint of the files that have no garbage, so that their time begins when they get some.
-func (s *Store) markingIsDue(v *survey, all []*segment, purge deadline) bool {
-	weight, events := totalWeight(those(all, (*segment).inTree)), totalSize(v.files)
+// estimateGarbage takes the files' shares of garbage from their samples, each time that enough events have died to be worth
+// a sweep's walk of the tree. The samples miss the cuts that came before their file was committed, so now and then it asks for a marking.
+func (s *Store) estimateGarbage(v *survey, treeWeight int) (mustMark bool) {
+	const estimatesPerMarking = 4
+	m, much := &s.marking, v.mostGarbage()/2*float64(max(totalSize(v.files), treeWeight))
+	if m.hidden-m.estimated <= much {
+		return false
+	}
+	if !m.begun || m.hidden > estimatesPerMarking*much {
+		return m.taintedAt != 0
+	}
+	m.estimated = m.hidden
+	for _, file := range v.files {
+		if share := file.shareIn(file.hidden); share > file.deadShare {
+			file.deadShare, file.dead = share, max(file.dead, int(math.Ceil(share*float64(file.items))))
+		}
+	}
+	return false
+}
+
+// isTimeToMark has the store mark now and then, however few events have died. That clears the taint of the files that
+// have no garbage, so that their time begins when they get some.
+func (s *Store) isTimeToMark(treeWeight int, purge deadline) bool {
 	early := deadline{now: purge.now, grace: purge.grace / 4}
 	if s.simulation == nil {
-		early.grace = min(early.grace, timeFor(weight, 2*s.tempo.earlyPurge(s.tight.Load())))
+		early.grace = min(early.grace, timeFor(treeWeight, 2*s.tempo.earlyPurge(s.tight.Load())))
 	}
-	much := s.marking.hidden > v.mostGarbage()/2*float64(max(events, weight))
-	return s.marking.taintedAt != 0 && (much || early.overdue(s.marking.taintedAt))
+	return early.overdue(s.marking.taintedAt)
 }
 
 // addSweep takes as many of the files as one chore should. It takes neighbours in key, which share a walk of the tree.

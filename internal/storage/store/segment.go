@@ -48,8 +48,8 @@ type segment struct {
 	hides  hiding
 	// vacated is the share of the segment in slots that have gone.
 	vacated float64
-	// dead is how many of an event file's events the last marking found no pointer to, and deadShare is about how much
-	// of its size they take. Neither is stored.
+	// dead is how many of an event file's events the last marking found no pointer to, or an estimate since then.
+	// deadShare is about how much of its size they take. Neither is stored.
 	dead      int
 	deadShare float64
 	// busy is set while a chore replaces the segment, and vacatedMeanwhile if a slot in it goes then.

@@ -77,7 +77,7 @@ func (s *Store) takeChore() (taken *chore, err error) {
 // begin gives a chore its inputs. The caller holds s.writing.
 func (s *Store) begin(c *chore) {
 	if s.running = append(s.running, c); c.marks() {
-		s.marking = marking{}
+		s.marking = marking{begun: true}
 	}
 	for _, in := range hold(c.inputs) {
 		in.busy, in.vacatedMeanwhile = true, false
