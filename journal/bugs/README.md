@@ -158,6 +158,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-with-one-write-is-deleted](copy-with-one-write-is-deleted.md)
 - [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
 - [crash-brings-back-old-volumes](crash-brings-back-old-volumes.md)
+- [csv-imports-wrong-rows](csv-imports-wrong-rows.md)
 - [cut-greeting-ends-kafka-consumer](cut-greeting-ends-kafka-consumer.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)

@@ -175,7 +175,9 @@ func parseDeadline(value string) (uint64, error) {
 		return 0, nil
 	}
 	for _, zone := range []string{"Z07:00", "Z07"} {
-		if at, err := time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(value, " ", "T", 1)); err == nil {
+		if at, err := time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(value, " ", "T", 1)); err == nil && at.Year() == 9999 {
+			return 0, nil // Databases that have no infinity say "never" so.
+		} else if err == nil {
 			return uint64(max(at.UnixMicro(), api.MinSeq)), nil
 		}
 	}

@@ -13,9 +13,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
-
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
@@ -53,7 +50,10 @@ func findHeader(start []byte, key string) (line, offset int, delimiter rune, fou
 
 // named matches a header's cell with a name that the user has typed.
 func named(name string) func(string) bool {
-	return func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), strings.TrimSpace(name)) }
+	return func(cell string) bool {
+		// Each of several files that were joined may begin with a byte order mark.
+		return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")), strings.TrimSpace(name))
+	}
 }
 
 // A sheet turns rows into records. Rows that follow one another may have the same key, and then make one record.
@@ -68,10 +68,25 @@ type sheet struct {
 	pieces []Piece
 }
 
+// endsWithReturn matches a text whose first line ends with CR alone, as spreadsheets for the Macintosh save it. Its cells may still have LF.
+var endsWithReturn = regexp.MustCompile(`^[^\r\n]*\r+([^\r\n]|$)`)
+
+// returnsAsLineFeeds works on bytes, so that text which is not UTF-8 still gets its error.
+type returnsAsLineFeeds struct{ io.Reader }
+
+func (r returnsAsLineFeeds) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	for i := range n {
+		if p[i] == '\r' {
+			p[i] = '\n'
+		}
+	}
+	return n, err
+}
+
 func readCSV(ctx context.Context, in io.Reader, start []byte, options *Options, visit func(Piece) error) (*Contents, error) {
-	if !bytes.Contains(start, []byte("\n")) && utf8.Valid(start[:max(0, len(start)-utf8.UTFMax)]) { // Spreadsheets for the Macintosh end lines so.
-		start = bytes.ReplaceAll(start, []byte("\r"), []byte("\n"))
-		in = transform.NewReader(in, runes.If(runes.Predicate(func(r rune) bool { return r == '\r' }), runes.Map(func(rune) rune { return '\n' }), nil))
+	if endsWithReturn.Match(start) {
+		start, in = bytes.ReplaceAll(start, []byte("\r"), []byte("\n")), returnsAsLineFeeds{in}
 	}
 	key := cmp.Or(options.Key, "key")
 	header, offset, delimiter, found := findHeader(start, key)
@@ -111,15 +126,19 @@ func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 	switch {
 	case slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }):
 		err = errors.New("the text is not UTF-8: save the file as CSV UTF-8, or name its encoding, such as --encoding windows-1252")
+	case s.decoded && slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\ufffd") }):
+		err = errors.New("the text is not in the file's encoding: check --encoding, or save the file as CSV UTF-8")
 	case slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\x00") }):
 		err = errors.New("the row has a NUL character, so the file may be damaged")
 	case s.columns == nil:
 		err = s.takeHeader(cells, key)
-	case !slices.ContainsFunc(cells, isFilled), len(cells) == 1 && footer.MatchString(cells[0]):
+	case isEmptyOrRule(cells), len(cells) == 1 && footer.MatchString(cells[0]):
 	case len(cells) < len(s.columns) || slices.ContainsFunc(cells[len(s.columns):], isFilled):
 		err = fmt.Errorf("the row has %d cells, and the header has %d", len(cells), len(s.columns))
 	case named(key)(cells[s.key]) && slices.EqualFunc(s.columns, cells[:len(s.columns)], func(c column, cell string) bool { return named(c.name)(cell) }):
 		// Files that were joined repeat their header.
+	case s.isOtherHeader(cells):
+		err = errors.New("this is a second header, with the columns in another order: import each file by itself")
 	default:
 		if err := s.moveTo(line, strings.TrimSpace(cells[s.key])); err != nil {
 			return err
@@ -136,8 +155,18 @@ func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 
 func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
 
+// isEmptyOrRule reports whether a row has nothing but dashes, which SQL Server's sqlcmd prints under the header.
+func isEmptyOrRule(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return isFilled(strings.Trim(strings.TrimSpace(cell), "-")) })
+}
+
+// isOtherHeader reports whether a row has the name of every column.
+func (s *sheet) isOtherHeader(cells []string) bool {
+	return !slices.ContainsFunc(s.columns, func(c column) bool { return !slices.ContainsFunc(cells, named(c.name)) })
+}
+
 // rounded matches a long number that a spreadsheet has shortened.
-var rounded = regexp.MustCompile(`^\d[.,]\d+[Ee]\+\d+$`)
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
 
 // moveTo makes the record of a row's key the present one.
 func (s *sheet) moveTo(line int, key string) error {

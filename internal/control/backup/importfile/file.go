@@ -29,6 +29,8 @@ type Options struct {
 	Key, Prefix string
 	// These name columns. Any other is a counter if it has whole numbers, and a state if it has no numbers.
 	Counters, States, Histories, Ignored []string
+	// decoded is set if the file is not in UTF-8. A decoder puts U+FFFD in the place of bad bytes, and reports no error.
+	decoded bool
 }
 
 // A Piece is an encoded record.Piece, from the record that begins on some line.
@@ -78,7 +80,13 @@ func Read(ctx context.Context, file io.Reader, options Options, visit func(Piece
 			decoder = encoding.NewDecoder()
 		}
 	}
-	in := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(file, 1<<20), unicode.BOMOverride(decoder)), peekSize)
+	raw := bufio.NewReaderSize(file, 1<<20)
+	mark, err := raw.Peek(2)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	options.decoded = decoder != transform.Nop || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	in := bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(decoder)), peekSize)
 	start, err := in.Peek(peekSize)
 	if err != nil && err != io.EOF {
 		return nil, err

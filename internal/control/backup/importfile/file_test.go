@@ -56,6 +56,9 @@ func TestCSVAsItIsReallySaved(t *testing.T) {
 		"empty columns":     ",key,city,cents,,\n,1Z9,Köln,4000,,\n,1Z8,\"Bath, UK\",-5,,\n,1Z7,,0,,\n",
 		"spaces":            "key, city, cents\n1Z9 , Köln  , 4000\n1Z8, \"Bath, UK\", -5\n1Z7, , 0\n",
 		"a repeated header": strings.Replace(table, "1Z7", "key,city,cents\n1Z7", 1),
+		"two from Excel":    "\ufeff" + strings.Replace(table, "1Z7", "\ufeffkey,city,cents\n1Z7", 1),
+		"Macintosh, edited": strings.ReplaceAll(table, "\n", "\r") + "\n",
+		"sqlcmd":            strings.Replace(table, "1Z9", "---,----,-----\n1Z9", 1),
 	} {
 		got, _, err := read(t, text, Options{})
 		require.NoError(t, err, name)
@@ -67,7 +70,7 @@ func TestCSVAsItIsReallySaved(t *testing.T) {
 }
 
 func TestRowsOfOneKeyMakeAHistory(t *testing.T) {
-	got, contents, err := read(t, "id,zip,scan,row,expires_at\n9,01234,\"in\nhub \",1,2027-03-01 17:30:00.5+01\n9,01234,out,2,\n8,55555,,3,infinity\n",
+	got, contents, err := read(t, "id,zip,scan,row,expires_at\n9,01234,\"in\nhub \",1,2027-03-01 17:30:00.5+01\n9,01234,out,2,\n8,55555,,3,infinity\n8,55555,,4,9999-12-31 23:59:59Z\n",
 		Options{Key: "id", Prefix: "parcel/", States: []string{"zip"}, Histories: []string{"scan"}, Ignored: []string{"row"}})
 	require.NoError(t, err)
 	require.Equal(t, `parcel/9 zip="01234" scan[1..2] "in\nhub "/import/0 "out"/import/0 until 1803918600500000`+"\nparcel/8 zip=\"55555\"\n", got)
@@ -142,7 +145,11 @@ func TestAnErrorNamesItsLine(t *testing.T) {
 		{"key,n\na,1\n,2\n", `line 3: the column "key" is empty`},
 		{"key,n\na,\n", "line 2: the record has no field"},
 		{"key,n\n1.23E+11,1\n", "line 2: the key \"1.23E+11\" is a number that a spreadsheet has rounded"},
+		{"key,n\n1E+21,1\n", "line 2: the key \"1E+21\" is a number that a spreadsheet has rounded"},
+		{"key,from,to\na,x,y\nkey,to,from\nb,y,x\n", "line 3: this is a second header"},
 		{"key,s\na,K\xf6ln\n", "line 2: the text is not UTF-8"},
+		{"key,s\ra,K\xf6ln\rb,York\r", "line 2: the text is not UTF-8"},
+		{"\xff\xfek\x00e\x00y\x00,\x00s\x00\n\x00a\x00,\x00\x3d\xd8", "line 2: the text is not in the file's encoding"},
 		{"key\ts\na\t\\N\n", `line 2: \N is the NULL of PostgreSQL's text format`},
 		{"key,n,expires_at\na,1,01/02/2028\n", "line 2: expires_at has \"01/02/2028\", and needs a time with its zone"},
 		{"key,n\na,1\nb,2\nTotal,3\n", `line 4: "n" has the sum of the rows above`},

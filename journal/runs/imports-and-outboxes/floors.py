@@ -1,0 +1,68 @@
+"""Real nodes run an hour fast, a restore sets the time back, a recovery loses the claims, and a backup of an outbox is opened.
+Usage: floors.py [parts] [older] [right-time] [format-8]. CLOCKS is the library that test/known/probes/clocks/preload.c builds."""
+import struct
+from gateway import *
+from waybill import add, part
+
+if "format-8" in sys.argv:
+    del os.environ["WAYBILL_DRAFT_FORMAT"]
+SHAPE, gate = ("--shards", "2", "--window", "3s"), Gateway()
+c = Cluster(0, "--nodes", "1", *SHAPE)
+run("backup", "--to", T + "/backup", c.addr)
+open(T + "/clock", "wb").write(struct.pack("4q", 0 if "right-time" in sys.argv else 3600 * 10**9, 0, 0, 0))
+c.kill(c.nodes[0])
+os.environ |= {"CLOCK_FILE": T + "/clock", "LD_PRELOAD": os.environ["CLOCKS"]}
+c.start(c.nodes[0])
+del os.environ["LD_PRELOAD"]
+c.ready()
+print("ahead by", round(int(c.ask("/v1/time")[1]["now"]) / 1e6 - time.time()), "s")
+shard = lambda key: c.settle("/v1/route", key=key).get("shard", 0)
+keys = {shard(f"k{i}"): f"k{i}" for i in range(20)}
+online, offline = lambda path, body: c.nodes[0], lambda path, body: None
+gate.to = online
+while True:  # The stream's name decides where its claims are, and its first write must leave no floor in the other shard.
+    box, claims = gate.open("file"), shard("first")
+    if shard("\ufdd0outbox/" + box.wait(box.put("first", [add("n", 1)])).outcome.id.client) == claims:
+        break
+    box.close()
+    shutil.rmtree(T + "/file")
+with box:
+    key = keys[1 - claims]
+    parts = [part(next(f"p{i}" for i in range(20) if shard(f"p{i}") != claims), [add("cod", 40)])] * ("parts" in sys.argv)
+    box.wait(box.put("first" if "older" in sys.argv else key, [add("n", 1)]))
+    gate.to = offline
+    time.sleep(8)
+    for _ in range(20):
+        box.put(key, [add("cod", 40)], parts=parts)
+copy("file", "older")
+if "older" in sys.argv:  # The first 16 writes go under the fast time, and leave their floor to the last four.
+    def one_batch(path: str, body: bytes) -> dict:
+        if b'"cod"' in body:
+            gate.to = offline
+        return c.nodes[0]
+    gate.to = one_batch
+    with gate.open("file") as box:
+        print(fates(box, range(3, 19)))
+copy("file", "newer")
+c.stop()
+
+gate.to, c = offline, Cluster(0, "--nodes", "5", *SHAPE)
+run("restore", "--from", T + "/backup", "--beside-old", c.addr)
+run("shard", "move", str(claims), "--to", "n3,n4,n5", c.addr)
+run("shard", "move", str(1 - claims), "--to", "n1,n2,n3", c.addr)
+c.kill(c.nodes[2])
+gate.to = online
+with gate.open("older") as box:
+    print("after the restore:", fates(box, range(3, 23)))
+for n in c.nodes[3:]:
+    c.kill(n)
+    shutil.rmtree(n["dir"])
+for n in c.nodes[2:]:
+    c.start(n)
+while run("shard", "recover", "--accept-loss", "--old-machines-off", c.addr, check=False).returncode:
+    time.sleep(0.5)
+before = c.settle("/v1/record", key=key)
+with gate.open("newer") as box:
+    print("after the recovery:", fates(box, range(3, 23)))
+after = c.settle("/v1/record", key=key)
+print("BUG" if after["counters"]["cod"] != "800" else "OK", before, after)
