@@ -277,6 +277,9 @@ func TestNoLockOrLateImageHoldsTheTextOfAPart(t *testing.T) {
 	for moved := true; moved; moved = r.step(anyDelivery) {
 		r.propose()
 		logged := bytes.Join(r.log, nil)
+		for _, key := range []string{keyA, keyC} {
+			require.NotContains(t, string(logged), key, "not even an outcome in its window has a part's key")
+		}
 		for _, data := range r.log {
 			for reader, write := entry.Read(data), (entry.Write{}); reader.Next(&write); {
 				if string(write.Client) == w.Client {
@@ -284,9 +287,7 @@ func TestNoLockOrLateImageHoldsTheTextOfAPart(t *testing.T) {
 				}
 			}
 		}
-		for _, text := range []string{"secret", keyA, keyC} {
-			require.NotContains(t, string(logged), text)
-		}
+		require.NotContains(t, string(logged), "secret")
 	}
 	require.Equal(t, 1, revised)
 	require.Equal(t, keyA, failed.answer().FailedKey)
