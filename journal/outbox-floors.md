@@ -44,7 +44,7 @@ In the six mixes without fast times, the rule changed their number by 2 in 13,67
 
 A restore can drop the floor's record and set the time back below it. The write then gets an id below its floor.
 
-**The owner notes a floor that lies in the future** (`owner/floors.go`), in format 9. A restore changes the lineage, so every copy of the file searches before it gives such an id.
+**The owner notes a floor that lies in the future** (`owner/floors.go`), in format 9. A restore changes the lineage, so a copy of the file that has the floor searches before it gives such an id.
 No record can be that far ahead, so the search itself shows the owner what has happened. Before it answers, the owner logs a note with the lowest seq that can still apply.
 The note precedes the write in the same log, and so outlasts any recovery or restore that the write does. The stream table keeps it after the outcomes are gone.
 
@@ -71,3 +71,12 @@ With all of these, 40,000 seeds of each mix gave no wrong answer. The last row m
 | The same, but only for an id that is later than the put by the device's clock. | A floor that an earlier write of the backlog has left is later than the put too. Each floor would need its own date. |
 | Move the write to a second stream, whose name follows from the first. | Each search takes two look-ups, and the claims need an event that 1.3.0 would misread. |
 | The owner searches from the cluster's restore whenever a later floor has no record. | That needs no note. But it can't tell what dropped the floor, so in a cluster that was ever restored each ordinary recovery would expire backlogs. A second restore would also hide the write again. |
+
+## A floor that an older copy lacks
+
+A copy of the file from before the fast time has no floor in the future. If that copy sends the write after the restore, nothing is noted, and the newer copy's search misses the write.
+
+So the owner also uses the last row of the table above, narrowed to where it can tell what dropped the floor. **A floor that has no record, and is later than the restore and than every recovery of its shard, can only be from a fast time.**
+The search then begins at the restore's fence, if the stream's claims may have been lost since. An ordinary recovery drops only floors that are earlier than itself, and so expires no more backlogs than before. Nothing new is stored or sent.
+
+There is one price. An id that ended as `EXPIRED` becomes a floor even if it never arrived. In a restored cluster whose claims were recovered later, the writes behind such an id can now end as `EXPIRED` too. That is from reasoning.

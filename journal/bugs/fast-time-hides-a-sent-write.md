@@ -26,15 +26,22 @@ so no copy of the file can hide a write below the floor, whatever time it is tol
 
 **Second fix,** in format 9. The outbox searches before it gives the id of step 3, and so shows the owner a floor that lies in the future. [The owner notes that](../outbox-floors.md#a-floor-that-a-restore-has-dropped) in its log, and starts the backup's search lower.
 
+**A third form** was found on real nodes by [an independent test](../runs/imports-and-outboxes.md). In step 3, a copy of the file from *before* step 1 sends the write. That copy has no floor in the future, so its search left no note,
+and the newer copy applied the write again. **Third fix:** if a floor has no record, and is later than the restore and than every recovery of its shard, the search [begins at the restore](../outbox-floors.md#a-floor-that-an-older-copy-lacks).
+
 **What is left.**
 
+- The third form stays if the write's own shard is recovered after the right time has passed the floor. `test/known/fast-time-hides-a-sent-write` shows that in the model.
+  The owner then has the same records as if the floor had been recorded after the restore and dropped by that recovery. Only the file could tell the two apart, by keeping each floor's lineage. That is not built.
+- A second restore hides the third form's write again, as the search begins at the latest restore.
 - Nodes in format 8 note nothing, so the second form stays until the upgrade is finalized.
 - A write that 1.3.0 queued keeps the floor that it has, since a file does not say whether a floor is a time or an id.
 - The recovery of step 4 may also lose the write and the note, but keep the write's follow-up in another shard. The backup then repeats the follow-up. The shard is in the same state as after an ordinary recovery that has dropped the floor's record, so only a note in each target could tell. That is not built.
 - A full stream table may fold the note's row. That matters only if the floor is later than every id that the table has folded.
 
-The last two are from reasoning, and have no script.
+The second restore and the last two cases are from reasoning, and have no script.
 
 **Test.** The stories `fast-time-in-the-opening`, `fast-time-in-an-old-opening` and `fast-id-in-a-backup` apply a write twice without the fix, and so does seed 493 in `TestSeedsThatOnceFailed`.
 `fast-time-in-the-file` and `fast-time-in-an-old-file` are for an earlier opening's time. All four libraries follow their transcripts.
-For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, `floors_test.go` in `engine/owner`, and `outbox_floor_test.go` in `test`. No test has yet made real nodes tell the fast time themselves.
+For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, `floors_test.go` in `engine/owner`, and `outbox_floor_test.go` in `test`.
+The third form has the story `floor-that-an-older-copy-lacks` and `TestASearchFindsAnIDThatACopyWithoutTheFloorHasGiven`. [A script](../runs/imports-and-outboxes/floors.py) plays the last two forms on real nodes with fast clocks.

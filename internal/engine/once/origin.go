@@ -72,6 +72,15 @@ func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
 	return o.RecoveredBefore(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)), p)
 }
 
+// RestoredBelow returns the lowest seq that could apply after the cluster's restore, if a seq is later than that and than all
+// that the shard's recoveries may have lost. Otherwise it returns 0.
+func (o *Origins) RestoredBelow(seq uint64, shard uint32, p Policy) uint64 {
+	if o.layout == nil || o.layout.Restore == nil || seq < max(o.layout.Restore.Fence, o.RecoveredBefore(shard, p)) {
+		return 0
+	}
+	return o.layout.Restore.Fence
+}
+
 func (o *Origins) ofOther(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
 	steps := o.layout.Recoveries
 	last := slices.IndexFunc(steps, func(r cluster.Recovery) bool { return r.ID == lineage.Recovery })

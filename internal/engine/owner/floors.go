@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -15,9 +16,12 @@ import (
 // An outbox searches above a write's floor, which is an id that this shard has recorded. But a restore may drop that
 // record and set the time back. The write then gets an id below its floor, where a copy of the file would not look.
 //
-// Every copy searches before it gives such an id, and so shows the owner a floor that lies in the future. The owner
-// notes the lowest seq that can still apply, before it answers. A later search of that stream begins at the noted seq,
-// unless its own floor has a record. See journal/outbox-floors.md.
+// A copy with that floor searches before it gives such an id, and so shows the owner a floor that lies in the future. The
+// owner notes the lowest seq that can still apply, before it answers. A later search of that stream begins at the noted
+// seq, unless its own floor has a record.
+//
+// An older copy lacks the floor, and so leaves no note. But if a floor without a record is later than the restore and than
+// the shard's recoveries, only a restore can have dropped it. That search begins at the restore. See journal/outbox-floors.md.
 
 // checkFloor comes before a look-up. It reports whether the look-up can go on now, and otherwise takes it up again.
 func (o *Owner) checkFloor(t *task) bool {
@@ -31,17 +35,21 @@ func (o *Owner) checkFloor(t *task) bool {
 	if !ahead && claimsLost == 0 {
 		return true
 	}
-	var noted uint64
+	var noted, restored uint64
+	if o.env.Formats.Uses(cluster.Format9) {
+		restored = o.env.Origins.RestoredBelow(floor, o.shard, o.env.Policy)
+	}
 	o.load(func(store state.Reader) (err error) {
 		noted, err = readSetBack(store, o.shard, stream)
 		return err
 	}, func() {
+		from := min(cmp.Or(noted, restored), cmp.Or(restored, noted))
 		switch {
 		case t.answered():
 		case noted == 0 && ahead:
 			o.noteSetBack(t, stream, max(applied.Horizon, applied.Fence, api.MinSeq))
-		case noted != 0 && noted <= floor && noted < claimsLost: // Otherwise the stream's claims list each id below the floor.
-			o.searchBelowFloor(t, stream, floor, noted)
+		case from != 0 && from <= floor && from < claimsLost: // Otherwise the stream's claims list each id below the floor.
+			o.searchBelowFloor(t, stream, floor, from)
 		default:
 			t.floorChecked = true
 			o.lookUp(t)
@@ -61,7 +69,6 @@ func (o *Owner) noteSetBack(t *task, stream string, lowest uint64) {
 		o.noteWith(once.SetBack(stream), lowest, entry.Completion{
 			Fingerprint: uint64(once.SetBackOf(stream)), Answer: binary.BigEndian.AppendUint64(nil, lowest),
 		})
-		t.floorChecked = true
 		open := o.open()
 		open.reads = append(open.reads, t)
 	}

@@ -54,6 +54,31 @@ func TestASearchFindsAnIDBelowAFloorThatARestoreHasDropped(t *testing.T) {
 	}
 }
 
+func TestASearchFindsAnIDThatACopyWithoutTheFloorHasGiven(t *testing.T) {
+	for name, later := range map[string]func(*streamsRig){
+		"at once":                 func(*streamsRig) {},
+		"when the floor has aged": func(r *streamsRig) { r.idle(time.Hour); r.forget() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newStreamsRig(t)
+			r.settled(r.send(addOne("van/~unsent", start, 0))).total()
+			r.idle(2 * briefWindow)
+			r.layout.Restore = &cluster.Restore{Fence: r.now.Cluster}
+			below := r.now.Cluster + 10
+			r.settled(r.send(addOne("van/~sent", below, 0))).total()
+			r.idle(2 * briefWindow)
+			r.recoverAll(1)
+			later(r)
+			for range 2 { // The first search may log a note, whose seq is above the write's.
+				require.True(t, r.finds("van/~sent", fastFloor))
+			}
+			require.False(t, r.finds("van/~sent", below), "this floor has its record")
+			require.False(t, r.finds("van/~sent", below+10), "the recovery may have dropped this floor")
+			require.False(t, r.finds("van/~unsent", fastFloor), "an id from before the restore is no sign")
+		})
+	}
+}
+
 func TestAFloorThatARecoveryHasDroppedHidesNothing(t *testing.T) {
 	r := newStreamsRig(t)
 	r.settled(r.send(addOne("van/~a", start, 0))).total()

@@ -61,7 +61,7 @@ func (r *streamsRig) neverArrived(client string, seq uint64) bool {
 // recoverAll has the map say that each shard was recovered just now.
 func (r *streamsRig) recoverAll(shards int) {
 	layout := &cluster.Map{Generations: make([]uint64, shards)}
-	layout.ID = r.layout.ID
+	layout.ID, layout.Restore = r.layout.ID, r.layout.Restore
 	for layout.RecoveredBy(0) <= r.now.Cluster {
 		for i := range shards {
 			layout.Generations[i]++

@@ -272,15 +272,19 @@ func (c *cluster) searchFrom(s *shard, id Item) int64 {
 		return id.Seq
 	}
 	floor := id.Seq - 1
-	noted := slices.IndexFunc(s.log, func(r record) bool { return r.setBack == id.Client })
-	if noted < 0 {
-		if floor > c.now+c.window/15+second {
-			s.add(record{at: c.now, seq: max(c.horizon(), s.fence, c.restoredAt), setBack: id.Client})
-		}
-		return id.Seq
+	isNote := func(r record) bool { return r.setBack == id.Client }
+	if !slices.ContainsFunc(s.log, isNote) && floor > c.now+c.window/15+second {
+		s.add(record{at: c.now, seq: max(c.horizon(), s.fence, c.restoredAt), setBack: id.Client})
+	}
+	from := id.Seq
+	if noted := slices.IndexFunc(s.log, isNote); noted >= 0 {
+		from = s.log[noted].seq
+	}
+	if c.restoredAt != 0 && floor >= max(c.restoredAt, s.recoveredAt+c.window/15+second) {
+		from = min(from, c.restoredAt)
 	}
 	_, recorded := s.byID[Item{Client: id.Client, Seq: floor}]
-	if from := s.log[noted].seq; !recorded && from <= floor && from < c.shardOf(api.ClaimKey(id.Client)).recoveredAt {
+	if !recorded && from <= floor && from < c.shardOf(api.ClaimKey(id.Client)).recoveredAt {
 		return from
 	}
 	return id.Seq

@@ -115,6 +115,27 @@ func runFast(w *world, d *device, key string) {
 	w.restore(cut)
 }
 
+// sendFromAnOlderCopy queues two writes. The first goes under a fast time, and leaves its floor in the newer copy of the file.
+// A restore then sets the time back, and an older copy sends both writes.
+func sendFromAnOlderCopy(w *world, d *device, ahead int64) (newer file, home, claims *shard) {
+	w.tables, w.maxInFlight = true, 1
+	key, claims := d.open().keyApartFromClaims()
+	d.scanOffline(key, key)
+	older, cut := d.copy(), w.now
+	for w.ahead = ahead; len(d.rows) > 1; {
+		w.run(millisecond)
+	}
+	newer = d.copy()
+	d.close()
+	w.quiesce()
+	w.ahead = 0
+	w.sleep(minute)
+	w.restore(cut)
+	w.newDevice(older).open()
+	w.drain(minute)
+	return newer, w.shardOf(key), claims
+}
+
 var stories = []story{
 	{"online", "Puts wait for a greeting, are saved with their ids, and go in one batch.", func(w *world, d *device) {
 		d.scan(here, there, here)
@@ -515,6 +536,12 @@ var stories = []story{
 		w.sleep(2 * hour)
 		w.newDevice(backup).open()
 	}, "APPLIED APPLIED,EXPIRED"},
+	{"floor-that-an-older-copy-lacks", "A write gets an id below its floor from an older copy of the file, which shows the owner no such floor. The newer copy finds the write.", func(w *world, d *device) {
+		newer, _, claims := sendFromAnOlderCopy(w, d, hour)
+		w.recover(claims, 0)
+		w.sleep(2 * hour)
+		w.newDevice(newer).open()
+	}, "APPLIED,APPLIED APPLIED,EXPIRED"},
 	{"floor-lowered", "A backlog is half sent below its floor when a recovery loses its claim. The writes that were sent are no sign of the others.", func(w *world, d *device) {
 		w.tables, w.maxInFlight = true, 1
 		key, claims := d.open().keyApartFromClaims()
