@@ -54,6 +54,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Even merges, and fewer of them](even-merges.md) | Credit that the writes earn, a later purge, filters of clients, and merges of runs in steps |
 | [The long log borrows its texts](borrowed-texts.md) | Offsets into the event file in the place of texts, and one coding for both logs |
 | [A compact coding for the tables](coded-tables.md) | A dictionary in each index, heads that carry their pointers, and what histories read |
+| [The reads of a history](history-reads.md) | A head inherits its record's pointers, and segments that share records are merged early |
 | [A refilled replica keeps the ages apart](staged-runs.md) | The receiver of a snapshot sorts events by the deadlines of their records |
 | [The long log](long-log.md) | Two days of entries for followers, backups and changes, for 3% of the processor |
 | [Lists](lists.md) | One query to each node, proofs for its shards, and a page whose end only falls |

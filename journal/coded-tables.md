@@ -124,6 +124,6 @@ That seed has no wrong answer and no error of the store. Its cause was [a late p
 
 ## What is left
 
-1. A parcel under way could keep its events in the tree's upper levels, and move them to [runs by deadline](staged-runs.md) when they reach the bottom. It would then read as in format 8, for about one more copy of each event.
+1. [The reads of a history](history-reads.md) has since brought a parcel under way within the bound, at its owner.
 2. A merge of runs decodes and codes each event. It could copy the text once and only renumber the client.
 3. A head with over about 500 bytes of shape, or a history with notes, gets no number for its shape. Such heads shrink only by their keys, and by S2 on the bottom level.

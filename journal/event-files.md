@@ -91,12 +91,13 @@ None of the rejected options was built.
 - In format 8, 20 random histories of 60 checkpoints left the same bytes in every file before and after event files were added.
 - The model test runs in format 8, in format 9, and with an upgrade on the way. `TestAgainInFormat9` repeats the fault tests.
 - `TestErasedEventsLeaveTheDiskWhereverItCrashes` cuts the power before each write of a purge, and then searches the files, raw and decoded, for the keys and the texts. It first shows that the search finds them.
+- `event_crash_test.go` does the same before each write of a patch of several packs, of the recovery from a half-written patch, and of a merge of runs in steps. It fails if a patch is not synced, or if a merge forgets its inputs' taint.
 - The simulator passed 700 further seeds of the real store in each of format 8, format 9 and an upgrade. Three real nodes in format 9 served 900,000 writes while parcels expired, and every history was read back.
 - Ten lines were broken by hand. Seven failed a test at once. Two needed new tests: the end of an index that has shrunk, and a shard that leaves during a marking. The tenth line was needless, and is gone.
 
 ## What is left
 
-1. **The history of a parcel under way reads over half again as much**, which was the bound set for this work. Heads now [carry their pointers](coded-tables.md#histories), which has mended that only for settled parcels.
+1. **The history of a parcel under way reads over half again as much**, which was the bound set for this work. Heads now [carry their pointers](coded-tables.md#histories), and [inherit them](history-reads.md), which has mended most of that.
 2. A large snapshot's events now go to [staged runs](staged-runs.md).
 3. Merges of runs now go in steps, which [Even merges](even-merges.md#merges-of-runs) describes.
 4. The same page has the two tiers that have taken the place of three.

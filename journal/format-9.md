@@ -52,6 +52,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` and padding in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |
 | Coded packs, a dictionary in an index, heads that carry stretches, and a flag for those in the manifest | `storage/store/encode.go`, `carried.go`, `storage/table/index.go` | [coded-tables](coded-tables.md) |
 | Samples in the manifest that name an event file's events | `storage/store/event_sample.go` | [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md) |
+| Heads that repeat the pointers of older heads | `storage/store/inherit.go` | [history-reads](history-reads.md) |
 | Event files with staged origins | `storage/store/event_stage.go` | [staged-runs](staged-runs.md) |
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
 | The map's `Trust`, the same in a node's answer to a recovery, and a flag for it in a `Word` | `cluster/trust.go`, `shard/trust.go` | [trusted-disks](trusted-disks.md) |

@@ -18,7 +18,7 @@ The same mistake was in two more places. A marking was begun by a count of cuts,
 
 **Fix.** Each event file has 32 to 63 samples in the manifest, at even distances in bytes. A sample now names the event that has its byte, by hashes of the key and the field, and by the position (`store/event_sample.go`).
 
-- A checkpoint notes the samples that its cuts hide. A marking begins when those stand for a sixteenth of all events' bytes. This one rule replaces two estimates.
+- A checkpoint notes the samples that its cuts hide. Each time that those stand for a sixteenth of all events' bytes, the store takes the files' garbage from them, and every fourth time it marks.
 - A marking notes the samples that no live pointer covers. A file's share of garbage is its share of dead events, but within 0.1 of its share of dead samples. So the error is bounded in both directions, and events of one size are still judged exactly.
 
 Samples only choose the time. The exact count still says whether a file is clean, so `erase-within` does not depend on them. A patch takes the samples of its dead events out of the manifest.
@@ -33,6 +33,6 @@ The cost is about 450 bytes of the manifest for each event file, and one look-up
 The store of the first paragraph now takes 13 MB.
 
 **What is left.** The bytes that cuts have hidden since the last marking are forgotten at a restart, and a marking's result is dropped for files that were merged during its walk.
-Those bytes then wait for the marking that comes by the clock, after 34 minutes for each GiB of the tree. The tree is about a twentieth of the store.
+If little else dies, those bytes wait for the marking that comes by the clock, after 34 minutes for each GiB of the tree. The tree is about a twentieth of the store.
 
 **Tests.** `TestDeadEventsCountByTheirSize` in `storage/store`. Its six cases all failed before the fix.
