@@ -47,6 +47,8 @@ func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *te
 		return string(output)
 	}
 
+	require.Contains(t, waybill("export", "--events"), "upgrade the nodes")
+	require.Contains(t, waybill("import", "-"), "upgrade the nodes")
 	restart(binary, n1)
 	restart(binary, n2)
 	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")

@@ -164,7 +164,10 @@ func (r *remote) stream(ctx context.Context, req request, read func(io.Reader) e
 	req.query.Set("cluster", view.Cluster)
 	req.query.Set(feed.Protocol, peer.Protocol)
 	response, err := r.client.Open(ctx, r.scheme+addr, req.method, req.path+"?"+req.query.Encode(), req.body)
-	if err != nil {
+	isNew := req.path == feed.ImportPath || req.path == feed.EventsPath
+	if refusal, ok := errors.AsType[*admin.Error](err); ok && isNew && refusal.Status == http.StatusNotFound {
+		return final{fmt.Errorf("%s has no import or export of events: upgrade the nodes to this version of Waybill first", addr)}
+	} else if err != nil {
 		r.avoid(r.scheme + addr)
 		return err
 	}
