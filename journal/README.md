@@ -64,6 +64,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Oldest and trimmed](oldest-and-trimmed.md) | Only all voters can say that a change is gone |
 | [Retention](retention.md) | The log erases, and the store purges |
 | [Repair](repair.md) | Snapshots that need no sorting, and bad blocks that cost a few shards |
+| [Repair at the target's size](refill.md) | Copies share a window at the disk, the search for damage reads past the cache, and zones reboot together |
 | [Links between nodes](peer-links.md) | Telling a death from a cut |
 | [Settings that change](settings.md) | The map rules; owner zones; a region gets its shards back gradually |
 | [Links that lose packets](lossy-links.md) | Several connections in one order, where one carried too little |

@@ -23,7 +23,7 @@ Each range has a *staged origin*, far above the numbers of checkpoints, and the 
 | Frames carry each stretch's age | The plan until now, and not built. Origins are local numbers, and a sender that had been refilled itself, or upgraded, would have no ages to give. |
 | The sender sends whole packs | Not built. It would spare both ends the coding, which is about 0.2 µs an event. But packs have dead events, so erased text would reach new disks and backups, and the sender's dictionaries and runs would have to travel too. |
 
-So a refill is no faster than before, and still sends plain events.
+So a refill still sends plain events. [A later measurement](refill.md#whole-packs-would-not-pay) showed that whole packs would not make it faster.
 
 ## The numbers
 
