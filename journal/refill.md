@@ -74,6 +74,9 @@ A fixed rate can't do this: one that suits a slow disk wastes a quick one.
 The growth was `NODES=6 SHARDS=512 PARCELS=8000000 CORES=4 DURING=25 bench/refill ./waybill grow`. Its rate is that of all three new nodes, and its 13 s include the 3 s for which the balancer waits for more nodes.
 Nine nodes of four cores shared 24, and kept 18 busy. **So growth kept a p99 of 100 ms, but was not shown to reach 500 MB/s into each node.**
 
+We also charged the receiver's processor time to the budget for background work, as the sender's is ([the patch](runs/charge-the-receiver.patch)). One node joined three, each with one core of a crowded machine, twice for each build.
+The worst second fell from 62 and 99 ms to 55 and 42, but the growth took 7.2 and 7.3 s in place of 5.0 and 5.4, of which 3 are the balancer's wait. That halves the rate of a repair for waits that were within the limit already, so we left it out.
+
 ## The search for damage
 
 The search read 256 KB at a time through the kernel's cache, in three reads that waited for each other, and expanded every compressed pack. It now works like this (`store/scrub.go`, `table/verify.go`):
@@ -85,12 +88,33 @@ The search read 256 KB at a time through the kernel's cache, in three reads that
 
 A restart with 3.6 GB took 8.9 s before, and 2.1 s now, with the start itself. The worst second's p99 rose from 43 ms to 87. At that rate 5.5 TB take under an hour, and on a slower disk they take as long as the disk needs.
 
+The gain is largest on the target's disk, whose reads take 1 ms. These are single runs with 1 GB and 1,000 writes a second, with the third node on `bench/slow-disk` and everything on four cores:
+
+| | Restart, MB/s | Its worst second, ms | Refill, MB/s | Its worst second, ms |
+|---|--:|--:|--:|--:|
+| Before | 56 | 14 | 149 | 85 |
+| Now | 706 | 16 | 188 | 55 |
+
+At 56 MB/s a full node would have needed 27 hours, and not the 7 that we had estimated.
+
 | Another way | Why not |
 |---|---|
 | Be ready at once, if the last search was recent | A stop is when disks are moved, lose power or are repaired. The all-clear would no longer mean that this copy has been read since. |
 | Search a sample | One bad block costs a shard its copy, and a sample would miss it. |
 
 While reading the old search we found that it [could pass over a patched file](bugs/scrub-passes-a-patched-file.md).
+
+## Three sizes
+
+    COLD=1 PARCELS=300000 SHARDS=12 RATE=2000 bench/refill ./waybill restart refill fill restart refill fill restart refill
+
+Here the three nodes and the load shared four cores and one disk of a crowded machine, so the refills are bound by those cores. What counts is that the cost of a byte does not grow.
+
+| Store, MB | Restart, s | Refill, s | Its MB/s | The receiver's CPU, s a GB | The worst second, ms |
+|--:|--:|--:|--:|--:|--:|
+| 236 | 0.8 | 3.7 | 63 | 16 | 126 |
+| 616 | 1.3 | 3.4 | 183 | 7.7 | 90 |
+| 1,765 | 1.5 | 8.2 | 215 | 6.5 | 150 |
 
 ## Rebooting a fleet, and losing a zone
 
@@ -107,6 +131,6 @@ Each zone's all-clear came 3 to 5 s after its stop, and every shard had three co
 ## What is left
 
 - No refill has run for longer than seconds, or from a store of the target's age, whose histories lie in several runs.
-- The receiver's processor time is not charged to the budget for background work. Only `copy-rate` bounds it.
+- Only `copy-rate` bounds the receiver's processor time. Where processors are short, a second's p99 can pass 100 ms.
 - Only owners send. With `owner-zones` set to one zone, a node has a third as many senders.
 - A copy starts again if either process restarts, and a shard of the target's has 30 GB.
