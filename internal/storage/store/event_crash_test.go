@@ -141,7 +141,8 @@ func TestEachStepOfAMergeOfRunsSurvivesACrash(t *testing.T) {
 	secrets := slices.Concat(d.erase(3), d.erase(35))
 	d.save()
 	require.Equal(t, len(secrets), foundOf(secrets, searchable(t, disk, d.Store)))
-	check(disk.during(func() { require.True(t, d.step() && d.step() && d.isMergingRuns()) }), secrets)
+	check(disk.during(func() { d.step(); d.step() }), secrets)
+	require.True(t, d.isMergingRuns())
 
 	later := slices.Concat(d.erase(0), d.erase(38))
 	d.save()

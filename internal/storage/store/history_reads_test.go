@@ -96,3 +96,19 @@ func TestAHeadInheritsNothingThatWasCut(t *testing.T) {
 		}
 	}
 }
+
+// Positions go back in a history whose head has lost a write. The later event counts.
+func TestAnInheritedPointerHidesNoNewerEvent(t *testing.T) {
+	t.Parallel()
+	d := openDepot(t, newMemDisk(), 1)
+	defer d.Close()
+	for _, length := range []int{0, 1, 2, 1, 2, 3} {
+		d.readHeads(0, 1)
+		d.texts[0] = d.texts[0][:length]
+		d.scan(0, 1)
+		d.readHeads(0, 1)
+		d.check(d.Store)
+	}
+	tidyFully(t, d.Store)
+	d.check(d.Store)
+}
