@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/balancer"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/control/placement"
@@ -18,18 +20,23 @@ func (h *handler) lostNodes(r *http.Request) (any, error) {
 	if err := h.catalog.Check(r.Context()); err != nil { // A node that is cut off would take every zone for lost.
 		return nil, err
 	}
+	// One late answer must not cost a node its place.
+	_, first := h.lookAnew()
+	if err := sleep.For(r.Context(), timeout.SecondLook); err != nil {
+		return nil, err
+	}
 	state, seen := h.lookAnew()
-	return lostIn(r.FormValue("zone"), state, seen)
+	return lostIn(r.FormValue("zone"), state, first, seen)
 }
 
-// lostIn returns the nodes of a zone that are down, if the rest can take their replicas. Those that answer may be their successors.
-func lostIn(zone string, state *catalog.State, seen *survey.Survey) (lost DrainRequest, _ error) {
+// lostIn returns the nodes of a zone that missed two surveys, if the rest can take their replicas. Those that answer may be their successors.
+func lostIn(zone string, state *catalog.State, first, seen *survey.Survey) (lost DrainRequest, _ error) {
 	if err := checkZone(state, zone); err != nil {
 		return lost, err
 	}
 	view := placement.View{Replicas: state.Replicas, Capacity: balancer.Capacities(seen)}
 	for _, n := range state.Nodes {
-		if n.Zone == zone && !seen.Answered(n.ID) {
+		if n.Zone == zone && !first.Answered(n.ID) && !seen.Answered(n.ID) {
 			lost.Nodes = append(lost.Nodes, n.Name)
 		} else if !n.Draining {
 			view.Nodes = append(view.Nodes, placement.Node{ID: n.ID, Zone: n.Zone})

@@ -97,7 +97,7 @@ func TestALostZoneIsGivenUpOnlyIfItsReplicasFitElsewhere(t *testing.T) {
 		for i := range z.reports {
 			z.reports[i].Space.Free = free + 1000 - z.reports[i].Space.Stored
 		}
-		lost, err := lostIn("c", z.state, z.survey(down...))
+		lost, err := lostIn("c", z.state, z.survey(down...), z.survey(down...))
 		return lost.Nodes, err
 	}
 	lost, err := lose("abcabc", 1000, 3, 6)
@@ -116,4 +116,9 @@ func TestALostZoneIsGivenUpOnlyIfItsReplicasFitElsewhere(t *testing.T) {
 	assert.ErrorContains(t, err, "every node of zone c answers")
 	_, err = lose("abcabc", 1000, 1, 3, 6)
 	assert.ErrorContains(t, err, "have no owner")
+
+	late := newZoned("abcabcc", ids{1, 2, 3}, ids{1, 2, 3})
+	found, err := lostIn("c", late.state, late.survey(3, 6), late.survey(3, 7))
+	require.NoError(t, err)
+	assert.Equal(t, []string{"n3"}, found.Nodes, "the others were only late once")
 }
