@@ -81,7 +81,8 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Admission](admission.md) | One queue at the owner, in place of a gate at each port |
 | [Fair shares](fair-shares.md) | What a request takes is charged to its token's name |
 | [Slow is not dead](slow-is-not-dead.md) | Measured time-outs, and a slow node that gives way |
-| [Giving way at the first stall](first-stall.md) | A starved machine hands its shards over at once |
+| [Giving way at the first stall](first-stall.md) | A starved machine handed its shards over at once, which gained nothing on real machines |
+| [Where the time goes](where-the-time-goes.md) | Single writes, followed across 120 machines |
 | [News of owners](news-of-owners.md) | Gossip tells nodes and hub servers where shards have gone |
 | [The longest waits](waits.md) | Five that missed their limits, and why |
 | [Coming out of an outage](outages.md) | Capacity that was there, and wasted |

@@ -1,9 +1,9 @@
 # Giving way at the first stall
 
 The fleet's p99 was 60 ms, and the tail came from whichever machine its host was starving. A node needs 1.5 s to [judge itself slow](slow-is-not-dead.md), which is much of a spell.
-From format 9 on, a node of a large cluster gives its shards away after one stall that its peers did not share. That is a **rest**.
+In a draft of format 9, a node of a large cluster gave its shards away after one stall that its peers did not share. That was a **rest**.
 
-**In the rig this leaves a fifth as many writes over 50 ms. On real machines it gained nothing**, in one run whose hosts were all crowded. So its worth on a fleet is still unproven.
+**In the rig this left a fifth as many writes over 50 ms. On real machines it gained nothing, twice, so [we took it out](#the-second-run-and-the-verdict).** [A patch](runs/rests.patch) has the code, its tests and its scripts, and the rest of this page describes those.
 
 ## The rules
 
@@ -48,7 +48,7 @@ The simulator has a story for each guard (`sim/first_stall_test.go`), and two dr
 **Does a first stall foretell seconds of starvation?** If most stalls come alone, each rest costs two transfers of every shard and avoids nothing. Only real hosts can tell, because the rig's spells are our own invention.
 
 The smallest cluster that answers is 30 machines of two cores, with 500 shards, 900 hub servers and 62,500 writes a second. Each node then has the fleet's rate and its 17 shards.
-A special build lets nodes rest only in every other phase of 40 s, so both ways meet the same hosts. Beside each node a program that only sleeps records the machine's stalls. [The fleet's README](../bench/fleet/README.md#what-a-first-stall-foretells) has the commands.
+A special build lets nodes rest only in every other phase of 40 s, so both ways meet the same hosts. Beside each node a program that only sleeps records the machine's stalls. The patch has the commands.
 The aim was half as many writes over 50 ms in the phases with rests.
 
 ### The answer
@@ -95,6 +95,12 @@ No verdict moved a shard in the second row, so the first two rows differ only by
 The rig did not come near the real 26%. Its nodes have spare processors between their stops, and its disks and its load are never late, while the real machines were 58 to 81% busy or withheld. So it can't say whether the verdicts do harm there.
 The next run should be on hosts that withhold under 10% from most machines. If rests gain nothing there either, they should be taken out.
 
-## For the manual
+## The second run, and the verdict
 
-In a cluster of ten nodes or more, a node that its host has stopped for a moment hands its shards to its peers, and takes them back a few seconds after the stalls end. Its log then says "this node has stalled". Neither `status` nor `waybill_slow` shows that.
+[The whole fleet](where-the-time-goes.md) of 120 machines ran with rests for twelve minutes. Its hosts withheld 13% from the median machine, so this was not the run on quiet hosts that we had hoped for.
+A later trial on the same machines allowed rests in 80 of its 240 seconds, and **two rests began**. Between 15 and 32 nodes had given their shards away as slow in that trial, so the cap was nearly always full.
+
+The seconds with rests did have the lower p99, 148 ms against 293. But two rests of a few seconds can't have done that. The hosts happened to withhold 14% in those seconds and 17% in the others, in a cycle of their own of about a minute.
+
+The traces of single writes showed why a stall is the wrong sign. The tail follows how little idle time the owner's machine has, and a machine loses that time in short slices.
+So rests are out, with their note in packets. [The news of owners](news-of-owners.md) stays, as every other change of owner gains from it.

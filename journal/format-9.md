@@ -57,7 +57,6 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | The message `NewOwner`, and notices of new owners to hub servers that ask for them | `engine/route/news.go` | [news-of-owners](news-of-owners.md) |
 | The map's `Trust`, the same in a node's answer to a recovery, and a flag for it in a `Word` | `cluster/trust.go`, `shard/trust.go` | [trusted-disks](trusted-disks.md) |
 | Five seats in the catalog, and `Absences` in a seated node's greeting | `placement/seats.go`, `catalog/rollcall.go` | [catalog-seats](catalog-seats.md) |
-| A note in packets with the longest gap between the sender's rounds | `engine/liveness/stall.go` | [first-stall](first-stall.md) |
 | Filters in tables of completion records, filters in slices, and a run of event files that lies over the runs that it is being merged from | `storage/store/records.go`, `event_merge.go`, `storage/table/filter.go` | [even-merges](even-merges.md) |
 | A time at the end of a query for changes, version 5 of a consumer's cursor, and an hourly entry in an idle shard | `engine/changes/since.go`, `owner/times.go` | [start-at-a-time](start-at-a-time.md) |
 | The request `Import`, a mark for each imported file among the private records, a digest in the notes of an unfinished history, and a flag for a record's creation in a logged change | `engine/owner/import.go`, `model/record/piece.go` | [import](import.md) |

@@ -1,6 +1,6 @@
 # overlooked-stall-hides-a-spell
 
-**State.** Fixed. Only the draft of format 9 had the bug, and no answer was wrong.
+**State.** Fixed. Only the draft of format 9 had the bug, and no answer was wrong. Rests were later taken out, and [their patch](../runs/rests.patch) has the fix and the test.
 
 **Found by** a failure of `TestStarvedNodeIsOutOfTheWayAfterItsFirstStall` after an unrelated change had thrown its dice anew.
 

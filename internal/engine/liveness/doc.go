@@ -13,7 +13,6 @@
 //   - A node that is much slower than its peers says so, and they take its shards
 //     by transfer, which loses nothing (outlier.go). So does one with bad links (remote.go).
 //     One whose links are very late only for some shards gives those away (reach.go).
-//     In a large cluster, one that has stalled gives its shards away for a moment (stall.go).
 //   - A packet counts as lost only on evidence, which is a gap in the numbers.
 //   - A link is given no more than it carries, so that heartbeats are not late (window.go).
 //

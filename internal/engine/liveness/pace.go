@@ -84,9 +84,7 @@ func (t *Table) measure(round Pace) {
 		t.others.Link, t.others.toldAt, t.others.alone = usual, toldAt, t.alone
 		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken, Overloaded: round.Overloaded}
 		span := min(elapsed, timeout.Contact/timeout.Multiple)
-		condition := t.self.condition
-		condition.Ready = condition.Ready && !t.stalls.inShortRest(t.now) // Its long rounds are then excused, as while it catches up.
-		t.outlier.judge(t.now, span, own, condition, t.others)
+		t.outlier.judge(t.now, span, own, t.self.condition, t.others)
 		t.remote.judge(t.now, span, own, t.others)
 		t.reviewReach(span)
 		m.since, m.Pace = t.now, Pace{}

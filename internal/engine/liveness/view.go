@@ -138,9 +138,6 @@ func (t *Table) LinksLate() bool { return t.meter.smoothed.Link >= leastLateness
 // Remote reports whether this node has given its shards away because of its links.
 func (t *Table) Remote() bool { return t.remote.slow() }
 
-// SlowForLong reports whether this node calls itself slow, and not just for a rest after a stall.
-func (t *Table) SlowForLong() bool { return t.slowForLong }
-
 // SlowBecause says why this node has found itself slow, if it has.
 func (t *Table) SlowBecause() string {
 	if t.outlier.slow() {

@@ -94,7 +94,7 @@ func (l *leader) poll(changed bool) {
 		l.transfer.stepAside()
 	case changed && l.transfer.mayAbdicate():
 		l.transfer.abdicate()
-	case l.move.isBrisk(), changed && l.env.Peers.Resting():
+	case l.move.isBrisk():
 		l.move.advance(l.ticks)
 	}
 	if l.ownership.hasReaders() {

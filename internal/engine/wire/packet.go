@@ -28,7 +28,6 @@ const (
 	keepersNote
 	mailNote
 	closedNote
-	gapNote
 )
 
 // Sections is the number of parts that a packet's messages are sorted into, by their shards. It is the same on all
@@ -161,9 +160,6 @@ func appendHeader(buf []byte, h *liveness.Heartbeat) []byte {
 	if len(h.Mail) > 0 {
 		buf = codec.AppendBytes(append(buf, mailNote), h.Mail)
 	}
-	if h.Gap != 0 {
-		buf = codec.AppendUint(append(buf, gapNote), h.Gap)
-	}
 	if h.Closed {
 		buf = append(buf, closedNote)
 	}
@@ -223,8 +219,6 @@ func Unpack(data []byte) (Packet, error) {
 			h.Keepers = r.Uint()
 		case part == mailNote:
 			h.Mail = r.Bytes()
-		case part == gapNote:
-			h.Gap = time.Duration(r.Uint())
 		case part == closedNote:
 			h.Closed = true
 		default:

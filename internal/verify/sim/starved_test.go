@@ -10,7 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
-// These are the stories of journal/first-stall.md. They need a load, and the Go library's hub servers.
+// These are stories of machines that their hosts starve. They need a load, and the Go library's hub servers.
 
 const (
 	// A starved machine is stopped for the first half of each period.
@@ -73,16 +73,17 @@ func (s stallStory) ownerChanges(during func()) int {
 	return s.figures.OwnerChanges
 }
 
-func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
+func TestCallersHearThatAStarvedNodeHasGivenWay(t *testing.T) {
 	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
 		// A hub server that has no connection to an owner yet would call through any node.
 		s.readOnEachHub(s.keys[:2*maxNodes]...)
 		s.runFor(time.Second)
 		victim := s.machines[0]
-		share := s.owned(victim)
+		for until := s.now + timeout.Longest; s.owned(victim) > 0; s.starve(starvePeriod, victim) {
+			s.Less(s.now, until, "it gives its shards away")
+		}
+		// The last successors must win their elections first.
 		s.starve(3*starvePeriod, victim)
-		s.Zero(s.owned(victim))
-		s.False(victim.process.core.Report().Slow, "the balancer has no reason to act")
 
 		bounces := victim.process.core.Stats().Bounces
 		// News comes with any reply. The calls that were sent before it must also have left the victim.
@@ -101,20 +102,6 @@ func TestStarvedNodeIsOutOfTheWayAfterItsFirstStall(t *testing.T) {
 				s.Less(w.done-w.due, starvePeriod/2, "the hub server of %v has heard", w.write)
 			}
 		}
-
-		s.runFor(5 * time.Second)
-		s.Equal(share, s.owned(victim))
-	})
-}
-
-func TestRestEndsWithAShortSpellButNotWithALongOne(t *testing.T) {
-	tellOfStalls(t, maxNodes, stallRate/2, func(s stallStory) {
-		victim := s.machines[0]
-		s.starve(4*time.Second, victim)
-		s.Zero(s.owned(victim))
-		s.False(victim.process.core.Slow())
-		s.starve(5*time.Second, victim)
-		s.True(victim.process.core.Slow())
 	})
 }
 
@@ -141,32 +128,4 @@ func TestClusterAtItsPeakKeepsItsOwnersThroughStalls(t *testing.T) {
 			}
 		}))
 	})
-}
-
-func TestOnlyAFifthOfTheShardsMayBeAway(t *testing.T) {
-	tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
-		first, second := s.machines[0], s.machines[zones]
-		share := s.owned(second)
-		s.starve(3*starvePeriod, first)
-		s.starve(3*starvePeriod, first, second)
-		s.Equal([]uint64{0, share}, []uint64{s.owned(first), s.owned(second)})
-	})
-}
-
-func TestLoneStallsMoveShardsOnlyOnce(t *testing.T) {
-	// The backlog of the longer stall must not pass for a second stall.
-	for name, stallOnce := range map[string]func(stallStory){
-		"short": func(s stallStory) { s.starve(starvePeriod, s.machines[0]) },
-		"long":  func(s stallStory) { s.freeze(s.machines[:1], timeout.Heartbeat+starvePeriod/2) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			tellOfStalls(t, maxNodes, stallRate, func(s stallStory) {
-				stall := func() { stallOnce(s) }
-				s.NotZero(s.ownerChanges(stall))
-				s.runFor(5 * time.Second)
-				s.Zero(s.ownerChanges(stall))
-				s.NotZero(s.ownerChanges(stall), "a second stall soon after the first is not a lone one")
-			})
-		})
-	}
 }
