@@ -54,7 +54,23 @@ Both bugs were in the first version, and neither showed on real nodes with small
 
 ## Speed
 
-The figures follow from `bench/import`.
+The aim is a million parcels in 10 s on 12 cores. **That has not been measured on 12 cores, nor on a quiet machine.** These runs of `bench/import` had three cores of a busy machine for all three nodes and the command together.
+They used a release build of 7fda0b9d, with 64 shards. Each event has 100 random bytes, and each export matched its file.
+
+| Parcels | File | Import, s | Of that, the check, s | Command's CPU, s | Nodes' CPU, s | Export, s |
+|---|---|---|---|---|---|---|
+| 1,000,000 rows of CSV | 32 MB | 2.7, 3.9, 4.1 | 1.5 to 2.2 | 2.1 to 2.8 | 3.0 to 4.3 | 2.9 to 3.5 |
+| 1,000,000 with one event | 329 MB | 9.9, 12.3, 9.5 | 4.2 to 4.8 | 10.8 to 11.8 | 14.0 to 15.2 | 5.3 to 7.3 |
+| 200,000 with ten events | 384 MB | 10.8, 8.4, 8.9 | 2.6 to 3.1 | 6.2 to 7.0 | 15.5 to 19.5 | 2.7 to 3.1 |
+
+A million parcels with ten events each would take 110 to 130 s of processor time, which is 9 to 11 s on 12 cores if nothing waited. They would probably miss the aim, since the check and the sending do not overlap, and CSV is parsed on one core.
+
+The first profile had two fifths of the nodes' time in the logs' encoder. That did not know the flags of a part's change, which imported events share, so each position made a new shape.
+Mending that took the nodes from about 26 s to 16 s for two million events. What is left is spread out: checkpoints have 30%, encoding 15%, the owner 13%, and page faults on new nodes 14%.
+The command spends 44% of its time in the JSON library. A parser of our own, and one logged write for all of a record's events, would be the next steps. The second would need a client and a seq in each logged event.
+
+While clients write to a node, an import counts there as background work, which may take half of the processors. Its cost is estimated from the figures above (`node/import.go`).
+That helps only a little on three cores. Beside `LOAD=2000 bench/import 100000 10`, the clients' p99 was 418 and 353 ms without that rule, and 255 and 255 ms with it. The command and the load shared those cores too.
 
 ## What is left
 
