@@ -120,6 +120,27 @@ A few cuts can hide any number of events, so a marking also comes when a quarter
 The disk's use then swings by about a sixth in the test of a level disk, where it was up to 39%. With one shard and keys in order it is still close to the third that the test allows, as the tree itself swings by a fifth there.
 Our first estimate divided the cuts by all heads in the tree. A record is in two or three segments, so markings came less than half as often as they should.
 
+## Where records expire young
+
+`--small-disk` lets each parcel expire 30 s after its delivery. [A run of 260 s](runs/speed-format-9.md#the-standard-load) with that load wrote 392 bytes a write, of which merges of runs were 77, although it was at a peak.
+The cause was an exception to the wait: files with dead events were merged at once, so that a sweep would not walk the tree for each few of them. Under this load every file soon has dead events, so the store copied events that had seconds to live.
+
+| Change | What it gains by itself |
+|---|---|
+| At a peak, only a purge that is due ends the wait. One sweep takes more files if they have died whole. | Merges of runs write 0 bytes a write. A test of such a peak made 14 merges before, and makes none. |
+| Outside a peak, a merge also waits while events die at least half as fast as they come, if its inputs are over a quarter of all events. | One node at 53,000 writes a second wrote 90 bytes a write for those merges without this rule. At 35,000 with the rule, two runs of 240 s wrote none. One of 170 s wrote 77, probably for a merge that began before the first parcels had expired. |
+| Between markings, the [samples](bugs/dead-photos-keep-their-room.md) estimate the garbage, and only every fourth estimate is a marking. | At 35,000 writes a second, markings take 2.4% of a node's processor time in place of 8.0, and sweeps 10.2 in place of 9.1. That is one profile each. |
+
+This work is saved and not put off, since the files die before anything copies them.
+One node at 80,000 writes a second, with 2 GiB and `--small-disk`, wrote **314 bytes a write** in the second half of ten minutes, and its events stayed between 460 and 790 MB.
+Of those bytes the shared log had 127, checkpoints 125, the long log 48, the tree's merges 8 and sweeps 5. The machine was crowded, so that run says nothing about waits.
+
+Two loads stay above 350 bytes.
+
+- **Records that outlive 4,096 checkpoints** pay for one or two copies of each event, at about 87 bytes a write each, and 33 for long-lived outcomes. By arithmetic the standard load without expiry comes to about 415 with one copy.
+  Its floor is three copies of the text, which are 225 bytes. To get below 350, a checkpoint would have to leave the texts in the shared log until their first merge. We did not build that.
+- **Short-lived records outside a peak** wrote 400 to 407 at 35,000 a second. Sweeps were 53 of those, as the store then allows only an eighth of garbage.
+
 ## On a real disk
 
 Commit 72032cb9 ran the standard load in format 9 at 330,000 writes a second for 230 s, with the nodes on 12 cores of an AMD machine and a window of 30 s.
@@ -141,5 +162,5 @@ A drill in format 9 passed, with 256 MiB a node, 14,000 writes a second, and 270
 
 ## For the manual
 
-In format 9 a very busy node lets some work wait: it merges no event files, and keeps more erased events on its disk, up to a quarter of the free space.
+In format 9 a very busy node lets some work wait: it merges no event files unless a purge needs that, and keeps more erased events on its disk, up to a quarter of the free space.
 `waybill_store_compaction_debt_bytes` then grows, and falls again after the peak. `erase-within` holds regardless.

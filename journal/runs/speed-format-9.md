@@ -50,7 +50,7 @@ Of format 9's bytes, checkpoints are 125, the shared log 121, the long log 43 an
 At 300,000 a second, format 9 takes 2% more CPU a write than 1.3.0. In format 8 a node holds about 100 MiB more than in those runs of 1.3.0 that kept up.
 
 One longer run, `WAYBILL_DRAFT_FORMAT=9 bench/trial 300000 260s --small-disk`, kept up at a p99 of 145 ms, with 36 µs and 392 bytes a write. The host withheld 5 s.
-Merges of events were 77 of those bytes, although [they should wait at a peak](../even-merges.md#merges-of-runs). Nobody has traced why they ran.
+Merges of events were 77 of those bytes, although [they should wait at a peak](../even-merges.md#merges-of-runs). [The cause](../even-merges.md#where-records-expire-young) has since been traced and mended.
 
 ## The aged load
 
