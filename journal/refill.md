@@ -128,8 +128,16 @@ A plain `remove` would fill them to the brim and then wait. The check counts eac
 `PARCELS=200000 RATE=300 DURING=150 bench/zones ./waybill` played both on 36 real nodes with 576 shards, sharing four cores of a crowded machine.
 Each zone's all-clear came 3 to 5 s after its stop, and every shard had three copies 14 s after the third zone was killed. None of 45,498 writes was answered wrongly, and the longest wait was 1.7 s.
 
+## Under faults
+
+Both drills passed in format 9, in one run each, on four cores. The first refills shards of tens of megabytes through the window, and the second lost none of 842,695 writes.
+
+    waybill drill --shards 2 --rate 8000 --duration 170s --faults empty-disk,kill,flipped-disk,truncated-disk --seed 71
+    waybill drill --scenario disks --seed 88002 --rate 5000 --shards 200 --clients 500
+
 ## What is left
 
+- The quiet machine has run only one size, and never with the new default of `copy-rate`. The three sizes there would be `RATE=33000 PARCELS=2000000 SHARDS=32 DURING=40 DIR=/dev/shm NEW_DIR=/var/tmp`, with the steps above.
 - No refill has run for longer than seconds, or from a store of the target's age, whose histories lie in several runs.
 - Only `copy-rate` bounds the receiver's processor time. Where processors are short, a second's p99 can pass 100 ms.
 - Only owners send. With `owner-zones` set to one zone, a node has a third as many senders.
