@@ -200,6 +200,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drill-misses-a-leap-of-the-clock](drill-misses-a-leap-of-the-clock.md)
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
+- [each-step-waits-for-a-dark-address](each-step-waits-for-a-dark-address.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [election-says-trimmed](election-says-trimmed.md)
 - [emptied-outbox-opens](emptied-outbox-opens.md)

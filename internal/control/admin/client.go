@@ -21,7 +21,8 @@ var plainHTTP = byname.Client(&http.Transport{Proxy: http.ProxyFromEnvironment, 
 // Client calls the API.
 type Client struct {
 	// Addr is a node's URL, such as http://127.0.0.1:7400, or several with commas
-	// between. The scheme may be left out. Each call goes to the first that can serve it.
+	// between. The scheme may be left out. Each call goes to the first that can serve it,
+	// but one that has lately kept a call waiting in vain is asked last.
 	Addr string
 	// HTTP defaults to one without TLS settings of its own.
 	HTTP *http.Client
@@ -80,8 +81,12 @@ func (c *Client) call(ctx context.Context, method, path string, request, answer 
 
 // callAny returns the index of the first address that answers, or refuses for good.
 func (c *Client) callAny(ctx context.Context, addrs []string, method, path string, request, answer any) (_ int, failure error) {
-	for i, addr := range addrs {
-		err := c.callNode(ctx, addr, method, path, request, answer)
+	for _, i := range silent.last(addrs) {
+		began := time.Now()
+		err := c.callNode(ctx, addrs[i], method, path, request, answer)
+		if ctx.Err() == nil {
+			silent.note(addrs[i], began, err)
+		}
 		if status := statusOf(err); err == nil || status != 0 && status != http.StatusServiceUnavailable {
 			return i, err
 		}
