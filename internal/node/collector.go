@@ -80,6 +80,34 @@ func (b budget) limitGarbage(ctx context.Context, heap *hugepage.Heap, buffered 
 	}
 }
 
+// A cramp is a heap with little room for garbage below its limit. An overload adds to what is live, and the collector then takes
+// up to half of the processors, so that the overload never ends: journal/bugs/collector-keeps-an-overload-going.md.
+type cramp struct {
+	// left counts the calls of lend until the reserve is taken back.
+	left int
+}
+
+// lend is called once a second, with the collector's figures. It returns by how much the heap's limit is to be raised.
+func (c *cramp) lend(reserve, live, goal int64) int64 {
+	const lentFor, livePerRoom = 60, 4
+	if c.left > 0 {
+		c.left, goal = c.left-1, goal-reserve
+	}
+	if goal-live < live/livePerRoom {
+		c.left = lentFor
+	}
+	if c.left == 0 {
+		return 0
+	}
+	return reserve
+}
+
+func readLiveAndGoal() (live, goal int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+}
+
 // A node is busy if it applies half a checkpoint's worth of entries within busyPeriods. All its buffers then grow to their full
 // sizes anyway. It counts as busy for busyPeriodsAfter, so that a lull does not shrink its heap.
 const (

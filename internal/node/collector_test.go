@@ -49,3 +49,18 @@ func TestABusyHeapKeepsToTheBudget(t *testing.T) {
 		require.LessOrEqual(t, int64(b.busyHeapGoal(1<<20)), min(b.usualHeap, 13*b.checkpoint), "of %d MiB", total>>20)
 	}
 }
+
+func TestACrampedHeapHasTheReserveUntilItCanDoWithout(t *testing.T) {
+	const reserve, goal = 40, 350
+	var c cramp
+	require.Zero(t, c.lend(reserve, 260, goal))
+	require.EqualValues(t, reserve, c.lend(reserve, 310, goal))
+	for range 1000 {
+		require.EqualValues(t, reserve, c.lend(reserve, 310, goal+reserve), "the room that it has now is only lent")
+	}
+	require.EqualValues(t, reserve, c.lend(reserve, 260, goal+reserve), "one good second is not enough")
+	for range 60 {
+		c.lend(reserve, 260, goal+reserve)
+	}
+	require.Zero(t, c.lend(reserve, 260, goal))
+}

@@ -11,14 +11,18 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
-// followFilters lends the heap the memory that the store's filters and indexes do not need, and warns when they need more than they may have.
+// followFilters lends the heap the memory that the store's filters and indexes do not need, and the reserve if it is cramped.
+// It warns when the filters need more than they may have.
 func (n *Node) followFilters(ctx context.Context, b budget) {
 	var held int64
 	var wanted uint64
+	var room cramp
 	for sleep.For(ctx, time.Second) == nil {
 		memory := n.store.Memory()
+		live, goal := readLiveAndGoal()
+		outside := b.outsideHeap(memory.Mapped, n.store.Converting()) - room.lend(b.reserve, live, goal)
 		// A new limit stops the world for a moment.
-		if outside := b.outsideHeap(memory.Mapped, n.store.Converting()); max(outside-held, held-outside) > b.heap/64 {
+		if max(outside-held, held-outside) > b.heap/64 {
 			held = outside
 			b.limitHeap(held)
 		}

@@ -34,6 +34,8 @@ type budget struct {
 	staging int64
 	// heap is the limit on Go's heap, and usualHeap the size that garbage may fill it to.
 	heap, usualHeap int64
+	// reserve is added to that limit while the heap is cramped. It comes out of the tenth that is otherwise unused.
+	reserve int64
 	// busyHeap is the size that a busy node's heap takes at once. It grows with the budget only as far as the buffers do.
 	busyHeap int64
 }
@@ -49,6 +51,7 @@ func splitMemory(total int64) budget {
 		unsynced:   min(total/16, int64(new(limit.Table).Of(limit.UnsyncedBytes))),
 		packets:    min(total/32, 64<<20),
 		staging:    total / 16,
+		reserve:    total / 16,
 		usualHeap:  total * 2 / 5,
 		busyHeap:   min(total, 8<<30) * 2 / 5,
 	}

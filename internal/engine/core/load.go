@@ -27,8 +27,9 @@ const (
 
 var loadsPerJob = [efforts]int{oneHead: 64, fewPacks: 16, manyPages: 16, scan: 8}
 
-// maxScanJobs leaves most of the host's threads to the calls.
-const maxScanJobs = 8
+// mostJobs bounds those under way at once, unless it is 0. Scans leave most of the host's threads to the calls.
+// A job holds a stack and a buffer for each of its loads, and an overload would fill all threads with more than a disk takes.
+var mostJobs = [efforts]int{oneHead: 12, scan: 8}
 
 const maxSpareJobs = 64
 
@@ -88,7 +89,7 @@ func (c *Core) startLoads() {
 	for effort := range efforts {
 		waiting, started := c.loads.waiting[effort], 0
 		for job := range slices.Chunk(waiting, loadsPerJob[effort]) {
-			if effort == scan && c.loads.jobs[scan] == maxScanJobs {
+			if most := mostJobs[effort]; most > 0 && c.loads.jobs[effort] == most {
 				break
 			}
 			c.startLoadJob(effort, job)

@@ -18,8 +18,8 @@ func (l *lane) queueLong(shard uint32, sender call.Sender, pages int, wanted fun
 
 // startLongLoads gives each processor a second job, as it takes a round to replace one that has ended.
 func (c *Core) startLongLoads() {
-	const mostJobs = 24
-	for long := &c.loads.long; long.Len() > 0 && c.loads.jobs[manyPages] < min(2*len(c.lanes), mostJobs); {
+	const most = 24
+	for long := &c.loads.long; long.Len() > 0 && c.loads.jobs[manyPages] < min(2*len(c.lanes), most); {
 		var job []load
 		for pages := 0; pages < pagesPerJob && long.Len() > 0; {
 			if next := long.Pop(); next.wanted() {

@@ -20,7 +20,7 @@ const (
 	// An agenda has room for one in so many of the heads that are read for it, which bounds the cost of each expiry.
 	headsPerDeadline = 128
 	// It also has a share of a pool, and at least minAgenda.
-	minAgenda = 256
+	minAgenda = 128
 	// More heads than quickSearch are read in the background.
 	quickSearch = 4 << 10
 )

@@ -201,7 +201,9 @@ func (w *Writer) Abort() {
 		_, _ = w.file.Close(), w.set.fs.Remove(w.set.Path(w.info.Number))
 	}
 	if s := w.scratch; s != nil {
-		s.unwritten = s.unwritten[:0]
+		if s.unwritten = s.unwritten[:0]; cap(s.unwritten) > 4*writeSize {
+			s.unwritten = nil // It has grown for a large filter.
+		}
 		s.index = indexBuilder{entries: s.index.entries[:0], marks: s.index.marks[:0]}
 		scratches.Put(s)
 	}
