@@ -46,6 +46,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Idle cores on an old store](idle-cores.md) | Goroutines that wait for the disk hold Go's processors, and what else limits the aged load |
 | [Where a cold write's cost goes](cold-costs.md) | The aged load at 20 times the memory: the collector, indexes, and the slow disk's own share |
 | [What makes an old store's tail](aged-tail.md) | The collector in a small heap, where the CPU goes, and PostgreSQL on the same disks |
+| [The heap of a small node on an old store](aged-heap.md) | Why format 9 fell behind on the aged load, and where each microsecond and millisecond of a cold write goes |
 | [Cold reads](cold-reads.md) | Table files, filters that follow the keys, and many reads in flight |
 | [Large records, and uncached keys](patches.md) | Logging only what changed |
 | [Writing an event once](events-once.md) | Measured, and not built |

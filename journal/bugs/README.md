@@ -45,6 +45,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
+- [collector-keeps-an-overload-going](collector-keeps-an-overload-going.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)

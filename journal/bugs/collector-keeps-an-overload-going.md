@@ -1,0 +1,18 @@
+# collector-keeps-an-overload-going
+
+**State.** Fixed in part.
+
+**Found by** [runs of the aged load](../aged-heap.md#the-runs) on nodes of 700 MiB.
+
+**How it showed.** Nodes that had carried 110,000 writes a second fell behind for a moment, and then applied 50,000 of 100,000 for five minutes. Each was collected eight times a second, which took half of its processor time.
+Draft format 9 had done so from 60,000 a second, and 1.3.0 does from 125,000. No answer was wrong.
+
+**Cause.** An overload adds about 50 MB to the live heap: waiting calls, entries that are not yet applied, and the stacks and buffers of 2,048 reads. That took all the room below the heap's limit.
+The collector then slowed the node, so the overload went on.
+
+**Fix.** [Less is live](../aged-heap.md#what-changed), and only 768 reads of heads are under way at once (`core/load.go`).
+While the room for garbage is under a quarter of the live heap, the limit is raised by a sixteenth of the budget (`node/collector.go`). That comes out of the tenth that a node otherwise leaves unused.
+
+**What is left.** A node whose live heap outgrows that reserve too will collapse in the same way. It needs a larger `--memory`.
+
+**Tests.** `TestACrampedHeapHasTheReserveUntilItCanDoWithout` in `node`, and `TestLoansForAllTracksMakeNoCopyOfTheTapes` in `longlog`. Only `bench/aged` shows the collapse itself.
