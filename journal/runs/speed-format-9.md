@@ -90,4 +90,4 @@ This run is of d3a5b68e in format 9, with [a patch to that commit](aged-steps-se
 | 100,000 | **46,580** | never | 219 | 0.82 | 615 |
 
 The live heap was mostly 340 to 408 MB, which is the collector's goal, and there were up to 13 collections a second. Its largest holders were `store.(*shortlist).add` and `store.init.func5`, with about 28 MB each. `Store.rewrite` took 17 to 23% of the processor time.
-Format 9 must not be frozen like this. The same commit has not run the aged load in format 8, so the new pacing of merges may have a part in it.
+[That has since been mended](../aged-heap.md). At the time we wrote: format 9 must not be frozen like this. The same commit has not run the aged load in format 8, so the new pacing of merges may have a part in it.
