@@ -2,7 +2,7 @@
 //
 // A load that misses the caches waits 150 to 200 ns, and code that follows pointers
 // has one such wait after another. A prefetch does not wait, so twenty overlap.
-// It is only a hint: it changes nothing, and any address will do.
+// It is only a hint: it changes nothing, and any address will do. Only All is more than a hint.
 package prefetch
 
 import "unsafe"
@@ -39,6 +39,21 @@ func Slice[T any](s []T) {
 	var element T
 	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), min(uintptr(len(s))*unsafe.Sizeof(element), maxSlice))
 }
+
+// All fetches the whole of a table that is about to be read in no order, and waits for most of it. It reads the table,
+// since a processor drops over half of a long run of hints: journal/cpu-of-format-9.md. The sum only keeps the compiler from leaving the reads out.
+//
+//go:noinline
+func All[T any](table []T) (sum byte) {
+	var element T
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(table))), uintptr(len(table))*unsafe.Sizeof(element))
+	for i := 0; i < len(bytes); i += lineSize {
+		sum += bytes[i]
+	}
+	return sum
+}
+
+const lineSize = 64
 
 // After fetches so many of the bytes that will next be appended to buf.
 func After(buf []byte, size uintptr) {

@@ -80,6 +80,7 @@ func (l *lane) hasWork() bool {
 func (l *lane) run() {
 	c := l.core
 	l.takeConditions()
+	l.shards.Raft.Batch.Expect(l.expectedWrites())
 	if c.round.beat || c.round.changed {
 		l.poll()
 	}
@@ -97,6 +98,16 @@ func (l *lane) run() {
 	l.calls, l.visitors = emptied(l.calls), emptied(l.visitors)
 
 	l.flush(cold)
+}
+
+// expectedWrites estimates how many the lane will log in this round.
+func (l *lane) expectedWrites() int {
+	const usualSize = 256
+	received := 0
+	for _, s := range l.sections {
+		received += len(s.data)
+	}
+	return len(l.calls) + received/usualSize
 }
 
 // takeConditions copies what the node as a whole has settled for this round to where the shards read it.

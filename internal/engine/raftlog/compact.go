@@ -26,8 +26,8 @@ import (
 
 const lagBits, longLag = 3, 6
 
-// largeRecord is the coded size of a few dozen usual entries.
-const largeRecord = 4 << 10
+// manyWrites would wait longer for the parts of the encoder's tables that they need than it takes to fetch all.
+const manyWrites = 48
 
 // skipCompact, as a place's skip, means that its span is one entry in the compact coding.
 const skipCompact = math.MaxUint32
@@ -61,7 +61,7 @@ type coder struct {
 	pieces    []byte
 	plainSize int
 	header    piecesAt
-	// expectsMany is set from the end of a large record until the next entry.
+	// expectsMany is set from a call of Expect until the next entry.
 	expectsMany bool
 
 	names, stored, scratch []byte
@@ -73,6 +73,11 @@ func (b *Batch) NewDictionary() {
 	if c.begun, c.shares, c.era = false, b.Compact, c.era+1; c.encoder != nil {
 		c.encoder.Reset()
 	}
+}
+
+// Expect says about how many writes the next entries will have. It is only a hint.
+func (b *Batch) Expect(writes int) {
+	b.coder.expectsMany = writes >= manyWrites && b.coder.encoder != nil
 }
 
 func (c *coder) encode(buf, stored []byte) []byte {
@@ -186,7 +191,7 @@ func (b *Batch) endCoded() (stored []byte, _ locator, plainSize int) {
 	c.names = c.encoder.AppendNames(c.names[:0])
 	stored = codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.stored[:0], itemCompact), b.Lane), !c.begun), c.names)
 	c.header, plainSize = piecesAt(len(stored)), c.plainSize
-	stored, c.expectsMany = append(stored, c.pieces...), len(c.pieces) >= largeRecord
+	stored = append(stored, c.pieces...)
 	if c.begun, c.pieces, c.plainSize, c.stored = true, c.pieces[:0], 0, stored; cap(stored) > maxUnused {
 		c.pieces, c.stored = nil, nil
 	}

@@ -41,12 +41,15 @@ func (e *Encoder) Reset() {
 	e.forgetGuesses()
 }
 
-// Prefetch fetches the names of clients. Each entry would wait for two parts of those, so it pays before a few dozen entries.
+// Prefetch fetches the encoder's tables. Each write would wait for about eight parts of those, so it pays before a few dozen writes.
 func (e *Encoder) Prefetch() {
-	prefetch.Object(&e.clients.slots)
-	if names := e.dictionary.clients.bytes; len(names) > 0 {
-		prefetch.From(&names[0], uintptr(len(names)))
-	}
+	prefetch.All(e.guesses[:])
+	prefetch.All(e.templates.runs)
+	prefetch.All(e.templates.words)
+	prefetch.All(e.templates.holes)
+	prefetch.All(e.clients.slots[:])
+	prefetch.All(e.dictionary.clients.ends)
+	prefetch.All(e.dictionary.clients.bytes)
 }
 
 // Dictionary returns the one that decodes all entries since the last Reset.
