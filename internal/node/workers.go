@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/bits"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,11 +47,17 @@ func (w *workers) run(n int, share time.Duration, work func(i int)) {
 	items.unfinished.Add(n)
 	called, expected := 0, w.last
 	for {
+		before := called
 		for ; called < min(int(expected/share), items.left()-1, cap(w.jobs)); called++ {
 			select {
 			case w.jobs <- items.doAll:
 			default:
 			}
+		}
+		if called > before {
+			// A worker that was just made ready waits behind this goroutine until some processor is idle, which on a full
+			// node is never. So it gets this processor, and this goroutine takes the next that anyone yields.
+			runtime.Gosched()
 		}
 		if !items.doNext() {
 			break
