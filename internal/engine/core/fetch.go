@@ -1,8 +1,10 @@
 package core
 
 import (
+	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
@@ -16,6 +18,10 @@ const (
 	// fetchRate is in bytes a second, and fetchBurst is how much unused time may be saved up.
 	fetchRate  = 64 << 20
 	fetchBurst = 30 * time.Millisecond
+	// The full rate takes a core or two at each end, which a node that has a lost one's shards may not have.
+	strainedFetchRate = fetchRate / 4
+	// A node whose longest rounds take more than strainedRound has no processors to spare.
+	strainedRound = 15 * time.Millisecond
 )
 
 // fetches are reads of old entries for lagging followers.
@@ -23,6 +29,8 @@ type fetches struct {
 	// A replay is from the long log, and no majority waits for it. Those may go on for hours, so all others pass them.
 	prompt, replays fetchLine
 	pace            replayPace
+	// promptTo is the node of the latest prompt fetch.
+	promptTo cluster.NodeID
 	// replayed counts the bytes that came from the long log.
 	replayed uint64
 }
@@ -41,8 +49,23 @@ type catchUp struct {
 }
 
 func (c *Core) startFetches() {
-	c.serve(&c.fetches.prompt, fetchRate)
+	c.serve(&c.fetches.prompt, c.promptRate())
 	c.serve(&c.fetches.replays, c.replayRate())
+}
+
+// promptRate is lower while processors are short, unless a node is down. A majority may then be waiting for the entries.
+func (c *Core) promptRate() uint64 {
+	isDown := func(n cluster.Node) bool { return n.ID != c.config.Self && c.peers.Down(n.ID) }
+	if len(c.fetches.prompt.waiting) > 0 && c.lacksProcessors(c.fetches.promptTo) && !slices.ContainsFunc(c.layout.Nodes, isDown) {
+		return strainedFetchRate
+	}
+	return fetchRate
+}
+
+// lacksProcessors reports whether this node is short of those, or any of some others.
+func (c *Core) lacksProcessors(others ...cluster.NodeID) bool {
+	lacks := func(node cluster.NodeID) bool { return c.peers.Pace(node).Round > strainedRound }
+	return c.round.overloaded || lacks(c.config.Self) || slices.ContainsFunc(others, lacks)
 }
 
 func (c *Core) serve(line *fetchLine, rate uint64) {
@@ -65,6 +88,8 @@ func (c *Core) planFetch(line *fetchLine) (parts []catchUp, size int) {
 			parts = append(parts, catchUp{CatchUp: part, slot: c.slots[replica.Summary().Shard]})
 			if size += part.Size; line == replays {
 				c.fetches.pace.note(part.To())
+			} else {
+				c.fetches.promptTo = part.To()
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // Replays go at a multiple of their shards' present load, so that they end however busy the nodes are.
 // On top of that they get a spare rate, which grows while nobody is kept waiting.
 const (
-	replayMultiple, overloadedMultiple = 6, 2
+	replayMultiple, strainedMultiple = 6, 2
 	// leastSpare is in bytes a second.
 	leastSpare = 1 << 20
 	// calmWait is how long work may wait at either end, or on the way.
@@ -57,8 +57,8 @@ func (c *Core) replayRate() uint64 {
 
 func (c *Core) reviewReplays(elapsed time.Duration) {
 	p, multiple := &c.fetches.pace, replayMultiple
-	if c.round.overloaded {
-		multiple = overloadedMultiple
+	if c.lacksProcessors(p.to...) {
+		multiple = strainedMultiple
 	}
 	strained := func(node cluster.NodeID) bool { return c.peers.Wait(node) > calmWait }
 	if c.round.overloaded || strained(c.config.Self) || slices.ContainsFunc(p.to, strained) {
