@@ -26,9 +26,6 @@ import (
 
 const lagBits, longLag = 3, 6
 
-// manyWrites would wait longer for the parts of the encoder's tables that they need than it takes to fetch all.
-const manyWrites = 48
-
 // skipCompact, as a place's skip, means that its span is one entry in the compact coding.
 const skipCompact = math.MaxUint32
 
@@ -77,7 +74,7 @@ func (b *Batch) NewDictionary() {
 
 // Expect says about how many writes the next entries will have. It is only a hint.
 func (b *Batch) Expect(writes int) {
-	b.coder.expectsMany = writes >= manyWrites && b.coder.encoder != nil
+	b.coder.expectsMany = writes >= compact.WorthPrefetch && b.coder.encoder != nil
 }
 
 func (c *coder) encode(buf, stored []byte) []byte {

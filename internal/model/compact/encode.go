@@ -41,7 +41,10 @@ func (e *Encoder) Reset() {
 	e.forgetGuesses()
 }
 
-// Prefetch fetches the encoder's tables. Each write would wait for about eight parts of those, so it pays before a few dozen writes.
+// WorthPrefetch is how many writes would wait as long for their parts of an encoder's tables as it takes to fetch all.
+const WorthPrefetch = 48
+
+// Prefetch fetches the encoder's tables.
 func (e *Encoder) Prefetch() {
 	prefetch.All(e.guesses[:])
 	prefetch.All(e.templates.runs)

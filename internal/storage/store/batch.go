@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
@@ -74,6 +75,7 @@ func (s *Store) newBatch() *batch {
 func (b *batch) add(slot slot, chunks []chunk) {
 	b.slot = slot
 	b.sort(chunks)
+	b.prefetchEncoders()
 
 	b.byClient.each(func(number int, _ bool) {
 		w := b.read(chunks, number)
@@ -97,6 +99,15 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		}
 	})
 	b.mayPause()
+}
+
+// prefetchEncoders follows sort. A checkpoint yields after about every slot, and mostly goes on with another processor.
+func (b *batch) prefetchEncoders() {
+	if len(b.places) >= compact.WorthPrefetch && b.file != nil {
+		b.records.prefetchEncoder()
+		b.rows.heads.prefetchEncoder()
+		b.file.prefetchEncoder()
+	}
 }
 
 // gatherEvents adds a write's events and drops to those of its key. They are numbered from first on.

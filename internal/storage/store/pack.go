@@ -120,6 +120,12 @@ func (p *packer) table() *table.Writer {
 	return p.writer
 }
 
+func (p *packer) prefetchEncoder() {
+	if p.encoder != nil {
+		p.encoder.shapes.Prefetch()
+	}
+}
+
 func (p *packer) endPack() {
 	w, stored := p.table(), p.pack
 	if p.kind != 0 {
