@@ -36,6 +36,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Many small nodes](many-nodes.md) | What grows with the cluster; rounds that read their peers, and the pace of one core |
 | [Memory](memory.md) | Waiting for it, and keeping to a budget |
 | [Collections](collections.md) | What collections and huge pages cost a busy node, and why its buffers stay in the heap |
+| [The peak](the-peak.md) | The current account of a write's microseconds and milliseconds at 400,000 a second, and what stands in the way |
 | [The CPU of format 9](cpu-of-format-9.md) | Where each microsecond of a write goes, a cheaper encoder, and what an entry costs |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |

@@ -2,7 +2,7 @@
 
 The aim was 400,000 writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** Format 9 cost 27 to 29 µs a write in these runs, so 400,000 a second
 keeps the cores over 90% busy. On a real disk and a quiet host, 699be145 had a p99 of 60 ms at 340,000 a second and 101 ms at 400,000, with 30.1 and 27.2 µs a write.
-Those are single runs of `WAYBILL_DRAFT_FORMAT=9 bench/trial RATE 30s`, which is too short for most merges.
+[The peak](the-peak.md) has the current figures. Those are single runs of `WAYBILL_DRAFT_FORMAT=9 bench/trial RATE 30s`, which is too short for most merges.
 
 We had thought that the waits which a node chooses were the cause of the tail. They are most of the median, but all except one pay for themselves.
 What helped was to take goroutines out of a write's way. While all of Go's processors have work, a goroutine that has just been made ready waits for milliseconds,

@@ -45,7 +45,7 @@ The profile that guides the compiler was older than all of this code.
 
 ## Where each microsecond goes
 
-These are the samples of the second of those runs, by package, for three nodes. The floors are [the roofline's](roofline.md#where-a-write-goes-now), for 500,000 a second.
+[The peak](the-peak.md#where-each-microsecond-goes) has the current figures. These are the samples of the second of those runs, by package, for three nodes. The floors are [the roofline's](roofline.md#where-a-write-goes-now), for 500,000 a second.
 The data was in memory, so syncs cost less than on a disk, and a run of 30 s makes few merges.
 
 | | µs a write | Floor | Its largest parts |

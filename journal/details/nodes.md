@@ -163,7 +163,7 @@ The log drops its oldest part early, rather than fill a disk. It takes at most a
 It also leaves a tenth of the disk free, up to 4 GiB, even if something else has filled it. Give all nodes the same limit, as a copy of a shard brings only as much log as its owner has.
 
 Its shards' owners send it their logs at six times the present rate of writes, and faster while neither end nor the link keeps anything waiting.
-So it needs at most about a fifth of the time that it was away, if the load is the same. An overloaded owner sends at twice the rate.
+So it needs at most about a fifth of the time that it was away, if the load is the same. An owner sends at twice the rate while it or the node is short of processors.
 No owner goes over `copy-rate`, unless a shard has no majority without the node. Keep that rate well above what a node logs, or nothing catches up.
 
 A shard is still copied if its owner's replica was itself made after the node left.
