@@ -11,10 +11,10 @@ The upgrade to it goes node by node, and a node can go back to 1.3.0 until the o
 Only writing and sending are gated. Nodes learn of the finalization at different times, so a node whose map still says 8 must read and obey entries and messages of format 9.
 That is safe, because the map says "in use" only after every node has reported that it runs the new program and has marked its disk.
 
-## Why a switch, while the format is a draft
+## Why a switch, while the format was a draft
 
 The format is built in many steps, and users may run any commit. [Revisions of a draft](bugs/next-build-refuses-todays-data.md) were tried for format 5, and made builds refuse each other's data.
-So a draft never reaches a user's disk by default. A node accepts it only if `WAYBILL_DRAFT_FORMAT=9` is in its environment.
+So the draft never reached a user's disk by default. A node accepted it only if `WAYBILL_DRAFT_FORMAT=9` was in its environment.
 
 | Where the switch could be | Verdict |
 |---|---|
@@ -22,18 +22,26 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | A build tag | Rejected. Tests would compile the program twice, and the released program would not be the one that was tested. |
 | **The node's environment** | Chosen. A node without the switch reports that it reads only format 8, so neither `init` nor `finalize` needed a change. It also refuses a draft's directory, and changes nothing there. |
 
-## To freeze the format
+## The freeze
 
-1. [dead-photos-keep-their-room](bugs/dead-photos-keep-their-room.md), which only format 9 had, is mended.
-2. Set `FrozenFormat` to `NewestFormat`, and add a sample of format 9 to `test/testdata`.
-3. Make format 9 the format of the simulator's plain seeds, and keep a family in format 8.
-4. Remove the expected failures that show only in format 8: `copy-meets-only-new-disks`, `stranger-refuses-for-good`, `early-clock-expires-young-write`, `lost-claim-doubles-a-follow-up` and `revoked-token-expires-queued-write`. Check each against its page first.
-   Run the other scripts again too, as their clusters will then be in format 9. `write-takes-more-bytes` counts a copy that the long log no longer makes.
-5. Let the generated reference list what says "format 9" in its help (`tableRow` in `cmd/waybill`).
-6. Write the manual for each addition below. Many of their pages have a section "For the manual", and that of [statements](statements.md#what-is-left) lists what to change.
-   The page on recoveries must say that witnesses let a recovery leave out overwritten writes, and the first row of "What can go wrong" in the outbox's page changes.
-7. Measure the README's speeds and the bytes in `docs/operators/sizing.md` again, as they are those of format 8.
-8. Rewrite `docs/operators/upgrade.md`, and take the notes about the draft out of the changelog, `ARCHITECTURE.md` and the known issues.
+The format is now frozen, and the switch is gone. Commands in the journal that set `WAYBILL_DRAFT_FORMAT=9` are from before the freeze, and now need no variable.
+Tests still need clusters in format 8, because every upgrade passes through that state.
+
+| How a test gets format 8 | Verdict |
+|---|---|
+| Found the cluster with the program of 1.3.0 | Kept for the tests of the upgrade itself. It needs the project's history and a second build, which is too much for every test. |
+| A flag of `init` | Rejected. No user gains from a new cluster in an old format, and a flag would have to be kept. |
+| **`WAYBILL_FOUNDING_FORMAT=8`, or `Unfinalized` in `devcluster.Config`** | Chosen. It changes only the first map. The nodes report that they read format 9, exactly as after a rolling upgrade. |
+
+We had planned to make format 9 the format of the simulator's plain seeds. That would have changed what each regression's seed does, so the numbers keep their meaning.
+Each family has more seeds in format 9 instead, and each story is played in both formats. Seven stories stay in format 8:
+
+- Four are about terms that no list has kept, and one checks that nothing is sent before the upgrade. Format 9 has neither case.
+- One searches files for an entry's bytes, which the compact coding hides. The tests of erasure on real nodes search decoded files.
+- One needs a copy of the cluster to serve with four of seven disks empty. In format 9 that copy [waits for its keepers](statements.md#what-it-costs).
+
+With format 9 as the default, nine tests of real nodes and of the catalog failed. Each had assumed format 8, and none showed a bug.
+Three scripts of open bugs stopped showing their bug, and now found their clusters in format 8.
 
 ## What format 9 adds
 
@@ -67,7 +75,7 @@ So a draft never reaches a user's disk by default. A node accepts it only if `WA
 | Leak | What would catch it |
 |---|---|
 | A new kind of message between nodes | The simulator reads every packet of a run in format 8 (`sim/check_format.go`). The drill searches the logs of real nodes of 1.3.0 for packets that they could not read. |
-| A new field of the map, which a node of 1.3.0 would silently drop | Each cluster in `test/` ends by checking its saved maps against the fields of format 8 (`test/format_gate_test.go`). |
+| A new field of the map, which a node of 1.3.0 would silently drop | Each cluster of format 8 in `test/` ends by checking its saved maps against the fields of format 8 (`test/format_gate_test.go`). |
 | New bytes in a log or a store | `TestUpgradeDrill` takes every node back to 1.3.0 under load, and audits each answer. |
 | New bytes in a backup | 1.3.0 restores a backup that this program took before finalizing (`test/upgrade_rolling_test.go`). |
 | A library that needs a new node | The stage `old-nodes` of `.ci/run --all` runs the conformance cases on nodes of 1.3.0. |

@@ -93,7 +93,7 @@ func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
 // The part's record is in another shard than the outcome, so the outcome's shard never hears of its erasure.
 func TestNewImagesLackTheStateThatFailedAPart(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	config := devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, Env: draftFormat}
+	config := devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second}
 	old, text, bag := start(t, config), rand.Text(), "bag"
 	for api.ShardOf(bag, 2) == api.ShardOf("truck", 2) {
 		bag += "g"

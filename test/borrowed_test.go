@@ -37,7 +37,7 @@ func TestAFollowerAConsumerAndABackupGetBorrowedTextsThatWereErased(t *testing.T
 	effort.SkipUnlessThorough(t)
 	// The smallest budget checkpoints every 8 MiB, so the shared log soon forgets.
 	const shards, parcels, textSize = 64, 4000, 8 << 10
-	c := start(t, devcluster.Config{Shards: shards, Window: shortWindow, Env: draftFormat, Flags: []string{"--memory", "256MiB"}})
+	c := start(t, devcluster.Config{Shards: shards, Window: shortWindow, Flags: []string{"--memory", "256MiB"}})
 	away, stayed := c.Nodes()[2], c.Nodes()[:2]
 	metric := func(name string) (sum float64) {
 		for _, node := range stayed {
@@ -82,7 +82,7 @@ func TestAFollowerAConsumerAndABackupGetBorrowedTextsThatWereErased(t *testing.T
 	require.NoError(t, following.cmd.Process.Signal(syscall.SIGCONT))
 	awaitCut(t, nil, archive, time.Now())
 	require.Zero(t, metric("long_log_damaged_reads_total"))
-	earlier := c.another(devcluster.Config{Nodes: 1, Shards: shards, Env: draftFormat})
+	earlier := c.another(devcluster.Config{Nodes: 1, Shards: shards})
 	begin(t, nil, "restore", "--from", archive, "--at", beforeErasure.Format(time.RFC3339Nano), earlier.addr()).succeeds()
 	reader := earlier.consumer()
 	for key, text := range texts {

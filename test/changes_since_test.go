@@ -24,7 +24,7 @@ func changesSince(all []*api.Change, since time.Time) []*api.Change {
 
 func TestChangesStartAtATimeUnderLoadAndKills(t *testing.T) {
 	// The smallest budget checkpoints every 8 MiB, so the searches go through volumes on disk.
-	c := start(t, devcluster.Config{Shards: 64, Env: draftFormat, Flags: []string{"--memory", "256MiB"}})
+	c := start(t, devcluster.Config{Shards: 64, Flags: []string{"--memory", "256MiB"}})
 	library, text := c.consumer(), strings.Repeat("x", 4<<10)
 	type begun struct {
 		since   time.Time
@@ -66,7 +66,7 @@ func TestChangesStartAtATimeUnderLoadAndKills(t *testing.T) {
 }
 
 func TestChangesStartAtATimeByEveryWay(t *testing.T) {
-	c := start(t, devcluster.Config{Shards: 2, Window: shortWindow, Env: draftFormat})
+	c := start(t, devcluster.Config{Shards: 2, Window: shortWindow})
 	n1 := c.Node("n1")
 	c.collect(n1, parcel)
 	c.collect(n1, parcel)

@@ -37,16 +37,16 @@ func filesWith(t *testing.T, dir string, texts ...string) (found []string) {
 	return found
 }
 
-func TestAnErasedRecordIsInNoFileAfterEraseWithin(t *testing.T) { eraseAndSearch(t, nil) }
+func TestAnErasedRecordIsInNoFileAfterEraseWithin(t *testing.T) { eraseAndSearch(t, false) }
 
-func TestAnErasedRecordIsInNoFileOfTheNewestFormat(t *testing.T) { eraseAndSearch(t, draftFormat) }
+func TestAnErasedRecordIsInNoFileOfTheOldFormat(t *testing.T) { eraseAndSearch(t, true) }
 
 // Nothing is written after the erasures, so only the passing of time can clear the logs and the outcomes.
-func eraseAndSearch(t *testing.T, env []string) {
+func eraseAndSearch(t *testing.T, unfinalized bool) {
 	effort.SkipUnlessThorough(t)
 	const kept, eraseWithin = 15 * time.Second, 143 * time.Second
 	c := start(t, devcluster.Config{
-		Nodes: 3, Shards: 2, Window: kept, KeepOutcomes: kept, Env: env,
+		Nodes: 3, Shards: 2, Window: kept, KeepOutcomes: kept, Unfinalized: unfinalized,
 		Flags: []string{"--keep-log", kept.String(), "--erase-within", eraseWithin.String()},
 	})
 	all := filepath.Dir(c.Nodes()[0].Dir)

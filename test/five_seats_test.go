@@ -15,7 +15,7 @@ import (
 // Each rebooted member waits for the dead one's mark. Unless the first is replaced, the second reboot leaves two of five.
 func TestCatalogOutlastsRebootsBesideADeadSeat(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16, Env: draftFormat})
+	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16})
 	dead, witness := c.Node("n1"), c.Node("n5")
 	c.awaitKeepers(witness, 5)
 	c.awaitStatus("up on n1,n2,n3,n4,n5")
@@ -42,7 +42,7 @@ func TestCatalogOutlastsRebootsBesideADeadSeat(t *testing.T) {
 // No balancer stays in office for as long as a dead node is waited for.
 func TestRebuildBeginsThoughBalancersKeepRestarting(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 6, Shards: 4, Env: draftFormat, Customize: func(_ int, spec *devcluster.Spec) {
+	c := start(t, devcluster.Config{Nodes: 6, Shards: 4, Customize: func(_ int, spec *devcluster.Spec) {
 		spec.Flags = append(spec.Flags, "--replace-after", "15s")
 	}})
 	c.awaitStatus("up on n1,n2,n3,n4,n5")

@@ -59,30 +59,19 @@ func requireNoNewFields(t *testing.T, node *devcluster.Node) {
 	require.NoError(t, decoder.Decode(new(mapOfFormat8)), "the map of %s", node.Name)
 }
 
-// draftFormat is the environment of nodes that may use the draft of the next format.
-var draftFormat = []string{basics.DraftSwitch + "=" + basics.NewestFormat.Name()}
+func TestANewClusterHasTheNewestFormatAndAnOldOneWaitsToBeFinalized(t *testing.T) {
+	start(t, devcluster.Config{Nodes: 1, Shards: 2}).awaitFormat(basics.NewestFormat)
 
-func TestOnlyTheSwitchTurnsTheDraftFormatOn(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	c := startProgram(t, binary, devcluster.Config{Nodes: 1, Shards: 2, Unfinalized: true})
 	n1 := c.Node("n1")
 	w, original := c.collect(n1, parcel)
-	begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
-	c.awaitFormat(basics.FrozenFormat)
+	c.restart(n1)
+	c.awaitFormat(basics.BaseFormat)
 	require.FileExists(t, mapPath(n1))
 
-	n1.Env = append(n1.Env, draftFormat...)
-	c.restart(n1)
-	c.awaitFormat(basics.FrozenFormat)
 	begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
 	c.awaitFormat(basics.NewestFormat)
 	c.requireOriginal(n1, w, original)
-
-	require.NoError(t, n1.Stop())
-	before := contentOf(t, n1.Dir)
-	begin(t, nil, n1.Argv[1:]...).fails("Nothing was changed")
-	require.Equal(t, before, contentOf(t, n1.Dir))
-
-	startProgram(t, binary, devcluster.Config{Nodes: 1, Shards: 2, Env: draftFormat}).awaitFormat(basics.NewestFormat)
 }
 
 func mapPath(node *devcluster.Node) string { return filepath.Join(node.Dir, "data", "catalog", "map") }

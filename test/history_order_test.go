@@ -36,7 +36,7 @@ func countDown(from, to uint64) (positions []uint64) {
 }
 
 func TestAHistoryIsReadBackwardsByEveryWayIn(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat})
+	c := start(t, devcluster.Config{})
 	library, ctx := c.library("billing"), t.Context()
 	// The large events fill several pages, and small ones lie on either side of them.
 	for n := 1; n <= 60; n++ {
@@ -120,7 +120,7 @@ func TestAHistoryIsReadBackwardsByEveryWayIn(t *testing.T) {
 
 // A reader must begin at or above every acknowledged event, and then get each earlier one once.
 func TestAHistoryIsReadBackwardsWhileNodesFail(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat, Shards: 4})
+	c := start(t, devcluster.Config{Shards: 4})
 	libraries, ctx := c.libraries(6), t.Context()
 	var acknowledged atomic.Uint64
 	var texts sync.Map

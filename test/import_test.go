@@ -81,7 +81,7 @@ func (c cluster) importPartly(lines []string, requests int64) {
 
 func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	const events = 20_000
-	c := start(t, devcluster.Config{Env: draftFormat, Shards: 1})
+	c := start(t, devcluster.Config{Shards: 1})
 	library, lines := c.library("scanner"), []string{parcelLine("gone", 1), parcelLine("taken", 1), parcelLine("long", events)}
 	_, err := library.Write(t.Context(), "taken", client.Add("cents", 1))
 	require.NoError(t, err)
@@ -130,7 +130,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 }
 
 func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat})
+	c := start(t, devcluster.Config{})
 	var lines []string
 	for i := range 6000 {
 		lines = append(lines, parcelLine(fmt.Sprint("imported/", i), 1+i%4+4000*max(0, i-5996)))
@@ -160,8 +160,8 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 
 // Each write moves cash from a till to a driver, by a follow-up or by a part. So in a whole cut they add up to nothing.
 func TestAnImportFinishesWhatACutHasQueued(t *testing.T) {
-	old, dir := start(t, devcluster.Config{Env: draftFormat}), t.TempDir()
-	fresh := old.another(devcluster.Config{Env: draftFormat, Nodes: 1, Shards: 3})
+	old, dir := start(t, devcluster.Config{}), t.TempDir()
+	fresh := old.another(devcluster.Config{Nodes: 1, Shards: 3})
 	begin(t, nil, "backup", "--follow", "--to", dir, "--interval=200ms", old.addr()).says("saved")
 	library := old.library("scanner")
 	stop := repeatedly(16, func(worker int) {
@@ -219,7 +219,7 @@ type lateLine func() string
 func (l lateLine) Read(p []byte) (int, error) { return copy(p, l()), io.EOF }
 
 func TestAnImportTakesAnEventFromAfterItBegan(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat, Nodes: 1})
+	c := start(t, devcluster.Config{Nodes: 1})
 	file := lateLine(func() string { // The other cluster is also a little ahead.
 		return strings.Replace(parcelLine("a", 1), "1700000000000000", fmt.Sprint(c.now(c.Node("n1"))+300_000), 1)
 	})
@@ -229,7 +229,7 @@ func TestAnImportTakesAnEventFromAfterItBegan(t *testing.T) {
 }
 
 func TestOnlyAnAdminImports(t *testing.T) {
-	c, file := startSecuredWith(t, devcluster.Config{Env: draftFormat, Nodes: 1}), fileWith(t, "key,cents\n1Z9,4000\n1Z8,1\n1Z9,2\n")
+	c, file := startSecuredWith(t, devcluster.Config{Nodes: 1}), fileWith(t, "key,cents\n1Z9,4000\n1Z8,1\n1Z9,2\n")
 	node := c.Node("n1")
 	begin(t, []string{"WAYBILL_CA=" + filepath.Join(c.KeysDir(), pki.CAFile), "WAYBILL_TOKEN=" + c.issue("hub", token.Write)},
 		"import", file, "--addr", node.URL()).fails("needs the role admin")
@@ -246,7 +246,7 @@ func TestImportPage(t *testing.T) {
 	defer ports.Release()
 	page, err := os.ReadFile("../docs/operators/import.md")
 	require.NoError(t, err)
-	text := fmt.Sprintf("```sh\nexport %s\ntrap 'kill $(jobs -p); wait' EXIT\n```\n%s", draftFormat[0], page)
+	text := fmt.Sprintf("```sh\ntrap 'kill $(jobs -p); wait' EXIT\n```\n%s", page)
 	text = strings.NewReplacer("7400", fmt.Sprint(ports.First), "7500", fmt.Sprint(ports.First+30)).Replace(text)
 	runPage(t, "", codeBlock.FindAllStringSubmatch(text, -1))
 }

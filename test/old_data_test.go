@@ -70,7 +70,7 @@ func unpackSample(t *testing.T, format any, ending string) (dir string, writes [
 func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
 	formats := []any{firstOfFormat2}
-	for format := basics.OldestFormat; format <= basics.BaseFormat; format++ {
+	for format := basics.OldestFormat; format <= basics.NewestFormat; format++ {
 		formats = append(formats, format)
 	}
 	for _, format := range formats {
@@ -87,13 +87,18 @@ func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 					begin(t, nil, "backup", "verify", "--from", filepath.Join(dir, "backup")).succeeds()
 					require.Subset(t, exportCut(t, "--from", filepath.Join(dir, "backup")).records, c.export())
 				}
-				c.awaitFormat(basics.BaseFormat)
+				number, _ := format.(basics.Format)
+				if ending != backedUp {
+					c.awaitFormat(max(number, basics.BaseFormat))
+				}
 				c.requireWhole(writes)
-				if number, _ := format.(basics.Format); number >= 5 && ending != backedUp {
+				if number >= 5 && ending != backedUp {
 					c.requireCursorsGoOn(dir, writes)
 				}
 
 				// Old and new bytes now lie side by side.
+				begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
+				c.awaitFormat(basics.NewestFormat)
 				for _, key := range []string{"parcel/0", "parcel/1", "parcel/2", sampleKept} {
 					w, answer := c.collect(c.Node("n2"), key)
 					writes = append(writes, sampleWrite{w, answer})

@@ -14,7 +14,7 @@ import (
 // The test plays an outbox whose floor is from a cluster that was an hour fast, before a restore set the time back.
 func TestASearchFindsAWriteBelowItsFloorAfterARecovery(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow, Env: draftFormat})
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	owner, others := c.roles(parcel)
 	floor := c.now(owner) + uint64(time.Hour.Microseconds())
 	search := func(stream string) (answer reply) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -32,7 +31,7 @@ func held(t *testing.T, node *devcluster.Node, clusterID string) (held feed.Held
 // The two nodes outside the shard stay up, and know where the next term began.
 func TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 5, Shards: 1, Window: longWindow, Env: []string{layout.DraftSwitch + "=9"}})
+	c := start(t, devcluster.Config{Nodes: 5, Shards: 1, Window: longWindow})
 	c.collect(c.Node("n1"), "parcel")
 	clusterID := c.whereabouts().Cluster
 	var replicas, witnesses []*devcluster.Node

@@ -76,7 +76,7 @@ func TestPagesForOneMachine(t *testing.T) {
 		text += string(page)
 	}
 	free := strings.NewReplacer("7400", fmt.Sprint(ports.First))
-	runPage(t, stop+"export "+draftFormat[0]+"\n"+free.Replace(dev), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
+	runPage(t, stop+free.Replace(dev), codeBlock.FindAllStringSubmatch(free.Replace(text), -1))
 }
 
 // runPage runs script and then a page's commands. The output must have the lines that the page shows, in order.

@@ -57,7 +57,7 @@ func (c cluster) libraries(count int) (all []*client.Client) {
 }
 
 func TestThirtyRacersLoadATruckOfTenWithTenBags(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat})
+	c := start(t, devcluster.Config{})
 	racers := c.libraries(30)
 	var trucks atomic.Int64
 	stop := repeatedly(1, func(int) {
@@ -176,7 +176,7 @@ func (c cluster) openBank(traceDir string) bank {
 }
 
 func TestTransfersKeepTheirSumInEveryReadAndEveryCut(t *testing.T) {
-	config := devcluster.Config{Env: draftFormat, Shards: 8, Window: shortWindow}
+	config := devcluster.Config{Shards: 8, Window: shortWindow}
 	c, archive, traceDir := start(t, config), t.TempDir(), t.TempDir()
 	b, drivers := c.openBank(traceDir), c.libraries(8)
 	for i := range balances {

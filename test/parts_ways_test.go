@@ -49,7 +49,7 @@ func (c cluster) library(name string) *client.Client {
 }
 
 func TestABagIsLoadedOnceByEveryWayIn(t *testing.T) {
-	c := start(t, devcluster.Config{Env: draftFormat})
+	c := start(t, devcluster.Config{})
 	node, library := c.Node("n1"), c.library("hub")
 	rpc := c.dialRPC(node)
 	ways := map[string]func(*api.WriteRequest) *api.Answer{
@@ -113,7 +113,7 @@ func TestABagIsLoadedOnceByEveryWayIn(t *testing.T) {
 }
 
 func TestPartsAreRefusedUntilTheirFormatIsFinalized(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1})
+	c := start(t, devcluster.Config{Nodes: 1, Unfinalized: true})
 	w := loadBag("truck", "bag")
 	_, err := c.library("hub").WriteWith(t.Context(), w.Key, w.Ops, w.With)
 	require.ErrorIs(t, err, client.ErrInvalid)
@@ -123,7 +123,7 @@ func TestPartsAreRefusedUntilTheirFormatIsFinalized(t *testing.T) {
 
 func TestANarrowTokenMustCoverEveryPart(t *testing.T) {
 	const shards = 4
-	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: shards, Env: draftFormat})
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: shards})
 	claims := issued("scanner", token.Write, 0)
 	claims.Prefixes = []string{"truck/", "bag/"}
 	var err error
@@ -182,7 +182,7 @@ func TestANarrowTokenMustCoverEveryPart(t *testing.T) {
 }
 
 func TestTheLargestWriteWithPartsApplies(t *testing.T) {
-	library := start(t, devcluster.Config{Env: draftFormat}).library("hub")
+	library := start(t, devcluster.Config{}).library("hub")
 	state, event := strings.Repeat("s", api.MaxStateSize), strings.Repeat("e", api.MaxWriteSize/api.MaxWith)
 	var with []client.Part
 	for i := range api.MaxWith {

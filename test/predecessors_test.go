@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	facts "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -33,7 +32,7 @@ func TestUnrelatedClusterDoesNotRefuseAnAppliedWrite(t *testing.T) {
 // The first cluster is restored twice. The second of those is then restored itself, and must know all three.
 func TestRestoredClusterSettlesTheIDsOfAllThatItReplaces(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow, Env: []string{facts.DraftSwitch + "=9"}}
+	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
 	c, archive := start(t, config), t.TempDir()
 	stranger := c.another(config)
 	foreign := stranger.fromFastClock(stranger.Node("n1"))

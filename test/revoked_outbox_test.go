@@ -16,7 +16,6 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/internal/auth/token"
-	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
@@ -66,12 +65,12 @@ func TestAQueuedWriteOutlastsAKeyThatIsRetiredInItsAbsence(t *testing.T) {
 // No node knows that the device was cut off, so only the shard's stream table can settle its id.
 func TestAQueuedWriteOutlastsAKeyThatIsRetiredUnderAStoppedNode(t *testing.T) {
 	first := func(c secured) string { return c.issue("scanner-17", token.Write) }
-	queuedWriteUnderOutlasts(t, first, func(c secured, _ string) string {
+	queuedWriteInFormatOutlasts(t, false, first, func(c secured, _ string) string {
 		c.Node("n1").Kill()
 		c.replaceKey(t)
 		require.NoError(t, c.Node("n1").Restart())
 		return c.issueNew("scanner-17")
-	}, layout.DraftSwitch+"=9")
+	})
 }
 
 // replaceKey replaces the key that signs tokens.
@@ -113,8 +112,15 @@ func queuedWriteOutlasts(t *testing.T, end func(c secured, old string) (next str
 	queuedWriteUnderOutlasts(t, func(c secured) string { return c.issue("scanner-17", token.Write) }, end)
 }
 
-func queuedWriteUnderOutlasts(t *testing.T, first func(secured) string, end func(c secured, old string) (next string), env ...string) {
-	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second, Env: env})
+// The old format settles the id from the token's revocation, and the new one from the stream table.
+func queuedWriteUnderOutlasts(t *testing.T, first func(secured) string, end func(c secured, old string) (next string)) {
+	t.Parallel()
+	t.Run("old format", func(t *testing.T) { queuedWriteInFormatOutlasts(t, true, first, end) })
+	t.Run("new format", func(t *testing.T) { queuedWriteInFormatOutlasts(t, false, first, end) })
+}
+
+func queuedWriteInFormatOutlasts(t *testing.T, unfinalized bool, first func(secured) string, end func(c secured, old string) (next string)) {
+	c := startSecuredWith(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second, KeepOutcomes: 25 * time.Second, Unfinalized: unfinalized})
 	stopper := new(writeStopper)
 	config := outbox.Config{Path: filepath.Join(t.TempDir(), "outbox.db"), Client: client.Config{
 		Name: "scanner-17", Addrs: c.Addresses(), TLS: c.TLS(), Token: first(c), Tap: stopper,

@@ -49,7 +49,7 @@ func (c cluster) awaitStatements(dead *devcluster.Node, shards int) {
 func TestShardsServeWhenAMachineRebootsBesideADeadOne(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	crowd := func(i int, spec *devcluster.Spec) { spec.Zone = []string{"a", "b", "c", "a", "a"}[i] }
-	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16, Env: draftFormat, Customize: crowd})
+	c, memory := startWithMemory(t, devcluster.Config{Nodes: 5, Shards: 16, Customize: crowd})
 	c.awaitKeepers(c.Node("n1"), 5)
 	seats := c.statusAt(c.Node("n1")).Catalog.Seats
 	require.Len(t, seats, 3)
@@ -83,7 +83,7 @@ func TestShardsServeWhenAMachineRebootsBesideADeadOne(t *testing.T) {
 
 func TestKeepersFollowTheNodesAndTheirDisks(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 4, Env: draftFormat})
+	c := start(t, devcluster.Config{Nodes: 4})
 	n1 := c.Node("n1")
 	require.Zero(t, c.statusAt(n1).Keepers)
 	joiner, err := c.AddNode(t.Context())
@@ -99,7 +99,7 @@ func TestKeepersFollowTheNodesAndTheirDisks(t *testing.T) {
 // No shard loses a disk, but no link could open again.
 func TestRecoveryGivesUpLostKeepers(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 7, Shards: 1, Env: draftFormat})
+	c := start(t, devcluster.Config{Nodes: 7, Shards: 1})
 	owner, others := c.roles(parcel)
 	w, original := c.collect(owner, parcel)
 	holders := c.settle(owner, "/v1/route?key="+parcel, nil).Replicas

@@ -14,7 +14,7 @@ import (
 
 func TestTrustedDisksServeBesideADeadMachine(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Env: draftFormat})
+	c, memory := startWithMemory(t, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	at := "--addr=" + n1.URL()
 	require.Equal(t, "off\n", c.verb(n1, "config", "get", "trust-disks"))
@@ -48,7 +48,7 @@ func TestTrustedDisksServeBesideADeadMachine(t *testing.T) {
 // The setting is off again, but a recovery can't know which map a lost disk has.
 func TestRecoveryDemandsThatTrustedDisksAreWiped(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow, Env: draftFormat})
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
 	owner, others := c.roles(parcel)
 	w, original := c.collect(owner, parcel)
 	c.trustDisks(owner)
@@ -63,7 +63,7 @@ func TestRecoveryDemandsThatTrustedDisksAreWiped(t *testing.T) {
 }
 
 func TestDisksAreNotTrustedBeforeTheUpgrade(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2, Unfinalized: true})
 	begin(t, nil, "config", "set", "trust-disks", "on", c.addr()).fails("finalize the upgrade first")
 	begin(t, nil, "config", "set", "trust-disks", "off", c.addr()).succeeds()
 }

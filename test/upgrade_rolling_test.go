@@ -29,7 +29,7 @@ func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *te
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	old := buildCommit(t, devtest.LastRelease)
-	c := startProgram(t, old, devcluster.Config{Env: draftFormat})
+	c := startProgram(t, old, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	collected := 0
 	// A write needs a majority, so with a third node down each pair of programs is seen to work together.
@@ -73,7 +73,7 @@ func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *te
 // Until the upgrade is finalized, the way back must also be open for a backup that the new program took.
 func TestTheLastReleaseRestoresABackupFromBeforeFinalizing(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Unfinalized: true})
 	old, archive := buildCommit(t, devtest.LastRelease), t.TempDir()
 	w, original := c.collect(c.Node("n1"), parcel)
 	begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()

@@ -94,7 +94,7 @@ func standInForOld(t *testing.T, node *devcluster.Node) (stop func() error) {
 }
 
 func TestUpgradeWaitsForAllNodesAndChangesNothingMeanwhile(t *testing.T) {
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Unfinalized: true})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	w, original := c.collect(n1, parcel)
 	require.NoError(t, c.stopAll())
@@ -123,7 +123,7 @@ func TestUpgradeWaitsForAllNodesAndChangesNothingMeanwhile(t *testing.T) {
 }
 
 func TestUpgradeGoesOnWithoutADeadNode(t *testing.T) {
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Unfinalized: true})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	c.collect(n1, parcel)
 	require.NoError(t, c.stopAll())
@@ -167,7 +167,7 @@ func TestALaterFormatIsRefusedUntouched(t *testing.T) {
 	fresh := start(t, devcluster.Config{Nodes: 1, Shards: 2})
 	later := buildWith(t, "BaseFormat Format = ", "BaseFormat Format = 1 + ")
 	c := startProgram(t, later, devcluster.Config{Nodes: 1, Shards: 2})
-	n1, archive, laterFormat := c.Node("n1"), t.TempDir(), fmt.Sprint("has format ", basics.BaseFormat+1)
+	n1, archive, laterFormat := c.Node("n1"), t.TempDir(), fmt.Sprint("has format ", basics.NewestFormat+1)
 	c.collect(n1, parcel)
 	output, err := exec.CommandContext(t.Context(), later, "backup", "--to", archive, c.addr()).CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -19,7 +19,7 @@ func (c cluster) nodesIn(zone string) []*devcluster.Node {
 // The steps are those of the manual. Each zone is taken away on the word of `may-stop` alone.
 func TestZonesRebootInTurnAndOneIsLostForGood(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c, memory := startWithMemory(t, devcluster.Config{Nodes: 6, Shards: 16, Env: draftFormat})
+	c, memory := startWithMemory(t, devcluster.Config{Nodes: 6, Shards: 16})
 	answers := map[*write]reply{}
 	collect := func(via *devcluster.Node) {
 		for range 32 {

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/client"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -54,7 +53,6 @@ func run(ctx context.Context) error {
 	defer os.RemoveAll(dir)
 	nodes, err := devcluster.Start(ctx, devcluster.Config{
 		Dir: dir, Binary: *program, Shards: *shards, CPUs: *cpus, Port: *port,
-		Env: []string{cluster.DraftSwitch + "=" + cluster.Format9.Name()},
 	})
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/client/outbox"
 	"github.com/parcelwise/waybill/client/outbox/internal/mirror"
-	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -46,11 +45,7 @@ var (
 
 // loseClaimAndWrite waits for outcomes to go, unless keep is 0.
 func loseClaimAndWrite(t *testing.T, keep time.Duration, withTables bool, write outbox.Write) {
-	shape := devcluster.Config{Nodes: 5, KeepOutcomes: keep}
-	if withTables {
-		shape.Env = []string{layout.DraftSwitch + "=9"}
-	}
-	cluster := startCluster(t, shape)
+	cluster := startCluster(t, devcluster.Config{Nodes: 5, KeepOutcomes: keep, Unfinalized: !withTables})
 	verb := func(args ...string) {
 		assert.Eventually(t, func() bool {
 			output, err := exec.Command(binary, append(args, "--addr", cluster.Node("n1").URL())...).CombinedOutput()

@@ -18,7 +18,7 @@ import (
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
-// partCases are for writes with parts. The nodes of a case whose name begins with needsFormat9 use that format.
+// partCases are for writes with parts. A case whose name begins with needsFormat9 cannot run on nodes of 1.3.0.
 var partCases = []testCase{
 	{"parts-outcomes", time.Hour, partsOutcomes},
 	{"parts-looked-up", window, partsLookedUp},

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
-	layout "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -44,18 +43,15 @@ type rig struct {
 }
 
 // newRig keeps outcomes for an hour, or only for the window if the case's name says that they are forgotten.
+// The name also says whether the nodes still use the old format.
 func newRig(t *testing.T, command string, window time.Duration, nodes int) *rig {
 	keep := time.Hour
 	if strings.HasSuffix(t.Name(), "-forgotten") {
 		keep = window
 	}
-	var env []string
-	if usesFormat9(path.Base(t.Name())) {
-		env = []string{layout.DraftSwitch + "=9"}
-	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Config{
 		Dir: t.TempDir(), Binary: binary, Nodes: nodes, Shards: shards, Secure: true, Window: window, KeepOutcomes: keep,
-		Flags: []string{"--memory", "256MiB"}, Env: env,
+		Flags: []string{"--memory", "256MiB"}, Unfinalized: strings.HasPrefix(path.Base(t.Name()), "old-format-"),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })

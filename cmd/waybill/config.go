@@ -53,10 +53,8 @@ func newConfigSetCommand() *cobra.Command {
 	for _, o := range cluster.Options {
 		cmd.Long += fmt.Sprintf("\n  %-14s %s", o.Name, strings.ReplaceAll(o.Usage, "`", ""))
 	}
-	if cluster.EnabledFormat() >= cluster.Format9 {
-		cmd.Long += fmt.Sprintf("\n  %-14s %s", cluster.TrustDisks,
-			"on or off. On states that no disk is ever put back, and that none which a recovery gave up ever boots. If that is false, writes can be lost")
-	}
+	cmd.Long += fmt.Sprintf("\n  %-14s %s", cluster.TrustDisks,
+		"on or off. On states that no disk is ever put back, and that none which a recovery gave up ever boots. If that is false, writes can be lost")
 	client := adminClient(cmd)
 	keepLess := cmd.Flags().Bool("keep-less", false, "accept a shorter keep-outcomes or keep-log, or replicas that outlive no loss of a node or a zone")
 	_ = cmd.Flags().SetAnnotation("keep-less", onlyTyped, nil) // The flag exists.

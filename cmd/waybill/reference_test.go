@@ -39,11 +39,8 @@ func requireCurrent(t *testing.T, name, text string) {
 	require.Equal(t, text, string(saved), "%s is out of date: run `%s`", path, renewReference)
 }
 
-// tableRow makes one row of a Markdown table. It leaves out anything that needs format 9, which is still a draft.
+// tableRow makes one row of a Markdown table.
 func tableRow(cells ...string) string {
-	if strings.Contains(strings.Join(cells, " "), "format 9") {
-		return ""
-	}
 	escape := strings.NewReplacer("|", `\|`, "\n", " ")
 	for i := range cells {
 		cells[i] = escape.Replace(cells[i])

@@ -14,27 +14,24 @@ const (
 	OldestFormat Format = 2
 	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
 	BaseFormat Format = 8
-	// FrozenFormat is the newest format that will never change again. A later one is a draft.
-	FrozenFormat = BaseFormat
-	// NewestFormat is the last that this program has code for.
+	// NewestFormat is the last that this program reads. New clusters use it, and an upgrade is finalized to it.
 	NewestFormat = BaseFormat + 1
 
 	// Format9 is what a feature asks Formats.Uses for, if nodes of format 8 would not understand the feature.
 	Format9 Format = 9
 )
 
-// DraftSwitch names the environment variable that lets a node use NewestFormat while that format is a draft. Its value
-// must be the format's number. The switch gains the draft's features. It is off because a draft may still change, and
-// no later program need read a draft's data. Turn it on only for tests and benchmarks. See journal/format-9.md.
-const DraftSwitch = "WAYBILL_DRAFT_FORMAT"
+// FoundingSwitch names the environment variable that makes a node found its cluster in BaseFormat, if the value is that
+// format's number. The switch gains the state of an upgrade that is not yet finalized, without the last release's program.
+// It is off because the cluster then lacks the newest features. Turn it on only for tests and benchmarks. See journal/format-9.md.
+const FoundingSwitch = "WAYBILL_FOUNDING_FORMAT"
 
-// EnabledFormat returns the newest format that a node in this process accepts. A new cluster is founded with this
-// format, and an upgrade is finalized to it once all nodes report it.
-func EnabledFormat() Format {
-	if os.Getenv(DraftSwitch) == NewestFormat.Name() {
-		return NewestFormat
+// FoundingFormat returns the format of a cluster that this process founds.
+func FoundingFormat() Format {
+	if os.Getenv(FoundingSwitch) == BaseFormat.Name() {
+		return BaseFormat
 	}
-	return FrozenFormat
+	return NewestFormat
 }
 
 // Suffix returns what follows the format's number on disks and in backups. Only format 5 has one:

@@ -61,7 +61,7 @@ func TestHalfTheNodesHaveNewAddressesAfterAStopOfAll(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
 	r := start(t, 6)
-	r.awaitWhole("n1", "n2", "n3")
+	r.awaitWhole("n1", "n2", "n3", "n4", "n5")
 	ports, err := devcluster.ReservePorts(3)
 	require.NoError(t, err)
 	defer ports.Release()

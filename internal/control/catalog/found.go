@@ -278,7 +278,7 @@ func (c *Catalog) checkUnused(roll []hello) error {
 
 func (c *Catalog) firstState(roll []hello) *State {
 	s := &State{Map: cluster.Map{ID: rand.Text(), Revision: 1, Settings: c.cfg.Settings}}
-	s.Formats = cluster.Formats{Required: cluster.EnabledFormat(), InUse: cluster.EnabledFormat()}
+	s.Formats = cluster.Formats{Required: cluster.FoundingFormat(), InUse: cluster.FoundingFormat()}
 	for i, h := range roll {
 		s.LastNode++
 		addr := c.cfg.Founders[i].Addr

@@ -28,7 +28,7 @@ func TestFoundersAgreeAndEditsSpread(t *testing.T) {
 		me, _ := n.self(n.State())
 		require.Equal(t, n.cfg.Disk, me.FoundingDisk)
 	}
-	require.Len(t, nodes[0].State().Seats, 3)
+	require.Len(t, nodes[0].State().Seats, 5)
 	awaitRevision(nodes[39].touch(), nodes...)
 }
 

@@ -28,14 +28,17 @@ func TestRollCallTellsOfAbsencesFromFormat9On(t *testing.T) {
 			require.Equal(c, want, got)
 		})
 	}
-	answers(map[cluster.NodeID]Absences{1: nil, 2: nil})
-
-	eventually(t, func(c *assert.CollectT) {
-		_, err := nodes[0].Edit(t.Context(), func(s *State) error {
-			s.Formats.InUse = cluster.Format9
-			return nil
+	use := func(format cluster.Format) {
+		eventually(t, func(c *assert.CollectT) {
+			_, err := nodes[0].Edit(t.Context(), func(s *State) error {
+				s.Formats.InUse = format
+				return nil
+			})
+			require.NoError(c, err)
 		})
-		require.NoError(c, err)
-	})
+	}
+	use(cluster.BaseFormat)
+	answers(map[cluster.NodeID]Absences{1: nil, 2: nil})
+	use(cluster.Format9)
 	answers(map[cluster.NodeID]Absences{1: told, 2: {}})
 }

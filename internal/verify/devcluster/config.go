@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // Config describes a cluster. Only Dir is required.
@@ -27,6 +29,9 @@ type Config struct {
 	// Window and KeepOutcomes are left to `serve` if they are 0.
 	Window       time.Duration
 	KeepOutcomes time.Duration
+
+	// Unfinalized founds the cluster in the last release's format, as if an upgrade had not been finalized yet.
+	Unfinalized bool
 
 	// Secure turns on TLS and tokens, with keys that are made in Dir.
 	Secure bool
@@ -118,6 +123,9 @@ func (c *Config) spec(index, port int) Spec {
 	}
 	if len(cpus) == 1 && os.Getenv("GOMAXPROCS") == "" {
 		spec.Env = append(spec.Env, "GOMAXPROCS="+strconv.Itoa(c.threadsPerNode()))
+	}
+	if c.Unfinalized {
+		spec.Env = append(spec.Env, cluster.FoundingSwitch+"="+cluster.BaseFormat.Name())
 	}
 	if c.Customize != nil {
 		c.Customize(index, &spec)

@@ -129,7 +129,7 @@ func (f *fleet) start(ctx context.Context) (err error) {
 	f.cluster, err = devcluster.Start(ctx, devcluster.Config{
 		Dir: c.Dir, Binary: cmp.Or(c.OldBinary, c.Binary), Flags: c.ServeFlags, CPUs: c.NodeCPUs, Secure: c.Secure,
 		Nodes: c.Nodes, Shards: c.Shards, Replicas: replicas, Port: c.Port, Window: c.Window, KeepOutcomes: keepOutcomes,
-		Env: c.upgradeEnv(), ReadyTimeout: readyLimit, Customize: f.equip, OnExit: f.noteExit,
+		ReadyTimeout: readyLimit, Customize: f.equip, OnExit: f.noteExit,
 	})
 	if err == nil && c.Secure {
 		f.token, err = f.cluster.Token(tokenName, token.Admin, token.MaxClients)

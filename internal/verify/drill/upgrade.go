@@ -11,17 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 )
-
-// upgradeEnv lets the nodes of an upgrade's drill use the newest format, even while that is a draft.
-func (c *Config) upgradeEnv() []string {
-	if c.OldBinary == "" {
-		return nil
-	}
-	return []string{cluster.DraftSwitch + "=" + cluster.NewestFormat.Name()}
-}
 
 // upgrade takes a cluster that the old program founded to this one, back, and forward for good.
 func (s *strike) upgrade() error {
