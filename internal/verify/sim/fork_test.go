@@ -21,7 +21,7 @@ func tellForkOn(t *testing.T, shape shape, before, elsewhere func(script), after
 	t.Parallel()
 	shape.window = 5 * time.Minute
 	as := func(w *world) script { return script{world: w, Assertions: require.New(t)} }
-	for seed := range timings {
+	for seed, shape := range playsOf(shape) {
 		result := fork{
 			before: func(w *world) {
 				w.runFor(2 * time.Second)

@@ -9,8 +9,10 @@ var familiesInEveryFormat = []uint64{
 }
 
 func TestSeedsInTheNewestFormat(t *testing.T) {
-	for _, family := range familiesInEveryFormat {
-		checkSeeds(t, family+InNewestFormat, defaultSeeds/15)
+	checkSeeds(t, InNewestFormat, defaultSeeds)
+	others := []uint64{ExpiringSeeds, CrowdedSeeds, MixedClockSeeds, SettingSeeds, FeedSeeds, MixedSeeds, RehearsalSeeds}
+	for _, family := range append(others, familiesInEveryFormat[1:]...) {
+		checkSeeds(t, family+InNewestFormat, defaultSeeds/10)
 	}
 }
 

@@ -132,6 +132,7 @@ func TestDamagedLongLogCostsASnapshotAndIsMended(t *testing.T) {
 // Here the store is in memory, so the files have only the two logs.
 func TestIdleNodesForgetOldEntries(t *testing.T) {
 	shape := manyShards(1)
+	shape.onlyThisFormat = true // holdersOf cannot read the compact coding.
 	shape.keepOutcomes = shape.window
 	tellOn(t, shape, func(s script) {
 		s.edit(func(layout *cluster.Map) { layout.KeepLog = 150 * time.Second })

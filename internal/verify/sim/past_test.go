@@ -138,7 +138,7 @@ func TestCopyThatNoTermLooksBackOnKeepsItsHistory(t *testing.T) {
 	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
 		for how, withItsMachine := range map[string]bool{"restarted": true, "rebooted": false} {
 			t.Run(how+" "+name, func(t *testing.T) {
-				tellFork(t, 6, stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
+				tellForkOn(t, inBaseFormat(6), stopN3, rehearseOn(1, 2, 3), func(s script, copied *world) {
 					n1, n2, n3 := s.cast()
 					s.moveAndWipe(to...)
 					s.outrun()
@@ -161,7 +161,7 @@ func TestReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
 	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
 		for how, end := range map[string]ending{"restarted": killed, "rebooted": powerCut} {
 			t.Run(how+" "+name, func(t *testing.T) {
-				tell(t, 6, func(s script) {
+				tellOn(t, inBaseFormat(6), func(s script) {
 					s.place(0, 1, 2, 3)
 					s.rest()
 					n1, n2, n3 := s.cast()
@@ -181,7 +181,7 @@ func TestReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
 func TestRestartedReplicaThatNoTermLooksBackOnNamesItsDeadPeers(t *testing.T) {
 	for name, to := range map[string][]cluster.NodeID{"as a member": {4, 5, 3}, "as one that was removed": {4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, 6, func(s script) {
+			tellOn(t, inBaseFormat(6), func(s script) {
 				s.place(0, 1, 2, 3)
 				s.rest()
 				n1, n2, n3 := s.cast()
@@ -220,7 +220,7 @@ func (s script) missTerms(leave func(script, *machine, time.Duration), meanwhile
 func TestRunningReplicaThatNoTermLooksBackOnGoesOnWithLeave(t *testing.T) {
 	for _, name := range []string{"paused", "cut off"} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, 6, func(s script) {
+			tellOn(t, inBaseFormat(6), func(s script) {
 				s.missTerms(absences[name], func() {})
 				s.True(s.doWithout(func(m *machine) bool { return m.id <= 2 }))
 			})

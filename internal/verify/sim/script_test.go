@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -27,12 +28,37 @@ func calmShape(nodes int) shape {
 	}
 }
 
+// inBaseFormat is for a story that can only happen before the upgrade to the newest format.
+func inBaseFormat(nodes int) shape {
+	shape := calmShape(nodes)
+	shape.onlyThisFormat = true
+	return shape
+}
+
+// playsOf yields the seed and the shape of each play of a story. A story that names no format is also played in the newest.
+func playsOf(told shape) iter.Seq2[uint64, shape] {
+	return func(yield func(uint64, shape) bool) {
+		plays := timings
+		if told.format == baseFormat && !told.onlyThisFormat {
+			plays += max(1, timings/4)
+		}
+		for seed := range plays {
+			if seed == timings {
+				told.format = newestFormat
+			}
+			if !yield(seed, told) {
+				return
+			}
+		}
+	}
+}
+
 // tell plays a story on a cluster at rest, under several timings, and settles the cluster afterwards.
 func tell(t *testing.T, nodes int, story func(script)) { tellOn(t, calmShape(nodes), story) }
 
 func tellOn(t *testing.T, shape shape, story func(script)) {
 	t.Parallel()
-	for seed := range timings {
+	for seed, shape := range playsOf(shape) {
 		result := newWorld(shape, newDice(seed), nil).play(func(w *world) {
 			s := script{world: w, Assertions: require.New(t)}
 			s.runFor(2 * time.Second)

@@ -80,6 +80,8 @@ type shape struct {
 	strict bool
 	// format says whether the cluster uses the newest format, and from when.
 	format formatPlan
+	// onlyThisFormat keeps a script from being played in the newest format too.
+	onlyThisFormat bool
 	// away is for MinorityAway and MinorityAwayInUpgrade.
 	away bool
 	// limits has the values of those that are shrunk.

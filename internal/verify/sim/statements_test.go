@@ -200,7 +200,7 @@ func TestSomeRebootsMustStillWait(t *testing.T) {
 
 // Until an upgrade is finalized any node may go back to a program that would listen without withdrawing.
 func TestNoStatementIsMadeBeforeTheUpgrade(t *testing.T) {
-	tell(t, 5, func(s script) {
+	tellOn(t, inBaseFormat(5), func(s script) {
 		a, _, c := s.cast()
 		s.edit(func(layout *cluster.Map) { layout.Formats.Required = cluster.Format9 })
 		s.every(time.Millisecond, func() {

@@ -28,7 +28,8 @@ func TestCopyThatMovedItsShardAcknowledgesNothingToNewMembers(t *testing.T) {
 				}
 				s.runFor(time.Second)
 			}
-			tellFork(t, 7, stopN3, elsewhere, func(s script, copied *world) {
+			// In the newest format this copy would not serve, as most of its keepers have empty disks.
+			tellForkOn(t, inBaseFormat(7), stopN3, elsewhere, func(s script, copied *world) {
 				n1, n2, n3 := s.cast()
 				s.serve()
 				s.place(0, 4, 5, 3)
