@@ -90,6 +90,7 @@ type write struct {
 	Key    string     `json:"key"`
 	Ops    []op       `json:"ops,omitempty"`
 	Then   []followUp `json:"then,omitempty"`
+	With   []followUp `json:"with,omitempty"`
 
 	Lineage string `json:"lineage,omitempty"`
 }

@@ -42,6 +42,9 @@ func TestMakeSample(t *testing.T) {
 func makeSample(t *testing.T, dir, ending string) {
 	config := sampleShape
 	config.Dir, config.Binary = t.TempDir(), *oldProgram
+	if *oldFormat >= "9" {
+		config.Flags = []string{"--memory", "256MiB"}
+	}
 	// The sample's nodes will move away from here, where nothing else should listen.
 	config.Customize = func(i int, spec *devcluster.Spec) { spec.Listen = fmt.Sprintf("127.0.95.%d:13900", i+1) }
 	running, err := devcluster.Start(t.Context(), config)
@@ -54,6 +57,9 @@ func makeSample(t *testing.T, dir, ending string) {
 	send := func(key string, then []followUp, ops ...op) {
 		*c.lastSeq = max(*c.lastSeq+1, c.now(n1))
 		w := write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: ops, Then: then}
+		if *oldFormat >= "9" && len(made)%2 == 0 {
+			w.Then, w.With = nil, then
+		}
 		made = append(made, sampleWrite{w, c.write(n1, w)})
 	}
 	collect := func(rounds int) {
@@ -71,11 +77,16 @@ func makeSample(t *testing.T, dir, ending string) {
 	send("parcel/0", nil, move("out_for_delivery", "delivered")) // It is refused.
 	send(sampleKept, nil, add(4000), event("kept"), expire(int(keptFor.Seconds())))
 	collect(40)
+	if *oldFormat >= "9" {
+		// The smallest budget checkpoints every 8 MiB. So all of the above goes into the store's files, and the rest stays in the logs.
+		for i := range 180 {
+			send(fmt.Sprint("photo/", i%20), nil, add(4000), event(fmt.Sprint("photo ", i, strings.Repeat(".", 60_000))))
+		}
+	}
 	require.NoError(t, os.MkdirAll(dir, 0o755))
 	if *oldFormat >= "5" {
 		c.saveCursors(dir, len(made))
 	}
-	// That much goes into the store's tables, and the rest stays in the logs.
 	require.NoError(t, c.stopAll())
 	c.restart(c.Nodes()...)
 	collect(5)

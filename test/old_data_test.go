@@ -143,7 +143,7 @@ func (c cluster) requireWhole(writes []sampleWrite) {
 				require.LessOrEqual(t, deadline, c.now(n1)+uint64((keptFor+time.Minute).Microseconds()))
 			}
 		}
-		driven += 4000 * len(w.Write.Then)
+		driven += 4000 * (len(w.Write.Then) + len(w.Write.With))
 	}
 
 	delete(events, sampleDue)
