@@ -135,6 +135,14 @@ This work is saved and not put off, since the files die before anything copies t
 One node at 80,000 writes a second, with 2 GiB and `--small-disk`, wrote **314 bytes a write** in the second half of ten minutes, and its events stayed between 460 and 790 MB.
 Of those bytes the shared log had 127, checkpoints 125, the long log 48, the tree's merges 8 and sweeps 5. The machine was crowded, so that run says nothing about waits.
 
+Three nodes on 12 cores of a machine that ran nothing else then repeated the run of 260 s at 300,000 writes a second, with commit 3fc5056c. They wrote **306 bytes a write in place of 392**, and no answer was wrong.
+Checkpoints had 127, the shared log 125, the long log 47, the tree's merges 6, sweeps 1 and merges of runs 0. That is one run, and no run of ten minutes was made at this rate.
+
+**Its p99 was 912 ms, so the tail is not mended.** The host withheld 211 s, and even before the first expiry the seconds' median p99 was 62 to 83 ms, where a quiet host gives 40. Later it was mostly 74 to 109, with 40 s of overload.
+A write took 36.4 µs, as in the earlier long run, where one minute without expiry takes 32. That is 10.9 of the 12 cores.
+In one node's profile of 30 s, sweeps took 14% of the processor time, and all of the tidying 22%. A sweep walks the whole tree, even for files that have next to nothing left to copy. That walk is about as large as the gap between 32 and 36 µs.
+The next steps would be to sweep half as often at a peak, and to let the walk pass over the heads' values without decoding them. Neither was tried.
+
 Two loads stay above 350 bytes.
 
 - **Records that outlive 4,096 checkpoints** pay for one or two copies of each event, at about 87 bytes a write each, and 33 for long-lived outcomes. By arithmetic the standard load without expiry comes to about 415 with one copy.
