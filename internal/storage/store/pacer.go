@@ -21,5 +21,5 @@ func (p *pacer) rest(urgency int) {
 	p.rested = time.Now()
 }
 
-// givesWay reports whether background work should use up the time that it has in hand.
+// givesWay reports whether a merge should use up the time that it has in hand.
 func (s *Store) givesWay() bool { return s.late != nil && s.late() }

@@ -35,9 +35,6 @@ func (s *Store) newSchedule(frozen *tape, room int64) schedule {
 func (p schedule) due() float64 {
 	byWrites := float64(p.store.Buffered()) / (aimedShare * p.room)
 	byTime := time.Since(p.began).Seconds() / min(p.size/slowestSpeed, longestCheckpoint.Seconds())
-	if p.store.givesWay() {
-		return aimedShare * max(byWrites, byTime)
-	}
 	return max(byWrites, byTime)
 }
 

@@ -30,17 +30,15 @@ func TestACheckpointKeepsPaceWithTheWrites(t *testing.T) {
 	const size = 64 << 20
 	for name, c := range map[string]struct {
 		refill, takes time.Duration
-		late          bool
 		room          int64
 	}{
-		"busy":          {500 * time.Millisecond, 400 * time.Millisecond, false, 0},
-		"giving way":    {500 * time.Millisecond, 500 * time.Millisecond, true, 0},
-		"short of room": {1500 * time.Millisecond, 400 * time.Millisecond, false, size / 3},
-		"overloaded":    {50 * time.Millisecond, 40 * time.Millisecond, false, 0},
-		"idle":          {time.Hour, longestCheckpoint, false, 0},
+		"busy":          {500 * time.Millisecond, 400 * time.Millisecond, 0},
+		"short of room": {1500 * time.Millisecond, 400 * time.Millisecond, size / 3},
+		"overloaded":    {50 * time.Millisecond, 40 * time.Millisecond, 0},
+		"idle":          {time.Hour, longestCheckpoint, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, frozen := &Store{late: func() bool { return c.late }}, newTape()
+			s, frozen := &Store{}, newTape()
 			s.active.Store(newTape())
 			frozen.size.Store(size)
 			began, pause := time.Now(), s.newSchedule(frozen, c.room).follower()

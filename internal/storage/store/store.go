@@ -43,7 +43,7 @@ type Config struct {
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
-	// Late, if set, reports whether calls are waiting for processors just now. Merges and checkpoints then rest, as far as they have time to.
+	// Late, if set, reports whether calls are waiting for processors just now. Merges then rest, as far as they have time to.
 	Late func() bool
 	// Pace, if set, is told how long background work has just run, and waits until it may go on.
 	Pace func(ctx context.Context, busy time.Duration) error
