@@ -13,6 +13,13 @@ The collector then slowed the node, so the overload went on.
 **Fix.** [Less is live](../aged-heap.md#what-changed), and only 768 reads of heads are under way at once (`core/load.go`).
 While the room for garbage is under a quarter of the live heap, the limit is raised by a sixteenth of the budget (`node/collector.go`). That comes out of the tenth that a node otherwise leaves unused.
 
+Three nodes with 2 million parcels shared six crowded cores, and were offered 75,000 writes a second for 25 s. Each figure is of one run:
+
+| `--memory` | Applied a second, before and after | Collections of one node | Its peak, MiB |
+|---|---|---|---|
+| 520 MiB | 48,000 and 55,000 | 11 and 6 | 458 and 483 |
+| 420 MiB | 17,000 and 38,000 | 95 and 48 | 381 and 414 |
+
 **What is left.** A node whose live heap outgrows that reserve too will collapse in the same way. It needs a larger `--memory`.
 
 **Tests.** `TestACrampedHeapHasTheReserveUntilItCanDoWithout` in `node`, and `TestLoansForAllTracksMakeNoCopyOfTheTapes` in `longlog`. Only `bench/aged` shows the collapse itself.
