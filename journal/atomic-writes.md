@@ -23,7 +23,7 @@ This needs [format 9](format-9.md). Under format 8, the node that the client cho
 {"outcome":"UNKNOWN","cause":"LOCKED"}
 ```
 
-On the command line it is `waybill add truck/7 bags 1 --max 10 --with 'move bag/31 state sealed loaded'`. [The libraries and their outboxes](outbox-parts.md#for-the-manual) take parts too.
+On the command line it is `waybill add truck/7 bags 1 --max 10 --with 'move bag/31 state sealed loaded'`. [The libraries and their outboxes](outbox-parts.md) take parts too.
 
 - The keys must differ, and the parts count towards the write's 64 operations. A part can't have `expire`. The write may have `then` as well.
 - **Put the busiest record in `key`.** A part's record is locked for about two commits, and the write's own record is never locked by it.

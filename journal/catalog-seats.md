@@ -56,7 +56,3 @@ Of 20,759 writes none was answered wrongly, and the longest wait was 4.7 s.
 - A member is not replaced while its node's replicas wait too, as when a death and a reboot come within 2.5 s. The catalog then runs on three of five until the dead node loses its seat.
 - A node whose disk is stuck or can't be opened answers the roll call, so a new balancer waits for that node anew.
 - A seated node that has long been cut off from one other node replaces that node as soon as it becomes the balancer. It used to do so five minutes later.
-
-## For the manual
-
-In `docs/concepts.md`: the catalog has five seats in a cluster of five nodes or more, unless most of them would be in one zone. It then keeps working while one machine is dead and others reboot one at a time.

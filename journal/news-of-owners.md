@@ -51,7 +51,3 @@ An earlier run had forwarded half of all writes after growth from 60 nodes. We d
 - A hub server that has had no reply since a change makes one call to the old owner.
 - A hub server without a connection to the new owner calls through any node meanwhile, which may be the starved one.
 - Scanners stay with a node that has given its shards away, until it is judged too slow even to forward.
-
-## For the manual
-
-Once the upgrade is finalized, a Go client with `Direct` learns of a shard's new owner with its next answer from any node.

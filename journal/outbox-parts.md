@@ -3,22 +3,7 @@
 [A write with parts](atomic-writes.md) changes several shards, and an owner keeps a client's order only in its own. So each library and each outbox now keeps that order itself, by one rule.
 An offline hand-over is never refused for having passed its own collections. The price is that writes which cross go in turn, at two round trips each.
 
-## For the manual
-
-| | A write with a part | Its results | The record whose condition failed |
-|---|---|---|---|
-| Go | `c.WriteWith(ctx, key, ops, []client.Part{client.With(other, op)})`, or `With` in an `outbox.Write` | `With` | `RefusedError.FailedKey` |
-| Java | `Write.of(key, op).with(other, op)` | `parts` | `failedKey` |
-| Python | `write(key, ops, parts=[part(other, [op])])` | `parts` | `failed_key` |
-| TypeScript | `write(key, ops, { parts: [{ key: other, ops }] })` | `parts` | `failedKey` |
-
-Asynchronous writes, retries and an outbox's puts take parts in the same way.
-
-- **A write keeps its place in every shard that it changes.** It waits for the earlier writes to its parts' shards, and later writes to those shards wait for it. So a dead shard also holds up the shards that such a write links to it.
-- **Put the record that many writes share in `key`.** Writes whose own keys are in one shard go in batches, wherever their parts are. Writes that share only a part go one at a time.
-- **Nodes without format 9 refuse the whole write** as `INVALID`, and the reason names `with`. An outbox ends the write so too, and goes on with the next.
-- **Empty an outbox before you go back to a library of 1.3.0.** That library refuses a file that has a write with parts, and changes nothing in it.
-- If an answer had to be looked up under a token that is limited to prefixes, it has no results for the parts.
+[The manual](../docs/clients/atomic-writes.md#in-the-libraries) has the calls of each library.
 
 ## The order
 

@@ -32,21 +32,4 @@ volume looks like a trimmed one. So in format 9 an idle shard logs the time once
 
 The simulator's consumers do not start at a time. A test with 3,000 random logs covers gaps and replicas that differ, and `test/changes_since_test.go` kills real nodes under load.
 
-## For the manual
-
-This belongs in "Choose what to follow" in `docs/clients/changes.md`.
-
-`--from 2027-01-09T14:30:00Z` starts with the changes whose `time` is at or after that moment. Give the time in RFC 3339, with `Z` or an offset such as `-05:00`.
-It is compared with the cluster's time, and may be in the future. A saved cursor overrides it. Until the upgrade to format 9 is finalized, a time is refused as `MALFORMED`.
-
-| Way | How to give the time |
-|---|---|
-| HTTP and gRPC | As the first request's `cursor`: `{"cursor":"2027-01-09T14:30:00Z"}` |
-| Go | `client.ChangeOptions{Since: t}` |
-| Java | `client.changes(saved).from(date)` |
-| Python | `client.changes(saved, start=moment)`, where the `datetime` has a time zone |
-| TypeScript | `client.changes({ cursor: saved, from: date })` |
-
-If some shard's log does not reach back to the time, the request fails as `TRIMMED`. That includes a time before the shard's last forced recovery or restore.
-A shard that was idle may also refuse a time in the oldest hour of `keep-log`, or from before the upgrade was finalized.
-With `--accept-loss`, such shards are listed as `lost`, and start with the oldest changes that they have.
+[The manual](../docs/clients/changes.md#start-at-a-time) says how to give a time, and when one is refused.
