@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -67,6 +69,18 @@ func eraseAndSearch(t *testing.T, unfinalized bool) {
 		return len(slices.DeleteFunc(filesWith(t, all, address), func(path string) bool { return filepath.Ext(path) != ".table" })) >= 2*len(c.Nodes())
 	}, patience, time.Second)
 
+	if c.statusAt(c.Nodes()[0]).Format >= basics.Format9 {
+		// A write that fails on a part keeps that part's state with its outcome, in a shard that never hears of the erasure.
+		truck := "truck"
+		for api.ShardOf(truck, 2) == api.ShardOf(deleted, 2) {
+			truck += "k"
+		}
+		with := []client.Part{client.With(deleted, client.Move("address", "", "unknown"))}
+		_, err := hub.WriteWith(t.Context(), truck, []client.Op{client.Add("bags", 1)}, with)
+		var refused *client.RefusedError
+		require.ErrorAs(t, err, &refused)
+		require.Equal(t, address, refused.Current.GetState())
+	}
 	apply(expired, client.ExpireAfter(time.Second))
 	apply(deleted, client.Delete("address"), client.Delete("history"))
 	erased := time.Now()
