@@ -46,11 +46,11 @@ One was misread in silence: a spreadsheet's row of totals became a record, which
 
 ## What the simulator found
 
-Both bugs were in the first version, and neither showed on real nodes with small records.
+Three bugs were in the first version, and none showed on real nodes with small records.
 
-- The events of a record with a large head were built on a head in the cache, which the previous event's change had taken back. An event got the position 1 for 5.
-- The owner opened an entry to read the time before it had a piece's head. With little room for pending bytes, that entry took the room which the piece then waited for, while the cache lost the head again.
-  The first guess was that the seeds had too many importers, but they failed with two as well.
+- [The events of a record with a large head got wrong positions](bugs/import-builds-on-a-reused-head.md).
+- [An import took the room that it then waited for](bugs/import-takes-its-own-room.md). The first guess was that the seeds had too many importers, but they failed with two as well.
+- [Many importers shut out a shard's clients](bugs/importers-shut-out-clients.md).
 
 ## Speed
 

@@ -292,6 +292,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
 - [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
+- [import-builds-on-a-reused-head](import-builds-on-a-reused-head.md)
+- [import-takes-its-own-room](import-takes-its-own-room.md)
+- [importers-shut-out-clients](importers-shut-out-clients.md)
 - [init-waits-for-ever](init-waits-for-ever.md)
 - [interrupted-put-applies](interrupted-put-applies.md)
 - [interrupted-rebuild-never-starts](interrupted-rebuild-never-starts.md)

@@ -37,6 +37,8 @@ But a reboot in those minutes [waits for the dead node](long-dead-node-stops-a-r
 In one history the power fails now, and A, C and the new disk of B start again. In the other, demand 2 moves the shard to G, which confirms a write. Then G stops, A and the catalog are put back to now, and the same three disks start.
 Those disks are the same in both histories, and no other node answers. Demand 1 has them serve in the first, and demand 3 forbids that in the second.
 
+That argument needs the rebuild on G, which this bug's script does not ask for. So it does not show that the bug has no fix, and the last design below would be one.
+
 | Design | What it gives up |
 |---|---|
 | 1.3.0 | Demand 1. `node remove` of G ends the wait. |

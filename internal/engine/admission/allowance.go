@@ -52,8 +52,12 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 }
 
 // mayWaitFor keeps a fifth for senders that have little waiting, as one other could fill the rest through many nodes.
+// Imports may fill only a quarter, as they send again at once and would leave no place for clients.
 func (q *Queue) mayWaitFor(s *Shard, c *call.Call) int {
 	most := q.mayWait()
+	if isImport(c) {
+		return most / 4
+	}
 	if l := s.lineOf(c.Sender); c.Sender != 0 && (c.Charge().Work > batch || l != nil && l.work >= batch) {
 		return most - most/5
 	}
@@ -82,12 +86,20 @@ func (a *Allowance) Withdraw(s *Shard) []*call.Call {
 
 func hasRoom(room call.Charge) bool { return room.Work > 0 && room.Bytes > 0 }
 
+func isImport(c *call.Call) bool {
+	return c.Brief().Kind == call.Other && c.Request().GetImport() != nil
+}
+
 // rank returns the time from which a request counts as having waited.
 func (q *Queue) rank(c *call.Call) (_ uint64, hasSeq bool) {
 	// A look-up is a read. Its seq may be a day old, and says nothing of how long it has waited.
 	// So is a write that is too old to apply. After an outage it may be sent for minutes, with no final answer.
 	if brief := c.Brief(); brief.Seq != 0 && brief.Kind != call.Other && !q.isTooOld(brief.Seq) {
 		return min(brief.Seq, q.now.Cluster), true
+	}
+	// An import goes after every call that comes while it waits. It loses nothing by waiting, and a write's id may expire.
+	if isImport(c) {
+		return q.now.Cluster + uint64(timeout.Call.Microseconds()), false
 	}
 	// A read has no seq to keep its place by, so it must get in at its first attempt. A delivery
 	// counts as one: ranked by the age of its follow-ups, a backlog of them would shut out all clients.

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/model/call"
+	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -41,12 +42,28 @@ type importFile struct {
 	shard   uint32
 	records map[string]*record.Piece
 	pieces  [][]byte
+	// firstTexts has the text of the first event in each piece that does not begin a record.
+	firstTexts map[string]bool
 	// created has the keys of the records that the ledger has seen this file create.
 	created map[string]bool
 	// done is the mark that an importer was last told, once that covers all pieces.
 	done *api.ImportMark
 	// paused holds its importers back.
 	paused bool
+}
+
+func (f *importFile) add(p *record.Piece) {
+	if f.pieces = append(f.pieces, p.Append(nil)); !p.Begins {
+		f.firstTexts[string(p.Histories[0].Events[0].Text)] = true
+	}
+}
+
+// beginsPiece reports whether a logged write to an imported key is the first of its piece.
+func (w *world) beginsPiece(logged *entry.Write) bool {
+	if len(logged.Client) == 0 {
+		return !logged.Erases()
+	}
+	return slices.ContainsFunc(w.files, func(f *importFile) bool { return f.firstTexts[string(logged.Events[0].Text)] })
 }
 
 func runWithImports(seed uint64, log io.Writer) Result {
@@ -68,8 +85,8 @@ func runWithImports(seed uint64, log io.Writer) Result {
 		}
 		w.runFor(w.shape.faultTime)
 		w.runUntil(func() bool { return w.now >= w.zombieUntil })
-		// With the tightest limits a node commits only one piece in each round trip. Dozens of importers would
-		// then queue for longer than the shortest window, and be an overload where the cluster is meant to be calm.
+		// With the tightest limits each piece is an entry, and a follower may get only one entry in a round trip.
+		// That follower can't catch up while dozens of importers keep its shard busy, so those wait until it has.
 		for _, f := range w.files {
 			f.paused = files == mostFiles && w.shape.limits[limit.PendingBytes] != 0
 		}
@@ -78,6 +95,11 @@ func runWithImports(seed uint64, log io.Writer) Result {
 		for _, f := range w.files {
 			f.paused = false
 			patience += time.Duration(len(f.pieces)) * 100 * time.Millisecond
+		}
+		// Clients must be served while the importers go on, however many those are.
+		w.runFor(time.Second)
+		for _, l := range w.ledgers {
+			w.probe(w.keys[l.shard])
 		}
 		w.await(patience, w.unimported)
 		w.await(mendTime, w.unrest)
@@ -88,11 +110,11 @@ func runWithImports(seed uint64, log io.Writer) Result {
 
 // startImport makes a file, and runs one or two importers on it.
 func (w *world) startImport(id uint64, shard uint32) {
-	f := &importFile{id: id, shard: shard, records: map[string]*record.Piece{}, created: map[string]bool{}}
+	f := &importFile{id: id, shard: shard, records: map[string]*record.Piece{}, created: map[string]bool{}, firstTexts: map[string]bool{}}
 	for n, wanted := 0, 1+w.dice.IntN(8); len(f.records) < wanted; n++ {
 		if key := fmt.Sprint(importedPrefix, n); w.ledgerOf(key).shard == shard && w.dice.chance(0.5) {
 			f.records[key] = w.drawImported(key, id)
-			f.records[key].Split(pick(w.dice, 1, 1500, 10_000), func(p *record.Piece) { f.pieces = append(f.pieces, p.Append(nil)) })
+			f.records[key].Split(pick(w.dice, 1, 1500, 10_000), f.add)
 		}
 	}
 	w.files = append(w.files, f)

@@ -9,6 +9,16 @@ func TestImportSeeds(t *testing.T) {
 	checkSeeds(t, ImportSeeds+Upgrading, defaultSeeds/15)
 }
 
+// Few seeds have both limits that are tight enough and importers that are many enough.
+func TestImportSeedsThatOnceFailed(t *testing.T) {
+	// In this one, an owner opened an entry before it had a piece's head, and then had no room for the piece.
+	checkSeeds(t, importSeeds+199, 1)
+	// In these, importers filled the queue for admission, or were ahead of a write in it until the write's id had expired.
+	checkSeeds(t, importSeeds+604, 1)
+	checkSeeds(t, importSeeds+725, 1)
+	checkSeeds(t, importSeeds+1619, 1)
+}
+
 func init() {
 	plantedBugs = append(plantedBugs, []plantedBug{
 		{

@@ -103,10 +103,10 @@ func (w *world) checkPending(m *machine, replica *shard.Replica) {
 			continue
 		}
 		for r := entry.Read(e.Data); r.Next(&write); {
-			// A piece of an import is one write, though each of its events is logged as one. Only a record's first piece shows where it begins.
+			// A piece of an import is one write, though each of its events is logged as one.
 			begins := len(write.Client) > 0 && !write.IsNote()
 			if isImported(write.Key) {
-				begins = len(write.Client) == 0 && !write.Erases()
+				begins = w.beginsPiece(&write)
 			}
 			if begins && 2*(size-last) >= bound {
 				w.violate(Bounded, "%v has logged a write with %d bytes pending", m, size)
