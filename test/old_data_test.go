@@ -96,15 +96,21 @@ func TestDataAndBackupsOfOlderFormatsOpenWhole(t *testing.T) {
 					c.requireCursorsGoOn(dir, writes)
 				}
 
-				// Old and new bytes now lie side by side.
+				// Old and new bytes now lie side by side, both before and after the upgrade is finalized.
+				writeAndRestart := func() {
+					for _, key := range []string{"parcel/0", "parcel/1", "parcel/2", sampleKept} {
+						w, answer := c.collect(c.Node("n2"), key)
+						writes = append(writes, sampleWrite{w, answer})
+					}
+					c.restart(c.Nodes()...)
+					c.requireWhole(writes)
+				}
+				if ending != backedUp && number < basics.NewestFormat {
+					writeAndRestart()
+				}
 				begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
 				c.awaitFormat(basics.NewestFormat)
-				for _, key := range []string{"parcel/0", "parcel/1", "parcel/2", sampleKept} {
-					w, answer := c.collect(c.Node("n2"), key)
-					writes = append(writes, sampleWrite{w, answer})
-				}
-				c.restart(c.Nodes()...)
-				c.requireWhole(writes)
+				writeAndRestart()
 			})
 		}
 	}

@@ -10,4 +10,4 @@
 
 **Fix.** The owner copies the head before it begins a piece (`takePiece` in `owner/import.go`). That costs one copy for each piece.
 
-**Test.** `TestImportSeeds` in `internal/verify/sim`. Without the fix, ten of its first 35 seeds fail.
+**Test.** `TestImportSeeds` in `internal/verify/sim`. Without the fix, ten of its first 36 seeds fail.

@@ -10,12 +10,14 @@
 
 **Fix.** Imports may fill only a quarter of the queue, and go after every call that comes while they wait (`admission/allowance.go`).
 
-| Change | Of 6,000 seeds, those in which a new client can't write |
+Of 6,000 seeds, we ran those that have 20 files and a tight bound on pending bytes.
+
+| Change | Seeds in which a new client can't write |
 |---|--:|
 | None | 26 |
 | Imports go last among the calls that wait for pending bytes (not kept) | 24 |
 | Imports may fill a quarter of the queue for admission | 1 |
-| They also go last in that queue | 0, and 0 of 6,000 more |
+| They also go last in that queue | 0, also in the next 6,000 |
 
 **Cost.** While a node always has clients waiting, an import makes no progress there. If the import gives up, it can be run again.
 With the quarter alone, 60,000 parcels took 4.7 and 4.4 s on three busy cores, where they had taken 4.4 and 4.3 s.
