@@ -99,3 +99,8 @@ A node that has no file left resets an operator's connection too. That may be wh
 The worker that it replaced ended with "no cut was saved" when it was stopped, which misleads. We also mended the bucket's ports in that run, near second 350, and did not look into either.
 
 **Not run:** the target's 600,000 reads, a store of 20 times the memory, slow disks, and a region that is away for hours.
+
+## In format 9
+
+**Does a third of the target hold in format 9?** That is 133,000 aged writes a second at a p99 of 50 ms, and 100 ms with a region gone. The cluster begins on 1.3.0 and is upgraded node by node, and atomic writes run beside the load.
+The reasons for real machines are those above. This run has 12 machines of 8 cores for the nodes, 12 of four for the load, and two for the bucket, the consumer and the atomic writes.
