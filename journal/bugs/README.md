@@ -696,6 +696,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [start-after-a-tie-expires-ids-early](start-after-a-tie-expires-ids-early.md)
 - [start-forgets-a-jump](start-forgets-a-jump.md)
 - [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md)
+- [starved-hot-owner-passes-for-busy](starved-hot-owner-passes-for-busy.md)
 - [starved-node-waits-though-it-could-run](starved-node-waits-though-it-could-run.md)
 - [status-advises-no-rebuild](status-advises-no-rebuild.md)
 - [status-says-being-restored](status-says-being-restored.md)

@@ -26,6 +26,8 @@ const (
 	// A node is robbed if others take robbedMargin more percent of its processors than of its peers'.
 	// Its own load moves that by less: the kernel's work for its packets, or its neighbours' on a machine that nodes share.
 	robbedMargin = 30
+	// Two measurements of one machine can differ by nearly leastMargin.
+	leastMargin = 10
 	// Peers that do less than leastWork are idle, and their quick rounds prove nothing.
 	leastWork = 4
 	// Where syncs take seconds, timeout.Lag holds only one or two, and chance would decide. A lag must last this many of the peers'.
@@ -67,6 +69,13 @@ func (o *outlier) slow() bool { return o.until != 0 }
 
 func (o *outlier) unwanted(now time.Duration) bool { return now < o.unwantedUntil }
 
+// isSqueezed reports whether others take robbedMargin percent of what they leave to the peers. Every robbed node is squeezed.
+// But where the network takes half of each machine, a starved machine's network gets less too, so that the full margin is seldom reached.
+func (p Pace) isSqueezed(peers Pace) bool {
+	left := 100 - min(peers.Taken, 100)
+	return p.Taken >= peers.Taken+max(robbedMargin*left/100, leastMargin)
+}
+
 func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, peers+lagMargin) }
 
 // judge takes the node's pace over a span of time that has just ended.
@@ -86,7 +95,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	usual, idle := max(peers.delay()+peers.Link, o.bar), peers.Work < leastWork
 	robbed := own.Taken >= peers.Taken+robbedMargin
 	// A node that is catching up has long rounds for a reason that will pass, and so has one that only does more.
-	toBlame := condition.Ready && !idle && (robbed || !own.loadExplainsLag(peers.Pace))
+	toBlame := condition.Ready && !idle && (own.isSqueezed(peers.Pace) || !own.loadExplainsLag(peers.Pace))
 	byDisk, byRounds := lags(own.Sync, usual), toBlame && lags(own.delay(), usual)
 	// Where the cause is known, a smaller lag is proof enough.
 	byRivals := toBlame && robbed && own.delay() > usual+usual/4

@@ -42,19 +42,23 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		own, peers Pace
 		slow       bool
 	}{
-		"a slow disk":              {slowDisk, sound, true},
-		"short processors":         {slowCPU, sound, true},
-		"all disks slow":           {slowDisk, slowDisk, false},
-		"all processors short":     {slowCPU, slowCPU, false},
-		"more load than the rest":  {hot, sound, false},
-		"a little more load":       {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
-		"a little too much load":   {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
-		"swamped by a little more": {Pace{Round: 40 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, true},
-		"all nearly full":          {Pace{Round: 50 * ms, Work: 31}, Pace{Round: 20 * ms, Work: 30}, false},
-		"a robbed hot owner":       {robbedHot, sound, true},
-		"all robbed":               {robbedHot, unharmed, false},
-		"rivals that do no harm":   {unharmed, sound, false},
-		"idle peers":               {Pace{Round: 40 * ms}, Pace{}, false},
+		"a slow disk":               {slowDisk, sound, true},
+		"short processors":          {slowCPU, sound, true},
+		"all disks slow":            {slowDisk, slowDisk, false},
+		"all processors short":      {slowCPU, slowCPU, false},
+		"more load than the rest":   {hot, sound, false},
+		"a little more load":        {Pace{Round: 8 * ms, Work: 24}, Pace{Round: 2 * ms, Work: 20}, true},
+		"a little too much load":    {Pace{Round: 8 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, false},
+		"swamped by a little more":  {Pace{Round: 40 * ms, Work: 24, Overloaded: true}, Pace{Round: 2 * ms, Work: 20}, true},
+		"all nearly full":           {Pace{Round: 50 * ms, Work: 31}, Pace{Round: 20 * ms, Work: 30}, false},
+		"a robbed hot owner":        {robbedHot, sound, true},
+		"a squeezed hot owner":      {Pace{Round: 40 * ms, Work: 2000, Taken: 71}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, true},
+		"squeezed, with little lag": {Pace{Round: 3 * ms, Work: 2000, Taken: 71}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, false},
+		"a hot owner's own network": {Pace{Round: 40 * ms, Work: 2000, Taken: 61}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, false},
+		"hot on a crowded machine":  {Pace{Round: 40 * ms, Work: 2000, Taken: 97}, Pace{Round: 2 * ms, Work: 1000, Taken: 92}, false},
+		"all robbed":                {robbedHot, unharmed, false},
+		"rivals that do no harm":    {unharmed, sound, false},
+		"idle peers":                {Pace{Round: 40 * ms}, Pace{}, false},
 	} {
 		var j judged
 		require.False(t, j.run(timeout.Lag-timeout.Heartbeat, test.own, test.peers), name)

@@ -43,7 +43,9 @@ type Scenario struct {
 	crude   bool
 	// throttled means that slow processors show no rivals, as under a quota or a lowered clock.
 	throttled bool
-	format    formatPlan
+	// kernelShare of a sound machine goes to its network, and counts as taken from the node. hotShare of the writes go to the first key.
+	kernelShare, hotShare float64
+	format                formatPlan
 }
 
 func (s Scenario) String() string {

@@ -68,6 +68,9 @@ func (r *loadRun) issue() {
 		r.keys = append(r.keys, "p"+strconv.Itoa(len(r.keys)))
 	}
 	key := pick(r.dice, r.keys[max(0, len(r.keys)-recentKeys):]...)
+	if r.scenario.hotShare > 0 && r.dice.chance(r.scenario.hotShare) {
+		key = r.keys[0]
+	}
 	if r.dice.chance(readShare) {
 		c.read(key)
 	}

@@ -96,7 +96,7 @@ func (n *chargedNode) round() {
 	h := &n.run.scenario.hardware
 	in.Took, in.Unread = n.took, n.port.behind
 	if !n.run.scenario.throttled {
-		in.Taken = uint64(100 * (1 - n.health.speed))
+		in.Taken = uint64(100 * (1 - n.health.speed*(1-n.run.scenario.kernelShare)))
 	}
 	w.beginRound(n.process)
 	in.Mono, in.Wall = n.mono(), n.machine.wall()

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
@@ -26,13 +28,17 @@ type stallStory struct {
 
 // tellOfStalls plays a story under a steady load. With maxNodes, nine nodes hold the shards, and each has four peers.
 func tellOfStalls(t *testing.T, nodes int, rateEach float64, story func(stallStory)) {
+	tellOfStarving(t, Scenario{nodes: nodes, throttled: true}, rateEach, story)
+}
+
+func tellOfStarving(t *testing.T, s Scenario, rateEach float64, story func(stallStory)) {
 	t.Parallel()
-	hardware := thinNode
-	hardware.scannersEach = 10
-	r := newLoadRun(Scenario{seed: 1, hardware: hardware, nodes: nodes, skew: asMeasured, throttled: true, format: newestFormat}, nil)
+	s.seed, s.hardware, s.skew, s.format = 1, thinNode, asMeasured, newestFormat
+	s.hardware.scannersEach = 10
+	r := newLoadRun(s, nil)
 	result := r.play(func(*world) {
 		r.begin()
-		r.rate = rateEach * float64(nodes/zones*zones)
+		r.rate = rateEach * float64(s.nodes/zones*zones)
 		r.expect(r.rate, 0)
 		r.arrive()
 		r.runFor(calmTime)
@@ -127,5 +133,21 @@ func TestClusterAtItsPeakKeepsItsOwnersThroughStalls(t *testing.T) {
 				s.starve(starvePeriod, m)
 			}
 		}))
+	})
+}
+
+// This is the story of journal/bugs/starved-hot-owner-passes-for-busy.md, with the shares that real machines had.
+func TestStarvedHotOwnerGivesWayWhereTheNetworkTakesHalfOfEachMachine(t *testing.T) {
+	tellOfStarving(t, Scenario{nodes: maxNodes, kernelShare: 0.54, hotShare: 0.2}, stallRate*3/4, func(s stallStory) {
+		hot := api.ShardOf(s.keys[0], s.shape.shards)
+		ownsHot := func(m *machine) bool { return m.process.core.Hint(hot).Node == m.id }
+		victim := s.machines[slices.IndexFunc(s.machines, ownsHot)]
+		s.runFor(2 * timeout.Lag)
+		s.False(victim.process.core.Slow(), "its load alone is no reason")
+
+		s.setSpeed([]*machine{victim}, 0.55)
+		s.runFor(3 * timeout.Lag)
+		s.Zero(s.owned(victim))
+		s.setSpeed([]*machine{victim}, 1)
 	})
 }
