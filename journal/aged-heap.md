@@ -1,7 +1,8 @@
 # The heap of a small node on an old store
 
 Draft format 9 [fell behind at 60,000 aged writes a second](runs/speed-format-9.md#the-aged-load), where 1.3.0 carried 100,000. The cause was in no stored byte: a node of 700 MiB had no room left for garbage.
-**Format 9 now has a p99 of 21 ms at 60,000 a second, and 54 at 110,000. The target of 150,000 for five minutes is missed.** Twelve cores end at about 125,000.
+**Format 9 has now had a p99 of 21 ms at 60,000 a second, and 54 at 110,000. The target of 150,000 for five minutes is missed.** Twelve cores end at about 120,000.
+Those figures are of short spells. **The one run of five minutes collapsed at 100,000 a second**, and [its mend](bugs/collector-keeps-an-overload-going.md) has run only at a small size.
 
 ## The cause
 
@@ -38,7 +39,7 @@ The nodes kept to `--memory 700MiB` throughout, but the kernel enforced that onl
 | [1.3.0](runs/speed-format-9.md#the-aged-load), whose fill took 243 s | 60,000 | all | 19 | 59 | 128 | 0.83 | 2,363 |
 | | 100,000 | all | 34 | 113 | 92 | 0.84 | 1,602 |
 | | 125,000 | **80,000** | | | | | |
-| 760dc8c2, whose fill took 150 s | 60,000 | all | 12 | 21 | 107 | 0.53 | 646 |
+| beea311b and the next commit, whose fill took 150 s | 60,000 | all | 12 | 21 | 107 | 0.53 | 646 |
 | | 100,000 | all | 26 | 64 | 91 | 0.61 | 533 |
 | | 125,000 | all | 38 | 141 | 82 | 0.53 | 370 |
 | With a delay of at most 13 ms | 125,000 | all | 30 | 86 | 80 | 0.47 | 365 |
