@@ -97,7 +97,7 @@ The next run should be on hosts that withhold under 10% from most machines. If r
 
 ## The second run, and the verdict
 
-[The whole fleet](where-the-time-goes.md) of 120 machines ran with rests for twelve minutes. Its hosts withheld 13% from the median machine, so this was not the run on quiet hosts that we had hoped for.
+[The whole fleet](where-the-time-goes.md) of 120 machines ran with rests. About 165 began in ten minutes, and the p99 was 310 ms. Its hosts withheld 13% from the median machine, so this was not the run on quiet hosts that we had hoped for.
 A later trial on the same machines allowed rests in 80 of its 240 seconds, and **two rests began**. Between 15 and 32 nodes had given their shards away as slow in that trial, so the cap was nearly always full.
 
 The seconds with rests did have the lower p99, 148 ms against 293. But two rests of a few seconds can't have done that. The hosts happened to withhold 14% in those seconds and 17% in the others, in a cycle of their own of about a minute.

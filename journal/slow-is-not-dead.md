@@ -63,7 +63,7 @@ A node is *robbed* if others take 30 points more of its processors than of most 
 A ratio would not do: of three nodes that fill one machine, the one with the fewest shards would pass for robbed.
 
 In the sweep, 0 of the 16 runs with room now miss anything, where 4 did. The simulator is simply told the share, so the measuring was checked only on real machines.
-[On 30 of them](small-machines.md#thirty-machines) the robbed hot owner gives way too.
+[On 30 of them](small-machines.md#thirty-machines) the robbed hot owner gives way too. On 120 it did not, so [a smaller margin](bugs/starved-hot-owner-passes-for-busy.md) now ends the excuse of load.
 
 We had hoped to delete the count of work. It stays, because a slow clock or a crowded cache shows in no counter of the kernel's, and machines that were slow in that way were still found by it.
 One such machine took its shards back after 10 s and lost them 2 s later, as its disk was slow only under load. So every relapse doubled the rest, whatever the cause. On 120 machines [that became a ratchet](fleet.md#giving-way-was-a-ratchet), and now only a prompt one does.

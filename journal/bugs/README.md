@@ -18,6 +18,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
+- [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)

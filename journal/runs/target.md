@@ -104,3 +104,36 @@ The worker that it replaced ended with "no cut was saved" when it was stopped, w
 
 **Does a third of the target hold in format 9?** That is 133,000 aged writes a second at a p99 of 50 ms, and 100 ms with a region gone. The cluster begins on 1.3.0 and is upgraded node by node, and atomic writes run beside the load.
 The reasons for real machines are those above. This run has 12 machines of 8 cores for the nodes, 12 of four for the load, and two for the bucket, the consumer and the atomic writes.
+
+### The answer: no
+
+**Every write was kept, and the rate was carried until a machine rebooted with a region gone. The cluster then sank to 60% of the rate, and did not recover before the load ended.** The calm p99 was missed by far.
+
+It ran once, at commit cda230b2 with [the rig's patch](target-in-format-9.patch) and [the notes of single writes](follow-writes.patch). That is before [the collector's fix](../bugs/collector-keeps-an-overload-going.md) and [the fix for starved hot owners](../bugs/starved-hot-owner-passes-for-busy.md).
+The settings were those above, but the load ran for 300 s, and Java had no part. A node's files were 4.4 to 5 GB, or between three and four times its memory.
+Before the faults, the hosts withheld 2 to 43% of the nodes' machines, with a median of 15%, and 1 to 23% of the load's. No machine is left out.
+
+| Seconds | | Target | Measured |
+|--:|---|--:|--:|
+| | The upgrade from 1.3.0 under 20,000 writes a second, with every answer checked but no audit | no write stops | 12 nodes in 30 s; the longest wait was 1.1 s |
+| | [Writes audited](fleet/format-9/target-audit.txt), with the fill | none wrong | 60,375,286, and none wrong |
+| 0 to 67 | Calm: p50 and p99 | p99 50 ms | 56 and **248 ms** |
+| 67 to 143 | The backup takes its full copy | p99 50 ms | 63 and **212 ms** |
+| 143 to 153 | Region a is cut off: the longest wait | 2 s | **3.1 s** |
+| 153 to 188 | Without the region: p99 | 100 ms | **750 ms** |
+| 188 to 224 | A machine of region b is off for 5 s: applied a second | 133,000 | **113,000** |
+| 224 to 274 | The region has returned: applied a second | 133,000 | **81,000** |
+| 274 | All power is off for 5 to 8 s: the longest wait, in that backlog | 10 s more | **80 s** |
+| | Changes: the longest lag before the backup, before the faults, and in all | 5 s | **11, 23 and 124 s** |
+| | Changes: the count, and those out of order | | the load's 39,243,142 exactly, and none |
+| | Atomic transfers, at 200 a second | | 77,211, with every balance right; p50 252 ms |
+| | The restore, in two calls because we stopped the first | | about 21 GB in 4 minutes |
+
+The audit found the promise of 10 s broken for 6.4 million writes, and the load never sent 1.7 million more. About 6 million of the fill's writes expired before they were read back, as planned, and 40,485 others were not read back.
+The restored records had the same digests, for the counters and a fifth of the parcels. The target's 600,000 reads were not run.
+
+**Why the calm p99 was missed.** A typical write spent 70% of its 57 ms in transit, 9% waiting for rounds, 8% computing and 3% on disk. The distances alone ask for 13 to 37 ms.
+The slowest 1% spent 62% of their time waiting for admission, the clock or the store, and nearly all that was on one node. Its host withheld 34%, and it served half as many writes again as its peers, since a worse neighbour had given its shards away.
+That node's p99 was 508 ms, and the six other owners had 97 to 135. It kept its shards, probably because its load excused it. The fix for starved hot owners aims at that, and has not been tried here.
+
+**Why it sank.** [The bug's page](../bugs/reboot-without-a-region-sinks-the-rate.md) has what we saw. [The first story above](#what-we-found) ended in much the same way, and some of the changes that ended it then were [left out of the release](../unpublished-release.md).
