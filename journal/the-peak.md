@@ -1,7 +1,7 @@
 # The peak: where a write's time goes at 400,000 a second
 
-The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** This page has the current account of each microsecond and millisecond,
-six changes that helped, and what stands in the way. It follows [The CPU of format 9](cpu-of-format-9.md) and [The rounds of a busy node](busy-rounds.md).
+The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it, and no quiet host has run the final build.** This page has the current account of each microsecond and millisecond,
+six changes, and what stands in the way. It follows [The CPU of format 9](cpu-of-format-9.md) and [The rounds of a busy node](busy-rounds.md).
 
 ## The runs
 
@@ -17,9 +17,20 @@ These are whole runs of `WAYBILL_DRAFT_FORMAT=9 waybill bench --rate 400000 --wi
 
 The last run, and one with settings in turn, had a p99 of over 400 ms with a fifth of the processors idle. We suppose that the disk stalled, but those runs did not time the syncs.
 
+Commit 76af84d8 has all six changes. Its runs of 60 s met a host that withheld up to a fifth of the machine, and all fell into overload, so **they show neither a gain nor the absence of harm.** None had a wrong answer.
+
+| Offered | Applied | p99 | Withheld |
+|--:|--:|--:|--:|
+| 400,000 | 317,698 and 274,665 | never | 288 and 390 |
+| The same, with 12 of the delay's 27 ms for the turns | 332,753 and 361,590 | never | 261 and 193 |
+| 360,000 | 321,360 and 346,649 | never, and 2.7 s | 260 and 131 |
+| 330,000 | 317,620 | 4.4 s | 218 |
+
+At 1,000 writes a second on that host, the median was 1.3 ms. Ten minutes at 330,000 were not run.
+
 ## Where each microsecond goes
 
-These are samples of the second run, from its 26th second to its 40th, for three nodes. The floors are [the roofline's](roofline.md#where-a-write-goes-now).
+These are samples of the second run, over 14 s, for three nodes. That run was before the changes, which by their own measurements take off about 0.9 µs. The floors are [the roofline's](roofline.md#where-a-write-goes-now).
 
 | | µs a write | Floor |
 |---|--:|--:|
@@ -29,6 +40,25 @@ These are samples of the second run, from its 26th second to its 40th, for three
 | Checkpoints, merges and the long log | 5.8 | 0.9 |
 | Syncs, links, the scheduler and huge pages | 1.6 | 0.6 |
 | **In all** | **27.3** | **8.4** |
+
+## Where each millisecond goes
+
+This is the p99 of the same run. The first two rows are settings, and the others are differences between the p99 of whole seconds. We did not time single writes again: [an earlier page](busy-rounds.md#where-the-milliseconds-go) has each stage at 360,000 a second.
+
+| A slow write waits | ms | Floor | Now |
+|---|--:|--:|---|
+| In its client, for others to share its packet | 15 | 0 | The same |
+| For its shard's turn, or for that of another write of its packet | 9 | 0 | The same |
+| For six rounds, a sync and two pollers, in the best seconds | 21 | 0.6 | About 18: the best seconds have 42 to 45 |
+| For a processor, while the top cell is merged | 38 | 0 | Spread over all seconds. With settings in turn and little withheld, most had 45 to 80. |
+| **In all** | **83** | **0.6** | **67 and 76** in those two runs, which mixed good settings with bad |
+
+## What stands in the way
+
+**The cores are 88 to 90% busy, and no single function of ours takes over 0.5 µs but the encoder.** A second without merges met 50 ms, and the tree's merges take about 1.3 µs a write. Later merges add more: in the two runs above, the seconds' p99 rose by 10 to 30 ms after half a minute.
+So 400,000 a second needs about 1 to 2 µs more for a minute, by estimate, and 460,000 needs 5. The pacer still does not steer by the p99, for [the reason given before](busy-rounds.md#the-turns-a-wrong-guess).
+
+The best lead is a longer lap. With 12 ms in place of 9, a write took 26.0 µs against 27.0 at the same median, and with 6 ms it took 0.8 µs more. Each is one comparison of settings in turn, so the lap stayed as it was.
 
 ## What each change gains
 
@@ -89,4 +119,5 @@ Now the first rate falls to a quarter, and the second to twice the load, while t
 | Before | 239, 327, 314 | 383, 255, **557** | 3.9, 3.7, 6.5 |
 | After | 321, 348, 304 | 407, 305, 206 | 4.1, 4.8, 6.3 |
 
-All these drills kept every promise that they exercised. They are few, and the margin is small. On a crowded machine we also saw a few shards go back to a node that was still swamped, and wait for 0.6 s there. That is not mended.
+Both drills kept every promise that they exercised. That is one drill each, and the margin is small. A third, of 76af84d8 with 329 s withheld, had waits of up to 0.95 s after a kill and 3.7 s after a return. It had no wrong answer, and no room even in its calm spell.
+On a crowded machine we also saw a few shards go back to a node that was still swamped, and wait for 0.6 s there. That is not mended.
