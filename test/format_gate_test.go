@@ -46,7 +46,7 @@ type mapOfFormat8 struct {
 }
 
 // requireNoNewFields checks the map that a stopped node has saved, if the map is of format 8.
-// Every cluster of these tests ends with this check, so all their stories guard the rolling upgrade.
+// Every cluster of these tests ends with this check, so the story of each unfinalized one guards the rolling upgrade.
 func requireNoNewFields(t *testing.T, node *devcluster.Node) {
 	var text json.RawMessage
 	var saved struct{ Formats basics.Formats }

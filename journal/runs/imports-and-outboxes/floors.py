@@ -1,11 +1,16 @@
 """Real nodes run an hour fast, a restore sets the time back, a recovery loses the claims, and a backup of an outbox is opened.
 Usage: floors.py [parts] [older] [right-time] [format-8]. CLOCKS is the library that test/known/probes/clocks/preload.c builds."""
 import struct
-from gateway import *
+import os
+import shutil
+import sys
+import time
+from gateway import Gateway, copy, fates
+from lib import Cluster, T, run
 from waybill import add, part
 
 if "format-8" in sys.argv:
-    del os.environ["WAYBILL_DRAFT_FORMAT"]
+    os.environ["WAYBILL_FOUNDING_FORMAT"] = "8"
 SHAPE, gate = ("--shards", "2", "--window", "3s"), Gateway()
 c = Cluster(0, "--nodes", "1", *SHAPE)
 run("backup", "--to", T + "/backup", c.addr)
@@ -16,7 +21,12 @@ c.start(c.nodes[0])
 del os.environ["LD_PRELOAD"]
 c.ready()
 print("ahead by", round(int(c.ask("/v1/time")[1]["now"]) / 1e6 - time.time()), "s")
-shard = lambda key: c.settle("/v1/route", key=key).get("shard", 0)
+
+
+def shard(key):
+    return c.settle("/v1/route", key=key).get("shard", 0)
+
+
 keys = {shard(f"k{i}"): f"k{i}" for i in range(20)}
 online, offline = lambda path, body: c.nodes[0], lambda path, body: None
 gate.to = online
@@ -36,10 +46,12 @@ with box:
         box.put(key, [add("cod", 40)], parts=parts)
 copy("file", "older")
 if "older" in sys.argv:  # The first 16 writes go under the fast time, and leave their floor to the last four.
+
     def one_batch(path: str, body: bytes) -> dict:
         if b'"cod"' in body:
             gate.to = offline
         return c.nodes[0]
+
     gate.to = one_batch
     with gate.open("file") as box:
         print(fates(box, range(3, 19)))

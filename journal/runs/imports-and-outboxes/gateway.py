@@ -1,12 +1,20 @@
 """A device's way to a cluster, which can be cut."""
-import http.server, sys, threading
+import http.server
+import sys
+import threading
 from typing import Callable
-from lib import *
+import os
+import random
+import shutil
+from lib import Any, PORT, T
+
 sys.path.insert(0, os.environ["LIBRARY"])
-import waybill
+import waybill  # noqa: E402
+
 
 class Gateway(http.server.ThreadingHTTPServer):
     daemon_threads = True
+
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", PORT + 99), Relay)
         self.to: Callable[[str, bytes], dict | None] = lambda path, body: None
@@ -19,6 +27,7 @@ class Gateway(http.server.ThreadingHTTPServer):
     def open(self, folder: str) -> waybill.Outbox:
         os.makedirs(f"{T}/{folder}", exist_ok=True)
         return waybill.Outbox(f"{T}/{folder}/o.db", waybill.Client("van", [f"http://127.0.0.1:{PORT + 99}"]))
+
 
 class Relay(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
@@ -37,10 +46,13 @@ class Relay(http.server.BaseHTTPRequestHandler):
                 self.send_header(*header)
         self.end_headers()
         self.wfile.write(text)
+
     do_POST = do_GET
+
 
 def copy(source: str, target: str) -> None:
     shutil.copytree(f"{T}/{source}", f"{T}/{target}")
+
 
 def fates(box: waybill.Outbox, numbers: range) -> str:
     return " ".join(type(box.wait(n, timeout=90).outcome).__name__ for n in numbers)

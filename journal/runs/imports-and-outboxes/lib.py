@@ -1,12 +1,22 @@
 """Real clusters on loopback, for the scripts beside this file. WAYBILL names the program, OLD that of 1.3.0, and PORT the first port."""
-import atexit, http.client, json, os, random, shutil, signal, subprocess, tempfile, time, urllib.parse
+import atexit
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.parse
 from typing import Any
 
 NEW, OLD, PORT = os.environ["WAYBILL"], os.environ.get("OLD", ""), int(os.environ["PORT"])
-os.environ["WAYBILL_DRAFT_FORMAT"] = "9"
 T = tempfile.mkdtemp()
 CLUSTERS: list["Cluster"] = []
 FAULTS: list[str] = []
+
 
 @atexit.register
 def finish() -> None:
@@ -15,10 +25,12 @@ def finish() -> None:
     if not os.environ.get("KEEP"):
         shutil.rmtree(T)
 
+
 def bad(*what: Any) -> None:
     FAULTS.append(str(what))
     if len(FAULTS) < 15:
         print("BAD", str(what)[:1200], flush=True)
+
 
 def run(*args: str, program: str = NEW, check: bool = True) -> subprocess.CompletedProcess:
     done = subprocess.run([program, *args], capture_output=True, timeout=200)
@@ -26,13 +38,17 @@ def run(*args: str, program: str = NEW, check: bool = True) -> subprocess.Comple
         raise RuntimeError(f"{args}: {done.stderr[-1500:]!r}")
     return done
 
+
 def lines(output: bytes) -> list[dict]:
     return [json.loads(line) for line in output.split(b"\n") if line]
+
 
 class Cluster:
     def __init__(self, offset: int, *flags: str, program: str = NEW) -> None:
         self.dir, self.own, self.program = tempfile.mkdtemp(dir=T), {}, program
-        self.dev = subprocess.Popen([program, "dev", "--dir", self.dir, "--port", str(PORT + offset), *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        self.dev = subprocess.Popen(
+            [program, "dev", "--dir", self.dir, "--port", str(PORT + offset), *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        )
         self.nodes: list[dict] = []
         CLUSTERS.append(self)
         while not os.path.exists(self.dir + "/cluster.json"):
@@ -68,7 +84,9 @@ class Cluster:
                 self.kill(n)
         self.dev.terminate()
         self.dev.wait()
-        crash = subprocess.run(["grep", "-rIh", "-A14", "-m1", "-E", "^(panic|fatal error): ", "--include=*.out", "--include=*.log", self.dir], capture_output=True).stdout
+        crash = subprocess.run(
+            ["grep", "-rIh", "-A14", "-m1", "-E", "^(panic|fatal error): ", "--include=*.out", "--include=*.log", self.dir], capture_output=True
+        ).stdout
         if crash:
             bad("crash", crash)
         CLUSTERS.remove(self)
@@ -76,7 +94,11 @@ class Cluster:
     def ask(self, path: str, body: Any = None, node: dict | None = None, **query: Any) -> tuple[int, dict]:
         link = http.client.HTTPConnection((node or random.choice(self.nodes))["http"][7:], timeout=3)
         try:
-            link.request("GET" if body is None else "POST", path + ("?" + urllib.parse.urlencode(query) if query else ""), None if body is None else json.dumps(body, ensure_ascii=False).encode())
+            link.request(
+                "GET" if body is None else "POST",
+                path + ("?" + urllib.parse.urlencode(query) if query else ""),
+                None if body is None else json.dumps(body, ensure_ascii=False).encode(),
+            )
             reply = link.getresponse()
             text = reply.read()
             return reply.status, json.loads(text) if text.startswith(b"{") else {}

@@ -1,22 +1,32 @@
 """Random writes against an exact model while nodes fail. Usage: model.py SEED SECONDS [upgrade] [wipe]"""
-import copy, datetime, hashlib, sys, threading
-from lib import *
+import datetime
+import sys
+import threading
+import atexit
+import random
+import subprocess
+import time
+from lib import Cluster, FAULTS, NEW, OLD, T, bad, lines, run
 
 seed, seconds, upgrade, wipe = int(sys.argv[1]), int(sys.argv[2]), "upgrade" in sys.argv, "wipe" in sys.argv
 random.seed(seed)
 c = Cluster(0, "--shards", "8", program=OLD if upgrade else NEW)
 nine, going, counts = not upgrade, True, {}
 ODD = ["", " ", "a b ", '"', "\\", "\n", "\x00", "\u2028", "é😀", "\x7f\x9b", "<&>", "\ufeff", "\ufffd", "\u202e"]
-FIELDS = {"add": ["c", "c\n"], "set": ["s", "S "], "append": ["h", "h\"", "\x00h"]}
+FIELDS = {"add": ["c", "c\n"], "set": ["s", "S "], "append": ["h", 'h"', "\x00h"]}
 FIELDS.update(move=FIELDS["set"], trim=FIELDS["append"], delete=sum(FIELDS.values(), []))
+
 
 def count(what: str) -> None:
     counts[what] = counts.get(what, 0) + 1
 
+
 def make(r: random.Random, record: dict, conditions: bool, expire: bool, large: bool) -> list[dict]:
     ops = []
     for _ in range(r.choice([1, 1, 2, 3, 6])):
-        kind = r.choice(["add"] * 6 + ["set"] * 3 + ["append"] * 16 + ["trim", "move", "move"] + ["delete"] * (r.random() < 0.4) + ["expire"] * expire)
+        kind = r.choice(
+            ["add"] * 6 + ["set"] * 3 + ["append"] * 16 + ["trim", "move", "move"] + ["delete"] * (r.random() < 0.4) + ["expire"] * expire
+        )
         if kind == "expire":
             if not any("expire" in op for op in ops):
                 ops.append({kind: {"ttlSeconds": r.choice([0, 86400, 10**8])}})
@@ -24,7 +34,7 @@ def make(r: random.Random, record: dict, conditions: bool, expire: bool, large: 
         op = {"field": r.choice(FIELDS[kind if r.random() > 0.03 else "delete"])}
         now = record.get(op["field"], [None, 0])
         if kind == "add":
-            op["amount"] = r.choice([0, 1, -7, 4000, 2**62, -2**63])
+            op["amount"] = r.choice([0, 1, -7, 4000, 2**62, -(2**63)])
             if conditions and r.random() < 0.2:
                 op[r.choice(["min", "max"])] = r.choice([0, 5000])
         elif kind == "move" and conditions:
@@ -40,11 +50,12 @@ def make(r: random.Random, record: dict, conditions: bool, expire: bool, large: 
         ops = [{"delete": {"field": f}} for f in FIELDS["delete"]] + (ops if r.random() < 0.5 else [])
     return ops
 
+
 def apply(before: dict, ops: list[dict], id: tuple[str, str]) -> tuple[dict | None, int, dict | None]:
     """Returns the new record, or None with the failed operation and its field's value. The deadline is the field None."""
     record = {f: list(v) for f, v in before.items()}
     for i, one in enumerate(ops):
-        (kind, op), = one.items()
+        ((kind, op),) = one.items()
         if kind == "expire":
             record.pop(None, 0)
             if op["ttlSeconds"]:
@@ -58,7 +69,13 @@ def apply(before: dict, ops: list[dict], id: tuple[str, str]) -> tuple[dict | No
             continue
         empty = {"add": ["add", 0], "set": ["set", ""], "append": ["append", 0, ()]}[wants]
         v = record.setdefault(field, list(empty))
-        fails = v[0] != wants or kind == "move" and v[1] != op["from"] or kind == "add" and not op.get("min", -2**63) <= v[1] + op["amount"] <= op.get("max", 2**63 - 1)
+        fails = (
+            v[0] != wants
+            or kind == "move"
+            and v[1] != op["from"]
+            or kind == "add"
+            and not op.get("min", -(2**63)) <= v[1] + op["amount"] <= op.get("max", 2**63 - 1)
+        )
         if fails:
             was = before.get(field, empty)
             return None, i, {{"add": "total", "set": "state", "append": "position"}[was[0]]: str(was[1])}
@@ -76,19 +93,27 @@ def apply(before: dict, ops: list[dict], id: tuple[str, str]) -> tuple[dict | No
         return (None, expires[-1], None) if expires else ({}, 0, None)
     return record, 0, None
 
+
 def events(page: dict) -> tuple:
     return tuple((e["position"], e.get("event", ""), e["client"], e["seq"]) for e in page.get("events", []))
+
 
 def exported(*flags: str) -> dict:
     state = {}
     for line in lines(run("export", "--events", *flags).stdout):
         assert line["key"] not in state
-        state[line["key"]] = {f: ["add", int(v)] for f, v in line.get("counters", {}).items()} | {f: ["set", v] for f, v in line.get("states", {}).items()} | {
-            f: ["append", int(v), events(line["events"][f])] for f, v in line.get("histories", {}).items()} | ({None: ["expire"]} if "expiresAt" in line else {})
+        state[line["key"]] = (
+            {f: ["add", int(v)] for f, v in line.get("counters", {}).items()}
+            | {f: ["set", v] for f, v in line.get("states", {}).items()}
+            | {f: ["append", int(v), events(line["events"][f])] for f, v in line.get("histories", {}).items()}
+            | ({None: ["expire"]} if "expiresAt" in line else {})
+        )
     return state
+
 
 def digest(state: dict, keys: list[str]) -> int:
     return hash(tuple(frozenset((f, tuple(v)) for f, v in state.get(k, {}).items()) for k in keys))
+
 
 class Worker(threading.Thread):
     def __init__(self, n: int) -> None:
@@ -161,12 +186,19 @@ class Worker(threading.Thread):
         except Exception as e:
             bad("worker", repr(e))
 
+
 def stamp(micros: int) -> str:
     at = datetime.datetime.fromtimestamp(micros // 10**6, datetime.timezone(datetime.timedelta(hours=-5)))
     return at.replace(microsecond=micros % 10**6).isoformat()
 
+
 def follow(program: str) -> subprocess.Popen:
-    return subprocess.Popen([program, "backup", "--follow", "--to", T + "/backup", "--interval=300ms", c.addr], stdout=subprocess.DEVNULL, stderr=open(T + "/follow.log", "ab"))
+    return subprocess.Popen(
+        [program, "backup", "--follow", "--to", T + "/backup", "--interval=300ms", c.addr],
+        stdout=subprocess.DEVNULL,
+        stderr=open(T + "/follow.log", "ab"),
+    )
+
 
 follower, workers, cuts, tails = follow(c.program), [Worker(n) for n in range(10)], [], []
 atexit.register(lambda: follower.kill())
@@ -203,8 +235,10 @@ model = {k: v for w in workers for k, v in w.state.items() if v}
 if (live := exported(c.addr)) != model:
     bad("export", [k for k in model | live if model.get(k) != live.get(k)])
 
+
 def by_shard(changes: list[dict]) -> list[dict]:
     return sorted(changes, key=lambda change: change.get("shard", 0))
+
 
 whole = lines(run("changes", c.addr).stdout)
 for since, first in tails:

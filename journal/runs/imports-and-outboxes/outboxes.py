@@ -1,16 +1,24 @@
 """Outboxes send writes with parts over a lossy link, while nodes fail and their files are put back to earlier copies.
 Each hand-over applies only if it comes after its own collections and before the next ones. Usage: outboxes.py SEED"""
-from gateway import *
+import random
+import shutil
+import sys
+import threading
+import time
+from gateway import Gateway, copy
+from lib import Cluster, FAULTS, T, bad
 from waybill import add, append, move, part, Applied
 
 random.seed(int(sys.argv[1]))
 c, gate = Cluster(0, "--shards", "8"), Gateway()
 gate.to, gate.loses, going, ROUNDS, harms = lambda path, body: random.choice(c.nodes), 0.1, True, 25, []
 
+
 def harm() -> None:
     while going:
         time.sleep(3)
         harms.append(c.harm())
+
 
 def drive(d: int) -> None:
     folder, results = f"d{d}", {}
@@ -33,10 +41,16 @@ def drive(d: int) -> None:
         with gate.open(name) as box:
             for n in range(1, 4 * ROUNDS + 1):
                 o = box.wait(n, timeout=200).outcome
-                good = isinstance(o, Applied) if n % 4 else (getattr(o, "failed_key", 0), getattr(o, "failed_op", 0), getattr(o, "current", 0)) == (f"parcel/{d}/{n // 4 - 1}", 1, "delivered")
+                good = (
+                    isinstance(o, Applied)
+                    if n % 4
+                    else (getattr(o, "failed_key", 0), getattr(o, "failed_op", 0), getattr(o, "current", 0))
+                    == (f"parcel/{d}/{n // 4 - 1}", 1, "delivered")
+                )
                 if not good or results.setdefault(n, o) != o:
                     bad(name, n, o, results.get(n))
     done.append(d)
+
 
 done: list[int] = []
 harmer, drivers = threading.Thread(target=harm), [threading.Thread(target=drive, args=(d,)) for d in range(6)]
