@@ -139,8 +139,3 @@ None of these was built.
 2. **A volume that came with a copy has its own texts**, and copies are sent plain.
 3. **The first volume after a start is coded twice**, as the lanes' dictionaries begin at a checkpoint.
 4. `status` counts a lent file for both the store and the long log, until the store has merged it.
-
-## For the manual
-
-In format 9 the long log takes about 120 bytes of disk for each write, where format 8 takes 240. Two thirds of that are files named `.texts`, which are hard links to files of the store.
-On a file system without hard links they are copies, and the node writes about 85 bytes more for each write. Damage to such a file may hit both the store and the long log, and each repairs its own.

@@ -167,8 +167,3 @@ The nodes used 10.7 cores in the first 50 s, when the seconds' median p99 was 44
 So we did not try direct I/O for tables, or another way of writing them back. What is missing for 330,000 at 50 ms is 2 to 3 µs of processor time for each write.
 
 A drill in format 9 passed, with 256 MiB a node, 14,000 writes a second, and 270 s of kills and losses of power. We did not check that a fault fell between two steps of a merge there. The simulator reaches such merges.
-
-## For the manual
-
-In format 9 a very busy node lets some work wait: it merges no event files unless a purge needs that, and keeps more erased events on its disk, up to a quarter of the free space.
-`waybill_store_compaction_debt_bytes` then grows, and falls again after the peak. `erase-within` holds regardless.

@@ -106,7 +106,3 @@ None of the rejected options was built.
 7. Dead events are now [weighed by samples](bugs/dead-photos-keep-their-room.md).
 8. Markings now [wait until enough may have died](even-merges.md#markings).
 9. Nothing was timed, and nothing was run on a store larger than memory.
-
-## For the manual
-
-In format 9 the store changes some of its files in place. A copy of a data directory that is made of hard links is therefore no copy.

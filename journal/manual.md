@@ -31,4 +31,10 @@ and `jq` in the middle of a recovery.
 
 **What is not tested.** The procedures for halted nodes, forked disks and a full disk were run once by hand to get their
 output. They need copies of a cluster or a mounted disk, and other tests in `test` cover their steps. The procedures for
-a node that follows another catalog, and for a catalog that lacks edits, show no output.
+a node that follows another catalog, and for a catalog that lacks edits, show no output. The procedures for lost keepers
+and for a rehearsal on five and six nodes were also run by hand, as were the reboots beside a dead node or zone.
+
+**The figures for sizing.** One node with 2,000 shards took 1,984,415 standard writes at 20,000 a second, and kept all
+outcomes. Its folder `store` then had 223 MB and its folder `long-log` 257 MB, which is 112 and 130 bytes a write. That is
+one run, and it counts a file that both folders link twice. [A model of an old store](history-reads.md) keeps 91 to 99
+bytes a write, and gives the estimate of 600 bytes written.

@@ -106,7 +106,6 @@ On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in 
 - **The keepers do not follow joiners while a node is silent** and not yet gone. A cluster that grows in that time still rests on its old keepers.
 - **A machine whose memory is restored,** as from a snapshot of a running virtual machine, can bring back a withdrawn statement. It defeats the machine's mark in the same way.
 - **Nothing was run on more than 36 nodes,** so the limit of 127 keepers has only a unit test.
-- The manual describes format 8. When format 9 is frozen, these need the new rule: "Restart or reboot a node" in `docs/operators/nodes.md`, "Shards wait for an absent node" in `docs/repair/node.md`, the lost keepers in `docs/repair/majority.md`, `docs/guarantees.md` and `docs/known-issues.md`.
 
 ## A wait for a late map
 

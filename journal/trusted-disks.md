@@ -1,7 +1,7 @@
 # Trusted disks
 
 On three machines, one death and one reboot stop every shard until a person runs `node do-without`. So does a loss of all power after which one machine stays off, on any number of nodes.
-In format 9, an operator can end both waits in advance with `waybill config set trust-disks on`. The setting is off by default.
+In format 9, an operator can end both waits in advance with `waybill config set trust-disks on`. The setting is off by default, and [the manual](../docs/operators/nodes.md#trust-the-disks) says what it risks.
 
 ## The problem
 
@@ -51,25 +51,3 @@ We also ran the same faults once with a retrying client on each of 64 shards, on
 - The simulator has no catalog and no `shard recover` command, so only `test/trust_test.go` covers those.
 - A node counts as having heard "off" once it acts on that map, even if it has failed to save the map.
 - A real loss of power may damage the end of a log. That disk then shows a loss, and waits as before.
-
-## For the manual
-
-### Let rebooted machines serve without a dead peer
-
-After a reboot, a node can't tell whether its disk has been put back to an earlier state. So it waits for its peers. On fewer than five nodes, or after all machines have lost power, a single dead machine then stops its shards until you run `node do-without`.
-You can state once that this wait is needless:
-
-    waybill config set trust-disks on
-
-All nodes must be ready. With that command you state two things:
-
-1. **No disk is ever put back to an earlier state.** That rules out restoring a snapshot of a volume or of a virtual machine, copying old files over a node's directory, failing over to a volume that is replicated with a lag, and disks that lose what they have synced.
-2. **No disk that `shard recover` gave up ever boots again.** That command then refuses until you give `--old-disks-wiped`, even after you have turned the setting off.
-
-**What you risk.** If the first statement is false for one disk while one other node of a shard is away, that shard can lose writes that were confirmed. Their retries can then apply a second time, and the latest changes to the map can be lost.
-Nothing need warn you. If the second is false, the old machines serve old data, and every write that they confirm is lost. Any copy of most of a shard's disks also serves by itself, so keep rehearsals on a network of their own.
-
-A node whose disk is empty, is visibly a copy, or has a damaged log still catches up first. Backups and restores are not affected, and a restore does not turn the setting on.
-
-To turn the setting off, run `waybill config set trust-disks off`. **Put no disk back until that command has succeeded.** It fails while any node is away.
-Also wipe the disks of nodes that you removed while the setting was on.
