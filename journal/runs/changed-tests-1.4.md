@@ -50,3 +50,26 @@ We read 4bb545ae and 65a47b42 for wrong answers that they might add, and found n
 [Its page](../bugs/early-removal-spoils-the-old-disk.md) has two histories that end in the same disks. The argument holds for the three demands as they are stated, if no other node answers.
 It does not show that the bug has no fix. The second history needs the rebuild on the gone node, and the bug's script asks only that two sound disks serve. The page's last design would allow that, so the bug rightly stays open.
 The second history also harms two of a shard's three disks. So its third demand asks for more than [the guarantees](../../docs/guarantees.md#what-no-replicated-store-can-survive) do.
+
+## The last changes to the engine and the store
+
+A second reviewer, who also wrote none of the code, read these after the freeze. **No wrong answer, lost data, race or lasting stop was found.** All of this is from reading, with no new test.
+
+| Change | Verdict |
+|---|---|
+| Rests are taken out (18f41f83) | Sound. The three deleted stories tested only rules of rests. The comment on `Core.Slow` still speaks of rests. |
+| The story of the news of owners is ported | As strict about the news. It dropped the assertion that the node is not called slow, which was true only of a rest. **It also dropped the assertion that the shards come back, which it need not have.** No story in `starved_test.go` checks that now. `return_test.go` and `peak_test.go` check it for a node that was away. |
+| A starved hot owner gives way (09b9a75b) | Sound. It can only cause a transfer, and every case of the old test is kept. The simulated network takes a fixed share whatever the load. So only one case of `TestWhoIsAnOutlier` and the fleet's samples say that a hot owner's own packets don't make it give way. |
+| Inherited pointers (`store/inherit.go`) | Sound. A note is taken under the lock that swaps tapes, and only if no tape has the record. A record with cuts inherits nothing, and no slot is used twice. Markings count a repeated pointer once, so none hides an erased event from the purge. |
+| Early merges (`store/gather.go`), and merges that wait | They only choose when to merge. An early merge takes the newest neighbours of one cell, and none that another chore has or wants. |
+| Garbage is weighed and estimated by samples | Sound. An estimate only says when to sweep. Each sweep still walks the tree, and only an exact count or a sweep calls a file clean. |
+| Reused memory: loads of heads, probes, a snapshot's frames, the long log's spots and the tables' hashes | Sound. We followed each buffer to its last user, and all who keep its bytes copy them first. |
+| Tables share a sieve | Sound. All of a table's hashes are in the sieve before the table can be read. |
+| Agendas know keys by their hashes | Two keys with one hash of 64 bits could put off an unasked expiry until the next search. No answer depends on an agenda. |
+| The heap's reserve, the bound on reads of heads, and the pace of checkpoints | No lasting stop. The node admits calls again when the late checkpoint ends, and that waits for no call. The deleted case of `schedule_test.go` tested a deleted rule. |
+| Catching up is slower while processors are short (3fa6c95f) | Sound. But long rounds now also slow a replay, so [the late return of a region](../bugs/reboot-without-a-region-sinks-the-rate.md#the-likeliest-cause) can meet more nodes. |
+| The quicker scrub, the encoder's prefetches and its holes for imports | Sound. |
+| Imports may fill a quarter of the queue (`admission/allowance.go`) | Sound. A refused piece is sent again, and the shard's mark keeps it from being done twice. While clients alone fill that quarter, an import makes no progress on that node, as is meant. |
+| A silent address is asked last (db93e852) | Sound. Every address is still asked, and callers get the index of the one that answered. |
+
+We did not review the changes to disks' identities (43de604f), or to failed values and the order of histories (93ff4880).
