@@ -12,6 +12,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
+- [locked-record-misses-a-copy](locked-record-misses-a-copy.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
