@@ -2,7 +2,7 @@
 
 Draft format 9 [fell behind at 60,000 aged writes a second](runs/speed-format-9.md#the-aged-load), where 1.3.0 carried 100,000. The cause was in no stored byte: a node of 700 MiB had no room left for garbage.
 **Format 9 has now had a p99 of 21 ms at 60,000 a second, and 54 at 110,000. The target of 150,000 for five minutes is missed.** Twelve cores end at about 120,000.
-Those figures are of short spells. **The one run of five minutes collapsed at 100,000 a second**, and [its mend](bugs/collector-keeps-an-overload-going.md) has run only at a small size.
+Those figures are of short spells. **[Five minutes at 100,000 a second](#five-minutes) had a p99 of 61 ms.** An earlier run at that rate collapsed after an overload, and [its mend](bugs/collector-keeps-an-overload-going.md) has met an overload only at a small size.
 
 ## The cause
 
@@ -65,6 +65,23 @@ Reads are below the 0.78 of [the roofline](aged-load.md#the-roofline), because f
 
 Format 8 does not collapse with the new pacing of merges, as far as a small run shows. With 3.5 million parcels at 25,000 writes a second on crowded cores, 1.3.0, b54e5ccb and 4363e1ba took 117, 102 and 108 µs a write, with 2 to 4 collections in 40 s.
 That run says nothing about waits, and format 8 has not run at full size.
+
+## Five minutes
+
+    RATE=100000 DURATION=300 DIR=/dev/shm bench/aged
+
+This is one run of cbd6d539, which has the mend, on a quiet machine of 32 cores. The host withheld 7 s in the whole run, and 2 s of those during the load.
+The fill of 19.7 million parcels took 159 s, and its merges 136 s more. Each node's store grew from 19 to 23 times its memory.
+
+| Applied | p50, ms | p99 | p99.9 | Longest | µs a write | Reads a write | Bytes written on one node | Peak, MiB |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 100,025 | 22.9 | **61.3** | 86 | 151 | 90 | 0.83 | 386 | 684 of 700 |
+
+**The nodes kept up, and no answer was wrong, but the p99 misses 50 ms.** Reads had a p99 of 49 ms, and histories of 75.
+The tail grew as the run went on. Of each minute's seconds, 23, 32, 46, 41 and 46 had a p99 over 50 ms, and the worst had 105.
+Checkpoints wrote 147 of the bytes, the shared log 141, the long log 57 and merges of the tree 41. No events or completion records were merged in the second half, so those bytes are not a steady state.
+
+This run does not show that the mend ends a collapse. The spell that collapsed came straight after an overload of 130,000 a second, and this run had none.
 
 ## Where each microsecond goes
 

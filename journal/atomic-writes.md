@@ -130,7 +130,24 @@ its disk, and each figure is one run of 6 or 12 s. So they are rough.
 
 The hottest of 100,000 such keys takes 8% of the writes, so a part's record carried about 150 writes a second.
 The profile at 21,900 a second is flat: a quarter is system calls, and another quarter the owners' decisions.
-The target is 50,000 a second on 12 cores at a p99 of 100 ms. That has not been measured, nor has PostgreSQL beside it.
+
+**The target is 50,000 a second on 12 cores at a p99 of 100 ms, and short runs met it: 76,700 had 72 ms.** PostgreSQL has not been measured beside it.
+These are all the runs of cbd6d539 on a quiet machine of 32 cores, with one real disk and 64 shards. Each is a single run of 10 s on a new cluster, and every record added up afterwards. The host withheld at most 1 s in each.
+
+    taskset -c 12-31 go run ./bench/parts -server-cpus 0-11 -shape with -clients 3000
+
+| Shape | Clients | Writes a second | p50, ms | p99 | Longest |
+|---|--:|--:|--:|--:|--:|
+| The Zipf key is the write's own (`with`) | 1,000 | 39,724 | 26 | 38 | 73 |
+| | 2,000 | 63,054 | 32 | 53 | 89 |
+| | 3,000 | 76,686 | 38 | 72 | 137 |
+| | 5,000 | 89,520 | 54 | **104** | 221 |
+| | 8,000 | 99,972 | 75 | **173** | 397 |
+| The Zipf key is the part (`hot-part`) | 16 | 3,727 | 4.1 | 9 | 17 |
+| | 64 | 5,304 | 4.6 | **110** | 129 |
+
+A client that waits for its last write sends less during a stall, so these tails are kinder than those of a fixed rate. Ten seconds also leave out the later merges.
+**With the busy record as the part, the target is missed tenfold.** That record takes 8% of the writes, so it carried about 400 a second, or one lock in 2.4 ms.
 
 **A plain write** tests one pointer twice, which is nil in a shard that has never had a part. In `BenchmarkWrite/add`, Cachegrind counts 43 more
 instructions for each write, and the allocations are the same. A whole write costs the three nodes 15 µs or more. The times of eight alternating runs could not be told apart.
@@ -158,5 +175,5 @@ right behind the oldest write. The table has three alternating runs, with all no
 ## What is left
 
 1. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
-2. **The figures** on 12 idle cores, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
+2. **The figures** of a long run at a fixed rate, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
 3. **A consumer that starts from the records** may get the commit of a part without its record, if the record passed its deadline under the lock.

@@ -54,7 +54,19 @@ Three bugs were in the first version, and none showed on real nodes with small r
 
 ## Speed
 
-The aim is a million parcels in 10 s on 12 cores. **That has not been measured on 12 cores, nor on a quiet machine.** These runs of `bench/import` had three cores of a busy machine for all three nodes and the command together.
+The aim is a million parcels in 10 s on 12 cores. **A million rows of CSV take 2.3 s. A million parcels with ten events each take 17 s, and miss the aim.**
+These are all the runs of `bench/import` with cbd6d539 on a quiet machine, where three nodes and the command shared 12 cores and one disk. The host withheld under a second in each, and each export matched its file.
+
+| Parcels | File | Import, s | The check alone, s | Command's CPU, s | Nodes' CPU, s | A second import, s | Export, s |
+|---|---|---|---|---|---|---|---|
+| 1,000,000 rows of CSV | 32 MB | 2.3, 2.2, 2.3 | 1.5 to 1.6 | 2.5 to 2.7 | 5.2 to 5.5 | 1.7 to 1.8 | 0.8 |
+| 1,000,000 with ten events | 1,923 MB | **17.2** | 4.2 | 40 | 76 | 4.3 | 7.6 |
+| 300,000 with ten events, and `LOAD=50000` | 577 MB | 5.9 | 1.2 | 12 | 39, with the load | 1.4 | 2.4 |
+
+The large import took 116 s of processor time, which 12 cores could give in 9.7 s. After the check, only about half of the cores were busy. We did not trace what the rest waited for.
+**An import hurts the clients' tail.** The 20 s of load had a median of 6 ms, but a p99 of 237 ms and a longest wait of 430. All 50,000 writes a second applied, and no answer was wrong.
+
+Earlier runs had three cores of a busy machine for all three nodes and the command together.
 They used a release build of 7fda0b9d, with 64 shards. Each event has 100 random bytes, and each export matched its file.
 
 | Parcels | File | Import, s | Of that, the check, s | Command's CPU, s | Nodes' CPU, s | Export, s |
@@ -63,7 +75,7 @@ They used a release build of 7fda0b9d, with 64 shards. Each event has 100 random
 | 1,000,000 with one event | 329 MB | 9.9, 12.3, 9.5 | 4.2 to 4.8 | 10.8 to 11.8 | 14.0 to 15.2 | 5.3 to 7.3 |
 | 200,000 with ten events | 384 MB | 10.8, 8.4, 8.9 | 2.6 to 3.1 | 6.2 to 7.0 | 15.5 to 19.5 | 2.7 to 3.1 |
 
-A million parcels with ten events each would take 110 to 130 s of processor time, which is 9 to 11 s on 12 cores if nothing waited. They would probably miss the aim, since the check and the sending do not overlap, and CSV is parsed on one core.
+The check and the sending do not overlap, and CSV is parsed on one core.
 
 The first profile had two fifths of the nodes' time in the logs' encoder. That did not know the flags of a part's change, which imported events share, so each position made a new shape.
 Mending that took the nodes from about 26 s to 16 s for two million events. What is left is spread out: checkpoints have 30%, encoding 15%, the owner 13%, and page faults on new nodes 14%.

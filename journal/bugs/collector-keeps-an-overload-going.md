@@ -20,6 +20,6 @@ Three nodes with 2 million parcels shared six crowded cores, and were offered 75
 | 520 MiB | 48,000 and 55,000 | 11 and 6 | 458 and 483 |
 | 420 MiB | 17,000 and 38,000 | 95 and 48 | 381 and 414 |
 
-**What is left.** The run of five minutes has not been repeated: `RATE=100000 DURATION=300 bench/aged`. A node whose live heap outgrows that reserve too will collapse in the same way. It needs a larger `--memory`.
+**What is left.** [A later run of five minutes](../aged-heap.md#five-minutes) kept up with 100,000 a second, but no overload came before it. So recovery from an overload has not been shown at full size. A node whose live heap outgrows that reserve too will collapse in the same way. It needs a larger `--memory`.
 
 **Tests.** `TestACrampedHeapHasTheReserveUntilItCanDoWithout` in `node`, and `TestLoansForAllTracksMakeNoCopyOfTheTapes` in `longlog`. Only `bench/aged` shows the collapse itself.
