@@ -12,7 +12,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
-- [locked-record-misses-a-copy](locked-record-misses-a-copy.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
@@ -357,6 +356,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [list-shows-an-early-deadline](list-shows-an-early-deadline.md)
 - [lists-pay-for-others-work](lists-pay-for-others-work.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
+- [locked-record-misses-a-copy](locked-record-misses-a-copy.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
 - [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)

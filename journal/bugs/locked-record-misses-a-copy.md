@@ -1,6 +1,6 @@
 # locked-record-misses-a-copy
 
-**State.** Open. No data is lost. A fix is ready as [a patch](../runs/copy-has-locked-records.patch), but has not been through the simulator.
+**State.** Fixed. No release has the bug, and no data was lost.
 
 **Found by** [an independent check of the promises](../runs/promises-1.4.0.md), while a node was starved of processors.
 
@@ -12,8 +12,9 @@ So a consumer can hold a fragment of an expired record for a moment. A part cann
 **Cause.** `copyPiece` in `engine/changes/serve.go` leaves out a record that has passed its deadline, because that record's next change is its erasure.
 That is no longer true of a record that is locked by [a write with parts](../atomic-writes.md). Its erasure waits for the lock, and the part applies first.
 
-**Fix.** The patch reads the shard's locks when a copy meets an expired record, and gives the record if it is locked. The script then counted none in 177 copies.
-The patch has a unit test, `TestACopyHasARecordThatIsLockedPastItsDeadline`, which fails without the change.
+**Fix.** A copy that meets an expired record reads the shard's locks, and gives the record if it is locked. The script then counted none in 177 copies.
 
-**What is left.** The simulator's checker (`sim/check_changes.go`) forbids every expired record in a copy, and excuses the missing one. It must learn to require such a record if it is locked, and to forbid it otherwise.
-Until then, any seed that reaches this case would fail with the patch.
+**Why the simulator missed it.** Its checker forbade every expired record in a copy, and excused any that was missing. It now allows an expired record only if the record was locked at that entry.
+It excuses a missing one only if the record's next change is its erasure. Even so, 600 seeds with parts and busy consumers did not reach the case, so it has a story.
+
+**Tests.** `TestACopyHasARecordThatIsLockedPastItsDeadline`, in `engine/changes` and in the simulator. Both fail without the fix.

@@ -1,7 +1,7 @@
 # The promises of 1.4.0, checked against a record
 
 A tester who wrote none of the code ran real nodes under load and faults, recorded every request and answer, and checked the record against the promises below.
-No write was lost, doubled or torn. One run found [a record that a copy for a consumer leaves out](../bugs/locked-record-misses-a-copy.md), and that bug is open.
+No write was lost, doubled or torn. One run found [a record that a copy for a consumer leaves out](../bugs/locked-record-misses-a-copy.md), which has since been fixed.
 
 The tool is the recorder that [earlier checks](promises-1.2.0.md) used. [A patch](recorder-parts.patch) teaches it writes with parts, reboots beside dark machines, the upgrade and starved nodes.
 The patch also stops the recorder from drawing one amount twice, which once caused [a false alarm](new-storage.md).

@@ -11,6 +11,8 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/lock"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
@@ -291,4 +293,30 @@ func TestACursorOfManyBusyShardsStaysSmall(t *testing.T) {
 	parsed, ok := parseCursor(c.text())
 	require.True(t, ok)
 	require.Equal(t, c, parsed)
+}
+
+// lockedOverdue also has a lock on a key.
+type lockedOverdue struct {
+	overdue
+	key string
+}
+
+func (o lockedOverdue) Pin(shard uint32, use func(Records) error) error {
+	return o.overdue.Pin(shard, func(r Records) error {
+		scan, slot := r.Scan, followup.LockKey(0)
+		r.Scan = func(after string, visit func(key, head []byte) error) error {
+			if after >= "k" {
+				return visit(slot[:], (&lock.Lock{Name: lock.Name{KeyHash: api.HashOf(o.key)}}).Append(nil))
+			}
+			return scan(after, visit)
+		}
+		return use(r)
+	})
+}
+
+func TestACopyHasARecordThatIsLockedPastItsDeadline(t *testing.T) {
+	for key, records := range map[string]int{"k": 1, "another": 0} {
+		page, _ := askAmong(t, []Source{lockedOverdue{key: key}}, oneShard(), 20, &api.ChangesRequest{From: api.ChangesRequest_RECORDS})
+		require.Len(t, page.Changes, records)
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -254,7 +256,7 @@ func (s *serving) copyPiece(i int, records *Records) error {
 	if r.next != records.Index+1 || r.status < crowdedOut {
 		return nil
 	}
-	start, after := len(s.out.buf), []byte(r.after)
+	start, after, locked := len(s.out.buf), []byte(r.after), sync.OnceValues(records.locked)
 	err := records.Scan(max(r.after, state.JustBefore(s.prefix)), func(key, head []byte) error {
 		// The cursor shows the last key, and its holder may be allowed none outside the prefix.
 		switch {
@@ -266,7 +268,16 @@ func (s *serving) copyPiece(i int, records *Records) error {
 			return errFull
 		}
 		// One that has expired reads as gone, and its deadline can't be told any more. Its erasure is its next change.
-		if s.out.wants(key) && !record.Lapsed(head, &records.Times) {
+		// But a locked one may take its part first, and that change would make no sense without the record.
+		wanted := s.out.wants(key)
+		if wanted && record.Lapsed(head, &records.Times) {
+			hashes, err := locked()
+			if err != nil {
+				return err
+			}
+			wanted = hashes[api.HashOf(string(key))]
+		}
+		if wanted {
 			s.out.addRecord(shard, records.Index, &records.Times, key, head)
 			r.count++
 		}

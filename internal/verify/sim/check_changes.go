@@ -113,9 +113,10 @@ func (l *ledger) lastBefore(index uint64) *loggedEntry {
 }
 
 // hasLapsed reports whether such a record had expired before the entry with its next change, so that a copy could find it so.
+// That next change must be its erasure. A record that takes a part first was locked, and belongs in a copy.
 func (l *ledger) hasLapsed(happened []happening, count int) bool {
 	if count < len(happened) {
-		return expiredAt(happened[:count], l.lastBefore(happened[count].entry.index))
+		return happened[count].change.Kind == api.Change_EXPIRY && expiredAt(happened[:count], l.lastBefore(happened[count].entry.index))
 	}
 	return expiredAt(happened, l.last)
 }
@@ -219,8 +220,8 @@ func (w *world) takeChange(s *subscriber, change *api.Change) {
 		if want := recordAfter(happened[:count]); sh.known[key] || s.request.From != api.ChangesRequest_RECORDS || !want.EqualVT(change.Record) {
 			w.violate(ChangesOnce, "a consumer gets %v. It should be %v, and the first of its key", change, want)
 		}
-		if expiredAt(happened[:count], sh.ledger.lastBefore(index+1)) {
-			w.violate(ChangesOnce, "a consumer gets %v, which has expired", change)
+		if expiredAt(happened[:count], sh.ledger.lastBefore(index+1)) && !sh.ledger.wasLocked(key, index) {
+			w.violate(ChangesOnce, "a consumer gets %v, which has expired and has no lock", change)
 		}
 		if w.reach(RecordGiven); sh.changed {
 			w.reach(GivenAmidCopy)

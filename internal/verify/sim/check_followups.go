@@ -54,6 +54,8 @@ type books struct {
 	refused           []*api.RefusedFollowUp
 	cleared, mayClear int
 
+	// allLocks also has the locks that have ended.
+	allLocks []*heldLock
 	// locks is by the key of the slot. lastDecided has, by key, the latest part for this shard whose write has applied.
 	locks       map[string]*heldLock
 	lastDecided map[string]*followUp

@@ -34,8 +34,8 @@ type part struct {
 // heldLock is a lock in a ledger.
 type heldLock struct {
 	lock.Lock
-	entry     *loggedEntry
-	committed bool
+	entry, freedBy *loggedEntry
+	committed      bool
 }
 
 // lineTo returns the number of the line in which f goes to a shard.
@@ -60,6 +60,13 @@ func (l *ledger) lockOn(key string) *heldLock {
 	return nil
 }
 
+// wasLocked reports whether a key had a lock just after the entry with that index.
+func (l *ledger) wasLocked(key string, index uint64) bool {
+	return slices.ContainsFunc(l.books.allLocks, func(held *heldLock) bool {
+		return held.KeyHash == api.HashOf(key) && held.entry.index <= index && (held.freedBy == nil || held.freedBy.index > index)
+	})
+}
+
 func (held *heldLock) isOf(wr *write) bool {
 	return held != nil && held.Seq == wr.request.Seq && held.ClientHash == api.HashOf(wr.request.Client)
 }
@@ -70,7 +77,10 @@ func (w *world) recordLock(l *ledger, e *loggedEntry, logged *entry.Write) {
 	w.logf("shard %d entry %d has in slot %x the lock %+v", l.shard, e.index, logged.Key[2:], taken)
 	old := l.books.locks[string(logged.Key)]
 	if taken == nil {
-		if delete(l.books.locks, string(logged.Key)); old != nil && !old.committed {
+		if delete(l.books.locks, string(logged.Key)); old == nil {
+			return
+		}
+		if old.freedBy = e; !old.committed {
 			w.reach(LockReleased)
 		}
 		return
@@ -80,7 +90,8 @@ func (w *world) recordLock(l *ledger, e *loggedEntry, logged *entry.Write) {
 			w.violate(LocksHold, "shard %d takes a lock whose slot or record has one already", l.shard)
 		}
 	}
-	l.books.locks[string(logged.Key)] = &heldLock{Lock: *taken, entry: e}
+	held := &heldLock{Lock: *taken, entry: e}
+	l.books.locks[string(logged.Key)], l.books.allLocks = held, append(l.books.allLocks, held)
 }
 
 // checkUnlocked is for any change to a record but the commit of a part.
