@@ -85,6 +85,8 @@ func TestCallersHearThatAStarvedNodeHasGivenWay(t *testing.T) {
 		s.readOnEachHub(s.keys[:2*maxNodes]...)
 		s.runFor(time.Second)
 		victim := s.machines[0]
+		share := s.owned(victim)
+		s.NotZero(share)
 		for until := s.now + timeout.Longest; s.owned(victim) > 0; s.starve(starvePeriod, victim) {
 			s.Less(s.now, until, "it gives its shards away")
 		}
@@ -107,6 +109,13 @@ func TestCallersHearThatAStarvedNodeHasGivenWay(t *testing.T) {
 			if w.clean && w.due >= from && w.due < until && strings.HasPrefix(w.write.request.Client, "hub") {
 				s.Less(w.done-w.due, starvePeriod/2, "the hub server of %v has heard", w.write)
 			}
+		}
+
+		// The starvation is over. Under this load the victim would go without shards for minutes, which are slow to simulate.
+		s.rate /= 50
+		back := until + timeout.Rest + timeout.Probation + timeout.Return(s.shape.shards)
+		for ; s.owned(victim) != share; s.runFor(time.Second) {
+			s.Less(s.now, back, "it gets its shards back")
 		}
 	})
 }
