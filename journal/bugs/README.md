@@ -7,6 +7,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
+- [copy-aged-by-a-pause](copy-aged-by-a-pause.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)

@@ -1,6 +1,6 @@
 # volume-aged-by-a-pause
 
-**State.** Fixed, in every format.
+**State.** Fixed, in every format. [One case with a copy](copy-aged-by-a-pause.md) is left.
 
 **Found by** the simulator: seed 35000000000000206 at `c37c6f4a`.
 

@@ -73,3 +73,27 @@ A second reviewer, who also wrote none of the code, read these after the freeze.
 | A silent address is asked last (db93e852) | Sound. Every address is still asked, and callers get the index of the one that answered. |
 
 We did not review the changes to disks' identities (43de604f), or to failed values and the order of histories (93ff4880).
+
+## The last fix and two tests
+
+A third reviewer, who also wrote none of the code, checked these. No real node was run.
+
+| Change | Verdict |
+|---|---|
+| A copy has a record that is locked past its deadline (5df70c8c) | Sound. The locks are read from the same pinned state as the records, and a scan inside a scan has cursors of its own. A vote erases an expired record before it takes a lock, so a record that a copy leaves out cannot take a part later. The new story fails without the fix. |
+| The checker allows such a record in a copy | As strict for a record without a lock. A build that copies every expired record failed 3 of 200 seeds. It is stricter about a missing record, whose next change must now be its erasure. A restore or a recovery fills a new ledger with entries of index 0, so a lock that it inherits counts until it is freed, and one that had ended never counts. If a lock is released with no part, a copy may have the record or lack it. |
+| The story of the news of owners | It asserts again that the node gets all its shards back, and fails if a node stays slow for ever. The limit was 5 s, which only rests could meet. It is now `timeout.Rest` and a few seconds. Under the story's load the shards were back after 120 s, which took 70 s to simulate. So the story cuts its load to a fiftieth, and they are back after 13 s. |
+| The recorder on the schema of 1.3.0 ignores unknown fields | The test was wrong, as that schema leaves `Answer` open, and the checks of the known fields are unchanged. **But a program that followed the manual of 1.3.0 could break.** No page told clients to expect new fields, and protobuf's JSON parsers refuse them by default. The schema also lists the causes as a closed set, without `LOCKED`, though the manual says to retry on any other cause. The changelog and the upgrade page now name both fields and causes. |
+
+We ran 3,620 fresh seeds with parts and consumers, each family from 7,000,000 past its first seed.
+
+| Family | First seed | Seeds | Failed |
+|---|---|---|---|
+| Busy consumers | 8507500000007000000 | 620 | 0 |
+| Busy consumers during an upgrade | 8512500000007000000 | 600 | 1 |
+| Expiry | 1007500000007000000 | 600 | 0 |
+| Follow-ups | 5007500000007000000 | 600 | 0 |
+| Restores | 9107500000007000000 | 600 | 0 |
+| Recoveries | 9207500000007000000 | 600 | 0 |
+
+The one failure is [an open bug of the long log](../bugs/copy-aged-by-a-pause.md), which the fix did not cause. The seeds committed 245 parts after their records' deadlines, but we did not count how many of those met a copy.
