@@ -1,17 +1,28 @@
 """Counts the writes that a consumer from `records` gets for a record that it lacks. Usage: PROGRAM PORT parts|plain"""
-import http.client, itertools, json, random, subprocess, sys, tempfile, threading, time
+import http.client
+import itertools
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 from typing import Any
 
 program, port, mode = sys.argv[1], int(sys.argv[2]), sys.argv[3]
 ADD = {"add": {"field": "n", "amount": 1}}
 names = itertools.count()
 
+
 def post(link: http.client.HTTPConnection, path: str, body: dict[str, Any]) -> Any:
     link.request("POST", "/v1/" + path, json.dumps(body))
     return json.load(link.getresponse())
 
+
 def write(link: http.client.HTTPConnection, body: dict[str, Any]) -> None:
     post(link, "write", {"client": f"c{next(names)}", "seq": time.time_ns() // 1000, **body})
+
 
 def writer(keys: list[str], end: float) -> None:
     link = http.client.HTTPConnection("127.0.0.1", port)
@@ -26,9 +37,28 @@ def writer(keys: list[str], end: float) -> None:
             else:
                 write(link, {"key": random.choice(keys), "ops": [ADD]})
 
+
 with tempfile.TemporaryDirectory() as folder:
-    node = subprocess.Popen([program, "serve", "--name", "a", "--dir", folder + "/a", "--listen", f"127.0.0.1:{port}", "--founders", f"a=127.0.0.1:{port}",
-                             "--replicas", "1", "--shards", "2", "--insecure"], stderr=subprocess.DEVNULL)
+    node = subprocess.Popen(
+        [
+            program,
+            "serve",
+            "--name",
+            "a",
+            "--dir",
+            folder + "/a",
+            "--listen",
+            f"127.0.0.1:{port}",
+            "--founders",
+            f"a=127.0.0.1:{port}",
+            "--replicas",
+            "1",
+            "--shards",
+            "2",
+            "--insecure",
+        ],
+        stderr=subprocess.DEVNULL,
+    )
     try:
         subprocess.run([program, "init", "--addr", f"127.0.0.1:{port}"], check=True, capture_output=True)
         end, copies, orphans = time.time() + 15, 0, 0
