@@ -52,14 +52,16 @@ func fileWith(t *testing.T, lines ...string) string {
 	return name
 }
 
+const parcelDeadline = 7000000000123456
+
 // parcelLine is a record as an export prints it. It has so many events, from position 3 on.
 func parcelLine(key string, events int) string {
 	var listed []string
 	for i := range events {
 		listed = append(listed, fmt.Sprintf(`{"position":"%d","event":"scan %d of %s","client":"scanner-%d","seq":"%d"}`, 3+i, i, key, i%7, 1_700_000_000_000_000+i))
 	}
-	return fmt.Sprintf(`{"key":%q,"counters":{"cents":"4000"},"states":{"state":"out"},"histories":{"history":"%d"},"expiresAt":"7000000000123456","events":{"history":{"events":[%s]}}}`+"\n",
-		key, 2+events, strings.Join(listed, ","))
+	return fmt.Sprintf(`{"key":%q,"counters":{"cents":"4000"},"states":{"state":"out"},"histories":{"history":"%d"},"expiresAt":"%d","events":{"history":{"events":[%s]}}}`+"\n",
+		key, 2+events, parcelDeadline, strings.Join(listed, ","))
 }
 
 // importPartly stops an import after some requests, as a kill would.
@@ -90,6 +92,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	begun := c.record(c.Node("n1"), "long")
 	length, _ := strconv.Atoi(begun.Histories["history"])
 	require.True(t, 2 < length && length < 2+events, "%+v", begun)
+	require.EqualValues(t, parcelDeadline, begun.ExpiresAt)
 	// An append would take the position of an event that is yet to come. All else may go on.
 	_, err = library.Write(t.Context(), "long", client.Append("history", "too early"))
 	require.ErrorContains(t, err, "the import of the history history is not finished")
@@ -97,16 +100,23 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	require.NoError(t, err)
 	_, err = library.Write(t.Context(), "gone", client.Delete("cents"), client.Delete("state"), client.Delete("history"))
 	require.NoError(t, err)
+	killed := time.Now()
 	for _, node := range c.Nodes() {
 		node.Kill()
 	}
 	c.restart(c.Nodes()...)
+	outage := time.Since(killed)
 
 	file := fileWith(t, lines...)
 	said := begin(t, nil, "import", file, c.addr()).succeeds()
 	require.Contains(t, said, "created 2 records, 2 of them in an earlier run\nleft out 1 records whose keys were taken")
 	require.Contains(t, said, "not of one moment")
-	want := []string{strings.Replace(lines[2], "4000", "4001", 1), `{"key":"taken","counters":{"cents":"1"}}` + "\n"}
+	// The manual says by how much the outage may have put the deadline off.
+	deadline := c.record(c.Node("n1"), "long").ExpiresAt
+	require.GreaterOrEqual(t, deadline, begun.ExpiresAt)
+	require.LessOrEqual(t, deadline, begun.ExpiresAt+uint64((outage+5*time.Minute).Microseconds()))
+	long := strings.Replace(lines[2], fmt.Sprint(parcelDeadline), fmt.Sprint(deadline), 1)
+	want := []string{strings.Replace(long, "4000", "4001", 1), `{"key":"taken","counters":{"cents":"1"}}` + "\n"}
 	require.True(t, slices.Equal(want, exportedLines(t, c.addr())))
 	receipt, err := library.Write(t.Context(), "long", client.Append("history", "in time"))
 	require.NoError(t, err)

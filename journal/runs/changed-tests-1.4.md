@@ -97,3 +97,9 @@ We ran 3,620 fresh seeds with parts and consumers, each family from 7,000,000 pa
 | Recoveries | 9207500000007000000 | 600 | 0 |
 
 The one failure is [an open bug of the long log](../bugs/copy-aged-by-a-pause.md), which the fix did not cause. The seeds committed 245 parts after their records' deadlines, but we did not count how many of those met a copy.
+
+## An import's deadline after an outage
+
+`TestAnImportFinishesAHistoryThatItHadBegun` failed once under the race detector, where its restart of all nodes took seconds. The test demanded the imported deadline unchanged, but [an outage puts deadlines off](../../docs/clients/retention.md#how-late-a-record-can-expire).
+The failed run did not print the difference. With 4 s added to the restart the test failed in the same line, and only `expiresAt` differed, by 4.3 s.
+The test now demands the exact deadline before the outage, and the manual's bounds after it. Everything else in the export must still be equal.
