@@ -87,6 +87,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	library, lines := c.library("scanner"), []string{parcelLine("gone", 1), parcelLine("taken", 1), parcelLine("long", events)}
 	_, err := library.Write(t.Context(), "taken", client.Add("cents", 1))
 	require.NoError(t, err)
+	began := time.Now()
 	c.importPartly(lines, 4)
 
 	begun := c.record(c.Node("n1"), "long")
@@ -100,24 +101,24 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	require.NoError(t, err)
 	_, err = library.Write(t.Context(), "gone", client.Delete("cents"), client.Delete("state"), client.Delete("history"))
 	require.NoError(t, err)
-	killed := time.Now()
 	for _, node := range c.Nodes() {
 		node.Kill()
 	}
 	c.restart(c.Nodes()...)
-	outage := time.Since(killed)
 
 	file := fileWith(t, lines...)
 	said := begin(t, nil, "import", file, c.addr()).succeeds()
 	require.Contains(t, said, "created 2 records, 2 of them in an earlier run\nleft out 1 records whose keys were taken")
 	require.Contains(t, said, "not of one moment")
-	// The manual says by how much the outage may have put the deadline off.
+	// The outage may have put the deadline off, but by no more than the time that has passed.
 	deadline := c.record(c.Node("n1"), "long").ExpiresAt
 	require.GreaterOrEqual(t, deadline, begun.ExpiresAt)
-	require.LessOrEqual(t, deadline, begun.ExpiresAt+uint64((outage+5*time.Minute).Microseconds()))
+	require.LessOrEqual(t, deadline, begun.ExpiresAt+uint64(time.Since(began).Microseconds()))
 	long := strings.Replace(lines[2], fmt.Sprint(parcelDeadline), fmt.Sprint(deadline), 1)
 	want := []string{strings.Replace(long, "4000", "4001", 1), `{"key":"taken","counters":{"cents":"1"}}` + "\n"}
-	require.True(t, slices.Equal(want, exportedLines(t, c.addr())))
+	// With each event on a line of its own, a failure shows which one differs.
+	spread := func(lines []string) string { return strings.ReplaceAll(strings.Join(lines, ""), "},{", "},\n{") }
+	require.Equal(t, spread(want), spread(exportedLines(t, c.addr())))
 	receipt, err := library.Write(t.Context(), "long", client.Append("history", "in time"))
 	require.NoError(t, err)
 	require.EqualValues(t, 3+events, receipt.Results[0].GetPosition())

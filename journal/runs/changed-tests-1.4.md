@@ -102,4 +102,5 @@ The one failure is [an open bug of the long log](../bugs/copy-aged-by-a-pause.md
 
 `TestAnImportFinishesAHistoryThatItHadBegun` failed once under the race detector, where its restart of all nodes took seconds. The test demanded the imported deadline unchanged, but [an outage puts deadlines off](../../docs/clients/retention.md#how-late-a-record-can-expire).
 The failed run did not print the difference. With 4 s added to the restart the test failed in the same line, and only `expiresAt` differed, by 4.3 s.
-The test now demands the exact deadline before the outage, and the manual's bounds after it. Everything else in the export must still be equal.
+The test now demands the exact deadline before the outage, and afterwards one that is later by no more than the time that has passed. Everything else in the export must still be equal.
+An independent review agreed that the test was wrong, and asked for that bound. The review also noted that the failed run cannot show that its events were whole, so the test now prints what differs.
