@@ -4,7 +4,7 @@ A full node has 5.5 TB. The target is to rebuild one in three hours, which is 51
 By the last estimates a refill took 12 hours, and a node was ready 4 to 7 hours after each start.
 
 **A node now refills at 560 to 730 MB a second beside 33,000 writes a second, and the worst second's p99 is under 60 ms. A started node checks its store at 1.7 GB a second, where it managed 0.4.**
-Neither was measured on more than a few gigabytes. No stored byte and no message between nodes has changed.
+Those refills had no `copy-rate`. [With the default](#three-sizes), refills of up to 12 GB ran at 503 to 509 MB a second, just short of the target. No stored byte and no message between nodes has changed.
 
 ## How it was measured
 
@@ -116,6 +116,20 @@ Here the three nodes and the load shared four cores and one disk of a crowded ma
 | 616 | 1.3 | 3.4 | 183 | 7.7 | 90 |
 | 1,765 | 1.5 | 8.2 | 215 | 6.5 | 150 |
 
+A quiet machine of 32 cores then ran e4141d97 with the default `copy-rate`, and with 8 cores for each node. The senders' data was in memory, and the receiver's on the disk.
+
+    COLD=1 RATE=33000 PARCELS=2000000 SHARDS=32 DURING=40 DIR=/dev/shm NEW_DIR=/var/tmp bench/refill ./waybill refill fill refill fill refill restart
+
+| Step | Store, MB | Seconds | MB/s | Cores there | On the two others | p99 in the median second, ms | In the worst |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Refill | 1,706 | 3.3 | 509 | 4.0 | 7.9 | 12 | 39 |
+| Refill | 4,477 | 8.9 | 503 | 4.2 | 7.8 | 8 | 54 |
+| Refill | 12,269 | 24.4 | 503 | 3.8 | 7.6 | 4 | 34 |
+| Restart | 12,563 | 6.7 | 1,862 | 3.2 | 4.7 | 4 | 6 |
+
+Each is a single run, and the load kept its rate in each. The host withheld 36 s in the six minutes. To save time, only the largest store was restarted.
+The rate does not fall with the size, and would refill 5.5 TB in 3 hours and 2 minutes. Such an even rate suggests that `copy-rate` is the limit, but the disk also slows to about that speed, and we did not tell the two apart.
+
 ## Rebooting a fleet, and losing a zone
 
 Even at 1 GB/s, 36 searches in a row take 55 hours. So machines must reboot in groups, and `status` is no all-clear for a group: it says `healthy` while a shard has two replicas in one zone, or is moving.
@@ -137,8 +151,7 @@ Both drills passed in format 9, in one run each, on four cores. The first refill
 
 ## What is left
 
-- The quiet machine has run only one size, and never with the new default of `copy-rate`. The three sizes there would be `RATE=33000 PARCELS=2000000 SHARDS=32 DURING=40 DIR=/dev/shm NEW_DIR=/var/tmp`, with the steps above.
-- No refill has run for longer than seconds, or from a store of the target's age, whose histories lie in several runs.
+- No refill has run for longer than 25 s, or from a store of the target's age, whose histories lie in several runs.
 - Only `copy-rate` bounds the receiver's processor time. Where processors are short, a second's p99 can pass 100 ms.
 - Only owners send. With `owner-zones` set to one zone, a node has a third as many senders.
 - A copy starts again if either process restarts, and a shard of the target's has 30 GB.

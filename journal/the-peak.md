@@ -1,6 +1,6 @@
 # The peak: where a write's time goes at 400,000 a second
 
-The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it, and no quiet host has run the final build.** This page has the current account of each microsecond and millisecond,
+The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** [The final build](#the-final-build) carried 330,000 for a minute at a p99 of 39 ms, and no quiet host has offered it more. This page has the current account of each microsecond and millisecond,
 six changes, and what stands in the way. It follows [The CPU of format 9](cpu-of-format-9.md) and [The rounds of a busy node](busy-rounds.md).
 
 ## The runs
@@ -27,6 +27,24 @@ Commit 76af84d8 has all six changes. Its runs of 60 s met a host that withheld u
 | 330,000 | 317,620 | 4.4 s | 218 |
 
 At 1,000 writes a second on that host, the median was 1.3 ms. Ten minutes at 330,000 were not run.
+
+### The final build
+
+These are all the runs of e4141d97, in order, on one machine of 32 cores with a real disk. Each is `bench/trial RATE DURATION`, and the long one has `--small-disk`. No run had a wrong answer.
+
+| Build | Offered | Seconds | Applied | p50, ms | p99 | p99.9 | µs a write | Bytes a write | Withheld |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Final | 300,000 | 60 | 298,241 | 45 | **1,205** | 1,701 | 31.9 | 278 | **230** |
+| 1.3.0 | 300,000 | 60 | 299,336 | 66 | **376** | 468 | 32.1 | 651 | **180** |
+| Final | 330,000 | 60 | **318,583** | 206 | **3,844** | 5,947 | 28.4 | 279 | **171** |
+| Final | 400,000 | 60 | **362,389** | 985 | **11,338** | 14,664 | 24.2 | 283 | **98** |
+| Final | 300,000 | 260 | **289,517** | 1,142 | **22,643** | 32,539 | 31.9 | 310 | **707** |
+| Final | 330,000 | 60 | 329,883 | 25.1 | 39.4 | 55 | 30.4 | 294 | 1 |
+| Final | 300,000 | 60 | 300,160 | 22.0 | 36.4 | 49 | 32.0 | 294 | 0 |
+
+The host grew quiet before the last two runs, which had been planned from the start. At 330,000 a second [an earlier build](runs/speed-format-9.md#the-standard-load) had 51 to 56 ms, at about the same processor time. That was another machine, and the new figure is of one run.
+The first five runs show that the peak has no slack for a host that withholds 4 to 9% of the machine. On that host 1.3.0 had the shorter tail, but it also lost less time, so one pair can't rank the builds.
+So 400,000 a second, and 260 s at 300,000, still have no figure from a quiet host.
 
 ## Where each microsecond goes
 

@@ -51,6 +51,7 @@ At 300,000 a second, format 9 takes 2% more CPU a write than 1.3.0. In format 8 
 
 One longer run, `WAYBILL_DRAFT_FORMAT=9 bench/trial 300000 260s --small-disk`, kept up at a p99 of 145 ms, with 36 µs and 392 bytes a write. The host withheld 5 s.
 Merges of events were 77 of those bytes, although [they should wait at a peak](../even-merges.md#merges-of-runs). [The cause](../even-merges.md#where-records-expire-young) has since been traced and mended.
+[The final build's runs](../the-peak.md#the-final-build) came later.
 
 ## The aged load
 
