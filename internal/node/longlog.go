@@ -28,6 +28,7 @@ func (n *Node) longLogConfig() (longlog.Config, error) {
 		FS:       n.disk,
 		Dir:      n.directory.LongLog(),
 		Usage:    func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(n.config.Dir) },
+		Mono:     n.mono,
 		Compress: n.diskIsShort,
 		OnDamage: func(path string, err error) {
 			warnings.Do(func() {

@@ -7,7 +7,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
-- [copy-aged-by-a-pause](copy-aged-by-a-pause.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
@@ -151,6 +150,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [consumer-stays-on-a-node-that-cannot-dial](consumer-stays-on-a-node-that-cannot-dial.md)
 - [consumer-trails-an-empty-log](consumer-trails-an-empty-log.md)
 - [copied-disk-serves-running-copy](copied-disk-serves-running-copy.md)
+- [copy-aged-by-a-pause](copy-aged-by-a-pause.md)
 - [copy-map-takes-over](copy-map-takes-over.md)
 - [copy-of-a-stopped-node-condemns-sound-ones](copy-of-a-stopped-node-condemns-sound-ones.md)
 - [copy-owns-up-to-a-laggard](copy-owns-up-to-a-laggard.md)

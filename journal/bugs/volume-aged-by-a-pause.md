@@ -1,6 +1,6 @@
 # volume-aged-by-a-pause
 
-**State.** Fixed, in every format. [One case with a copy](copy-aged-by-a-pause.md) is left.
+**State.** Fixed, in every format. [A case with a copy](copy-aged-by-a-pause.md) was found and fixed later.
 
 **Found by** the simulator: seed 35000000000000206 at `c37c6f4a`.
 
@@ -13,4 +13,4 @@ A copy that arrived meanwhile was dated in the same way. The error was at most t
 **Fix.** `core.age` tells the log how far the present moment may be ahead of the stopwatch, and new volumes are stamped that much later. If the stopwatch never catches up, such a volume stays up to 4 s longer.
 
 **Tests.** `TestVolumeWrittenJustAfterAPauseIsKeptItsFullTime` in `engine/core` fails without the fix. The seed passes at its commit once the fix to the checkpoint's stamp is applied there; later commits play it differently.
-Three scripts for the simulator did not show the bug, because their paused node had the time again before it applied a new entry. The dating of copies has no test of its own.
+Three scripts for the simulator did not show the bug, because their paused node had the time again before it applied a new entry.

@@ -96,7 +96,7 @@ We ran 3,620 fresh seeds with parts and consumers, each family from 7,000,000 pa
 | Restores | 9107500000007000000 | 600 | 0 |
 | Recoveries | 9207500000007000000 | 600 | 0 |
 
-The one failure is [an open bug of the long log](../bugs/copy-aged-by-a-pause.md), which the fix did not cause. The seeds committed 245 parts after their records' deadlines, but we did not count how many of those met a copy.
+The one failure is [a bug of the long log](../bugs/copy-aged-by-a-pause.md), which the fix did not cause. The seeds committed 245 parts after their records' deadlines, but we did not count how many of those met a copy.
 
 ## An import's deadline after an outage
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
 // A copy is a stream of frames. Each is its size, and then, sealed, a block's age and the block. The last has no block.
@@ -115,11 +116,17 @@ func (s *Staged) receive(from io.Reader, of Stretch) error {
 			return errGarbled
 		}
 		s.skipTo(of, b.before.Index)
-		b.made, s.last, buf = s.log.present()-time.Duration(order.Uint64(frame)), b.markOf(b.last()), frame
+		b.made, s.last, buf = s.log.arrival()-time.Duration(order.Uint64(frame)), b.markOf(b.last()), frame
 		if err := s.add(&b); err != nil {
 			return err
 		}
 	}
+}
+
+// arrival is present for a copy. That may come while the caller of SetLag stands still, so the time since then counts too.
+func (l *Log) arrival() time.Duration {
+	since := l.mono() - time.Duration(l.lagAt.Load())
+	return l.present() + min(since, timeout.Longest)
 }
 
 // skipTo notes that the next entry comes after an index.

@@ -23,6 +23,8 @@ type Config struct {
 	MaxBytes uint64
 	// Usage, if set, measures the disk.
 	Usage func() (vfs.DiskUsage, error)
+	// Mono, if set, reads the monotonic clock.
+	Mono func() time.Duration
 	// Compress, if set, says whether the next volume is worth the processor time for that. It spares the disk two fifths.
 	// Volumes in the compact coding are never compressed.
 	Compress func() bool
@@ -64,7 +66,7 @@ type Log struct {
 	// These are durations. The clock showed openedAt at first and frozenAt at the last checkpoint, and the manifest has savedAt.
 	clock, keep, frozenAt, renewed atomic.Int64
 	openedAt, savedAt              time.Duration
-	lag                            atomic.Int64 // See SetLag.
+	lag, lagAt                     atomic.Int64 // See SetLag.
 	lastSeries                     atomic.Uint64
 	// compact is set once volumes use the compact coding.
 	compact atomic.Bool
@@ -180,7 +182,17 @@ func (l *Log) Advance(passed, keep time.Duration) time.Duration {
 }
 
 // SetLag says how much time may have passed that Advance has yet to count, as after a pause of the node.
-func (l *Log) SetLag(lag time.Duration) { l.lag.Store(int64(lag)) }
+func (l *Log) SetLag(lag time.Duration) {
+	l.lag.Store(int64(lag))
+	l.lagAt.Store(int64(l.mono()))
+}
+
+func (l *Log) mono() time.Duration {
+	if l.config.Mono == nil {
+		return 0
+	}
+	return l.config.Mono()
+}
 
 // present is the reading with which new volumes are stamped. They would otherwise age by the lag when the clock catches up.
 func (l *Log) present() time.Duration { return l.now() + time.Duration(l.lag.Load()) }

@@ -360,3 +360,19 @@ func TestACopyReachesAsFarBackAsItsOriginal(t *testing.T) {
 	r.Equal(89*time.Minute, r.Stats().Age)
 	r.Equal(89*time.Minute, other.Stats().Age)
 }
+
+func TestACopyThatArrivesDuringAPauseIsKeptItsFullTime(t *testing.T) {
+	const pause = 3 * time.Second
+	r, other := newRig(t, 1), newRig(t, 1)
+	r.fill(1, 0)
+	other.config.Mono = func() time.Duration { return pause }
+	other.NoError(other.copyFrom(r, 0))
+	keptAfter := func(passed time.Duration) bool {
+		other.Advance(passed, keep)
+		other.NoError(other.Trim())
+		return other.Stats().Bytes > 0
+	}
+	other.True(keptAfter(pause))
+	other.True(keptAfter(keep - r.Stats().Age - time.Second))
+	other.False(keptAfter(time.Second))
+}
