@@ -636,7 +636,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        cursor: {description: "That of the last page which the consumer has dealt with. In format 9, a time in RFC 3339 starts with the changes at or after that time.", type: string}
+        cursor: {description: "That of the last page which the consumer has dealt with. A time in RFC 3339 starts with the changes at or after that time, once any upgrade to 1.4.0 is finalized.", type: string}
         from: {description: "Where to start without a cursor: at the oldest change that is kept, now, or with each record as it is.", type: string, enum: [OLDEST, NOW, RECORDS]}
         prefix: {description: Only the keys that start with this. A cursor is good only with the prefix that it was made with., type: string, maxLength: 512}
         part: {description: "Only one part of the shards, from 1 to `parts`. 0 is the same as `parts`.", type: integer, minimum: 0}

@@ -122,7 +122,7 @@ const (
 	// Too many follow-ups wait for a shard that this write has one for. No other node will do better.
 	Cause_QUEUE_FULL Cause = 18
 	// A record is held by a write with parts that has not ended, or this write's own parts are held up.
-	// It needs format 9. No other node will do better.
+	// An upgraded cluster gives this only once the upgrade is finalized. No other node will do better.
 	Cause_LOCKED Cause = 19
 	// With INVALID.
 	// The request could not be parsed, or has a field that is unknown or has a bad value.

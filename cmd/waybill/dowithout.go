@@ -44,7 +44,7 @@ func newDoWithoutCommand() *cobra.Command {
 			does = "goes on without"
 		}
 		for _, w := range found {
-			fmt.Fprintf(out, "%s %s %s, in %d shards\n", w.Node, does, w.For, w.Shards)
+			fmt.Fprintln(out, w.Node, does, w.For+inShards(w.Shards))
 			if w.LikelyLoss {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s remembers more of the disk of %s than that does: unless it is from a copy of the cluster, acknowledged writes are likely to be lost\n", w.For, w.Node)
 			}
@@ -60,4 +60,15 @@ func newDoWithoutCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// inShards says in how many shards a node waits. It may wait in none: as a member of the catalog, or before it has a replica.
+func inShards(n int) string {
+	switch n {
+	case 0:
+		return ""
+	case 1:
+		return ", in 1 shard"
+	}
+	return fmt.Sprintf(", in %d shards", n)
 }

@@ -36,7 +36,7 @@ func newShardRecoverCommand() *cobra.Command {
 	_ = cmd.Flags().SetAnnotation("old-machines-off", onlyTyped, nil) // It fails only for an unknown flag.
 	// This lets a recovery go on in a cluster that has had trust-disks on. It is off because the lost disks would
 	// serve old data if they booted again. Give it once they never can: journal/trusted-disks.md.
-	oldAreWiped := cmd.Flags().Bool("old-disks-wiped", false, "state that the lost disks are wiped or destroyed, as trust-disks demands (format 9)")
+	oldAreWiped := cmd.Flags().Bool("old-disks-wiped", false, "state that the lost disks are wiped or destroyed, as trust-disks demands once the upgrade is finalized")
 	_ = cmd.Flags().SetAnnotation("old-disks-wiped", onlyTyped, nil)
 	var wasAhead *time.Duration
 	wasAheadFlag(cmd, &wasAhead)

@@ -16,8 +16,8 @@ const partForms = "'add KEY FIELD AMOUNT [min N] [max N]', 'move KEY FIELD FROM 
 
 func (f *writeFlags) registerWith(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.with, "with", nil,
-		"needs format 9: a change to another record, which applies together with this write or not at all: "+partForms+
-			`. A state that was never set is "". This needs format 9`)
+		"a change to another record, which applies together with this write or not at all: "+partForms+
+			`. A state that was never set is "". An upgraded cluster takes this once the upgrade is finalized`)
 }
 
 // parseParts puts the operations on one key into one part.

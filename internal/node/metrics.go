@@ -111,9 +111,9 @@ func collectOwners(m metricSink, stats *core.Stats) {
 	m.gauge("dedup_clients_in_memory", "Clients whose latest record an owner holds in memory.", stats.Remembered)
 	m.counter("follow_ups_written", "Follow-ups that owners here logged with their writes.", stats.FollowUpsQueued)
 	m.counter("follow_ups_applied", "Follow-ups whose effects owners here logged.", stats.FollowUpsApplied)
-	m.counter("parts_attempts", "Attempts that owners here began at writes with parts, in format 9.", stats.Attempts)
-	m.counter("parts_attempts_given_way", "Those of them that gave up their locks to an older write, and began again, in format 9.", stats.AttemptsWounded)
-	m.counter("parts_applied", "Parts of writes whose effects owners here logged, in format 9.", stats.PartsApplied)
+	m.counter("parts_attempts", "Attempts that owners here began at writes with parts.", stats.Attempts)
+	m.counter("parts_attempts_given_way", "Those of them that gave up their locks to an older write, and began again.", stats.AttemptsWounded)
+	m.counter("parts_applied", "Parts of writes whose effects owners here logged.", stats.PartsApplied)
 	m.gauge("follow_ups_queued", "Follow-ups that wait here for their targets.", uint64(stats.FollowUps.Queued))
 	m.gauge("follow_ups_lag_milliseconds", "How long the oldest follow-up that is queued here has waited.", uint64(stats.FollowUps.Lag*1000))
 	m.gauge("follow_ups_refused", "Follow-ups that could not apply to shards owned here, and that nobody has cleared.", uint64(stats.FollowUps.Refused))
@@ -123,7 +123,7 @@ func collectReplicas(m metricSink, stats *core.Stats) {
 	m.gauge("replicas", "Replicas on this node.", stats.Replicas)
 	m.gauge("shards_owned", "Shards that this node owns.", stats.Owned)
 	m.gauge("shards_short_of_a_replica", "Shards owned here with a replica that is down, lost, behind, unable to vote or still being made.", stats.Short)
-	m.gauge("statement_positions", "Positions of replicas that this node keeps for others, which have lost a peer. It is 0 before format 9.",
+	m.gauge("statement_positions", "Positions of replicas that this node keeps for others, which have lost a peer. It is 0 until the upgrade is finalized.",
 		stats.StatedPositions)
 	m.counter("entries_applied", "Log entries applied by all replicas here.", stats.EntriesApplied)
 	m.counter("log_bytes", "Bytes ever appended to the shared log.", stats.LogBytes)

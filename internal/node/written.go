@@ -65,6 +65,6 @@ func (n *Node) collectWritten(m metricSink) {
 		stored[vfs.WriteCategoryUnspecified]+stored[durable.Copies])
 	m.counter("written_tree_merges_bytes", "Bytes written by merges of records.", stored[store.TreeMerges])
 	m.counter("written_completion_merges_bytes", "Bytes written by merges of completion records.", stored[store.CompletionMerges])
-	m.counter("written_event_merges_bytes", "Bytes written by merges of event files, which need format 9.", stored[store.EventMerges])
+	m.counter("written_event_merges_bytes", "Bytes written by merges of event files. It is 0 until the upgrade is finalized.", stored[store.EventMerges])
 	m.counter("written_sweeps_bytes", "Bytes written to take erased records off the disk.", stored[store.Sweeps])
 }
