@@ -21,7 +21,7 @@ type Cursor struct {
 	EmptyAt uint64
 }
 
-// The Go library of 1.0.0 refuses to send a cursor of any other layout. So EmptyAt takes the
+// Consumers have saved cursors in this layout, which has three numbers. So EmptyAt takes the
 // incarnation's place, with emptyMark set. Both are times in µs, which leave that bit free.
 const (
 	cursorLayout = "%x-%x-%d"

@@ -141,7 +141,7 @@ func TestUpgradeGoesOnWithoutADeadNode(t *testing.T) {
 	for _, path := range []string{"/catalog/state", "/catalog/hello", "/report", "/peer/packets"} {
 		status, why := statusOf("http://" + portOf(n1, 1) + path)
 		require.Equal(t, http.StatusBadRequest, status)
-		require.Contains(t, why, `not "waybill-peer/1"`)
+		require.Contains(t, why, `speaks "waybill-peer/8", not ""`)
 	}
 	// And then with this one, on its old disk.
 	c.restart(n3)

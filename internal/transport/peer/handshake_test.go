@@ -39,7 +39,7 @@ func TestHandshakeSaysWhatIsWrong(t *testing.T) {
 
 	request, err := http.NewRequest("GET", b.server.URL+packetsPath+"?cluster=test&from=1&to=2", nil)
 	require.NoError(t, err)
-	request.Header.Set("Upgrade", firstProtocol)
+	request.Header.Set("Upgrade", "waybill-peer/1")
 	answer, err := b.server.Client().Do(request)
 	require.NoError(t, err)
 	defer answer.Body.Close()

@@ -16,9 +16,6 @@ var Protocol = "waybill-peer/" + cluster.BaseFormat.Name()
 // ProtocolHeader names the Protocol in every request and answer. A link's handshake has it in Upgrade.
 const ProtocolHeader = "Waybill-Protocol"
 
-// firstProtocol is that of 1.0.0 and 1.1.0, which name it only in a link's handshake.
-const firstProtocol = "waybill-peer/1"
-
 // ErrOtherProgram means that something answered in another protocol.
 var ErrOtherProgram = errors.New("another version of Waybill runs there")
 
@@ -26,7 +23,7 @@ var ErrOtherProgram = errors.New("another version of Waybill runs there")
 func Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ProtocolHeader, Protocol)
-		if spoken := cmp.Or(r.Header.Get(ProtocolHeader), r.Header.Get("Upgrade"), firstProtocol); spoken != Protocol {
+		if spoken := cmp.Or(r.Header.Get(ProtocolHeader), r.Header.Get("Upgrade")); spoken != Protocol {
 			http.Error(w, fmt.Sprintf("this node speaks %q, not %.40q: all nodes must run the same version of Waybill", Protocol, spoken), http.StatusBadRequest)
 			return
 		}
@@ -41,7 +38,7 @@ func Do(client *http.Client, request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if spoken := cmp.Or(response.Header.Get(ProtocolHeader), firstProtocol); spoken != Protocol {
+	if spoken := response.Header.Get(ProtocolHeader); spoken != Protocol {
 		_ = response.Body.Close() // It was only to be read.
 		return nil, fmt.Errorf("%s: %w: it speaks %.40q, not %q", request.URL.Host, ErrOtherProgram, spoken, Protocol)
 	}
