@@ -57,6 +57,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
+- [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
@@ -192,6 +193,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dev-raises-erase-within](dev-raises-erase-within.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
+- [do-without-counts-no-shards](do-without-counts-no-shards.md)
 - [do-without-goes-by-an-old-survey](do-without-goes-by-an-old-survey.md)
 - [do-without-trusts-a-wrong-name](do-without-trusts-a-wrong-name.md)
 - [do-without-trusts-names-on-loopback](do-without-trusts-names-on-loopback.md)
@@ -293,7 +295,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [hot-shard-test-excuses-a-stall](hot-shard-test-excuses-a-stall.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
-- [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [import-builds-on-a-reused-head](import-builds-on-a-reused-head.md)
 - [import-takes-its-own-room](import-takes-its-own-room.md)
 - [importers-shut-out-clients](importers-shut-out-clients.md)

@@ -1,6 +1,6 @@
 # image-of-many-erasures-passes-the-budget
 
-**State.** Fixed.
+**State.** Fixed in part. The node keeps to its budget, but such a backup takes minutes.
 
 **Found by** an independent test of [the fix for erased text](erased-text-stays-in-new-images.md), which caused it.
 

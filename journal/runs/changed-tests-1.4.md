@@ -53,7 +53,7 @@ The second history also harms two of a shard's three disks. So its third demand 
 
 ## The last changes to the engine and the store
 
-A second reviewer, who also wrote none of the code, read these after the freeze. **No wrong answer, lost data, race or lasting stop was found.** All of this is from reading, with no new test.
+A second independent check read these after the freeze. **No wrong answer, lost data, race or lasting stop was found.** All of this is from reading, with no new test.
 
 | Change | Verdict |
 |---|---|
@@ -76,7 +76,7 @@ We did not review the changes to disks' identities (43de604f), or to failed valu
 
 ## The last fix and two tests
 
-A third reviewer, who also wrote none of the code, checked these. No real node was run.
+A third independent check covered these. No real node was run.
 
 | Change | Verdict |
 |---|---|

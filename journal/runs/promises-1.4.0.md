@@ -58,7 +58,7 @@ The longest wait is that of a steady client, counted from the end of any outage.
 | b4b96254 | 16 | 5 | `beside,starve:6:24,kill,rebootall,power` | 35,781 | 1,356 | 2.5 s | Clean |
 
 **Seed 10.** These two runs used the Go library and the schema of 1.3.0. Once the upgrade was finalized, the recorder's own HTTP client refused 1,173 answers, because they had the new fields `failedOp` and `current`.
-The recorder was stricter than `openapi.yaml` and the Go library of 1.3.0, which both allow new fields in an answer. For the second run it ignored unknown fields, and nothing else changed. [A reviewer](changed-tests-1.4.md#the-last-fix-and-two-tests) has accepted that change.
+The recorder was stricter than `openapi.yaml` and the Go library of 1.3.0, which both allow new fields in an answer. For the second run it ignored unknown fields, and nothing else changed. [An independent check](changed-tests-1.4.md#the-last-fix-and-two-tests) has accepted that change.
 A user's own client with a strict parser would fail in the same way, so [the upgrade page](../../docs/operators/upgrade.md) now says so.
 
 **Seed 11.** This run had 1,500 steady writes a second, large events and nodes of 256 MiB, which left little spare capacity. Its longest wait was close to the limit, and was not traced.
