@@ -38,3 +38,39 @@ and for a rehearsal on five and six nodes were also run by hand, as were the reb
 outcomes. Its folder `store` then had 223 MB and its folder `long-log` 257 MB, which is 112 and 130 bytes a write. That is
 one run, and it counts a file that both folders link twice. [A model of an old store](history-reads.md) keeps 91 to 99
 bytes a write, and gives the estimate of 600 bytes written.
+
+## An independent test of the manual
+
+A tester who had never seen Waybill read only the README and `docs`, and worked with commit 772891a8a. Loopback
+addresses in one network namespace stood in for machines, and shell functions for `ssh` and `scp`. The clusters had TLS,
+tokens and the default 2,000 shards. Packages, systemd, continuous backups and the libraries were not tried.
+
+**Every task could be done from the manual alone, and no answer was wrong.**
+
+| Task | Result |
+|---|---|
+| Build the program, and set up a secured cluster | The commands worked as written. |
+| Write with retries | A client made from [the four rules](../docs/clients/retries.md#retrying-without-a-library) made 1,027 writes, and sent each a second time. The node that it used was killed meanwhile. The slowest write took 0.28 s. |
+| Replace that node, whose directory was deleted | The first `node remove` was refused. The second took 40 s, without load, because the tester's client had failed on a fault of its own. |
+| Back up, write 54 more times, lose every node, and restore | The restore took 83 s. The export with events was the same as before the backup. All 1,027 retries got their original results, and the 54 later ids got `NEVER_ARRIVED`. |
+| Change two records in one write | The write applied once, and a rival write changed neither of its records. |
+
+| Stumble | What was done |
+|---|---|
+| The page on installing named no version of Go, and did not say to put the program on the `PATH`. | The page says both. |
+| `waybill init` succeeded with the last line `2 of 3 nodes are ready`, because it rations its lines of progress. | The command ends with `the cluster serves`. |
+| The setup showed `healthy` as if that were all the output of `init` and `status`. | The page shows the last line of each. |
+| `waybill node remove n3`, straight after the start of n4, said `add a node first`. The page's test waits for the new node, and the page did not. | The page and the message both say to wait. |
+| The guide to repairs did not explain the lines `owners` and `long log` of `waybill status`. | The guide has a row for each. |
+| With the whole cluster lost, `waybill status` first advised `waybill dev`. | The advice begins with `--addr`, and offers `dev` only for a trial. |
+| The restore pointed to the whole page on setup, whose step 4 writes, and so would prevent the restore. | The page names steps 1 to 3. |
+| With the old `waybill-keys`, n3 got its revoked certificate again. The restore warned that it had not revoked that one, but the page said that it repeats all earlier revocations. | The page says to make new certificates, and to revoke what the command names. |
+| The restore needs the old cluster's `--shards`, and `backup verify` does not print the number. The tester had used the default. | The page says that the restore asks for the right number. `verify` is unchanged. |
+| The restore's progress said that ids "are fenced", which the manual never explains. | The message uses plain words. |
+| Straight after `the cluster serves`, `waybill status` said `DEGRADED: 3 of 3 nodes are not ready`. Reads worked, and the nodes were ready under two seconds later. The page's test repeats `status`, and so hid this. | The page says to wait. **The command still does not wait for the nodes to be ready.** |
+| The page checked a restore by one record, so the tester had to invent a check of all. | The page compares an export of the backup with one of the cluster. |
+| The examples of writes to several records need `waybill dev`, and did not say so. On a secured cluster, their client's name is refused too. | The page says what a secured cluster needs. |
+| That page's example for the command line failed its condition, because no bag was `sealed`. | The example works on a new cluster. |
+| The help for `--with` said twice that it needs "format 9", which the page of concepts does not explain. | Reported to those who were editing that help. |
+
+The manual had 38,466 words before these changes, and 38,458 after them.

@@ -10,7 +10,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 )
 
-const noNodeAdvice = "Start a cluster with `waybill dev`, or name a node with --addr or WAYBILL_ADDR"
+const noNodeAdvice = "Name a running node with --addr or WAYBILL_ADDR. To try Waybill, start a cluster with `waybill dev`"
 
 // adviceOn says what to do about an error that many verbs can meet, or returns "".
 func adviceOn(err error) string {

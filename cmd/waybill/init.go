@@ -26,7 +26,12 @@ func newInitCommand() *cobra.Command {
 			return nil
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "founded cluster %s\n", founding.Cluster)
-		return client.AwaitReady(cmd.Context())
+		if err := client.AwaitReady(cmd.Context()); err != nil {
+			return err
+		}
+		// Lines of progress are rationed, so the last one shown may say that something is still missing.
+		fmt.Fprintln(cmd.ErrOrStderr(), "the cluster serves")
+		return nil
 	}
 	return cmd
 }

@@ -129,7 +129,7 @@ func checkEnoughStay(m *cluster.Map, dead func(cluster.NodeID) bool) error {
 	useful := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return dead(n.ID) && !placed[n.ID] })
 	staying := slices.DeleteFunc(slices.Clone(useful), func(n cluster.Node) bool { return n.Draining })
 	if len(staying) < min(m.Replicas, len(useful)) {
-		return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first", len(staying), m.Replicas)
+		return refuse(http.StatusConflict, "that would leave %d nodes for %d replicas: add a node first, and wait until `waybill node list` shows it", len(staying), m.Replicas)
 	}
 	return nil
 }

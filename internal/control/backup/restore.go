@@ -212,7 +212,7 @@ func (r *restorer) awaitFence(ctx context.Context) error {
 func (r *restorer) showWait(fence uint64, view *admin.Whereabouts) time.Duration {
 	wait := time.Duration(int64(fence)-int64(view.Now))*time.Microsecond + clientsLag
 	r.show(func() string {
-		return fmt.Sprintf("all shards are whole; they serve in %v, once the old cluster's ids are fenced", max(wait, 0).Round(time.Second))
+		return fmt.Sprintf("all shards are whole; they serve in %v, once old ids can be told from new ones", max(wait, 0).Round(time.Second))
 	})
 	return wait
 }
