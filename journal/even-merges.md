@@ -141,7 +141,21 @@ Checkpoints had 127, the shared log 125, the long log 47, the tree's merges 6, s
 **Its p99 was 912 ms, so the tail is not mended.** The host withheld 211 s, and even before the first expiry the seconds' median p99 was 62 to 83 ms, where a quiet host gives 40. Later it was mostly 74 to 109, with 40 s of overload.
 A write took 36.4 µs, as in the earlier long run, where one minute without expiry takes 32. That is 10.9 of the 12 cores.
 In one node's profile of 30 s, sweeps took 14% of the processor time, and all of the tidying 22%. A sweep walks the whole tree, even for files that have next to nothing left to copy. That walk is about as large as the gap between 32 and 36 µs.
-The next steps would be to sweep half as often at a peak, and to let the walk pass over the heads' values without decoding them. Neither was tried.
+
+### Fewer walks at a peak
+
+We logged each walk of one node with 800 MiB, at 80,000 writes a second for 240 s with `--small-disk`. Old and new ran side by side on a crowded machine, with their data in memory.
+The share of the processor is of the last 100 s.
+
+| Rule | Walks | Walks' share of the processor | Bytes a write for sweeps | Most bytes in event files |
+|---|--:|--:|--:|--:|
+| Before, in two runs | 10 and 10 | 3.2 and 4.5% | 3 | 956 and 939 MB |
+| A sweep takes more files if they are mostly dead ([the patch](runs/wider-sweeps.patch) applies to c8054927) | 9 | 3.3% | 3 | 930 MB |
+| **At a peak, a file that has died whole waits for the next sweep** | **5** | **2.7%** | **1** | 1,107 MB |
+
+The first guess was wrong: we thought that the limit on a sweep's size split each sweep into several walks. The log showed that over half of the sweeps were for a few files that had died whole, often with under 20 MB together.
+Those now wait until the store has as much garbage as it allows at a peak. That costs a sixth more room for events while the peak lasts, within the bound that the free space already sets. A purge that is due does not wait.
+To let the walk pass over the heads' values would save under a sixth of it, by the same profile, and was not built.
 
 Two loads stay above 350 bytes.
 

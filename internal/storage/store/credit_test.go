@@ -215,9 +215,22 @@ func TestAtAPeakEventFilesAreLeftToDieWholeIfThereIsRoom(t *testing.T) {
 		"a peak":        {survey{spareRoom: size, atPeak: true}, false},
 		"a narrow disk": {survey{spareRoom: size / 4, atPeak: true}, true},
 	} {
-		c.view = &view{files: files}
-		require.Equal(t, c.swept, files[0].deadShare >= files.worthSweeping(c.mostGarbage()), name)
+		c.view, c.sweepable = &view{files: files}, files
+		require.Equal(t, c.swept, files[0].deadShare >= c.worthSweeping(), name)
 	}
+}
+
+func TestAtAPeakDeadEventFilesWaitToShareASweep(t *testing.T) {
+	const size = 1 << 20
+	dead := &segment{census: census{size: size, items: 10}, dead: 10, deadShare: 1}
+	live := &segment{census: census{size: 9 * size, items: 90}}
+	isSwept := func(atPeak bool, files ...*segment) bool {
+		v := survey{view: &view{files: files}, sweepable: files, spareRoom: 100 * size, atPeak: atPeak}
+		return dead.deadShare >= v.worthSweeping()
+	}
+	require.True(t, isSwept(false, dead, live))
+	require.False(t, isSwept(true, dead, live))
+	require.True(t, isSwept(true, append(slices.Repeat([]*segment{dead}, 9), live)...), "half of all is dead")
 }
 
 // Each parcel lives for 12 checkpoints, so more runs have gathered than a merge takes, and the oldest have garbage.

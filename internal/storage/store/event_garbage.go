@@ -75,7 +75,7 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 	}
 	treeWeight := totalWeight(those(all, (*segment).inTree))
 	mustMark := s.estimateGarbage(v, treeWeight) || s.isTimeToMark(treeWeight, purge)
-	enough := v.sweepable.worthSweeping(v.mostGarbage())
+	enough := v.worthSweeping()
 	var due []*segment
 	for _, file := range v.sweepable {
 		switch overdue := purge.overdue(file.taintedAt); {
@@ -93,16 +93,20 @@ func (s *Store) planEventGarbage(v *survey, all []*segment, purge deadline) {
 }
 
 // worthSweeping returns how much of a file must be dead for its room to be worth a sweep. While there is little
-// garbage, it is cheaper to wait for a file to expire altogether. After that the emptiest files go first.
-func (f eventFiles) worthSweeping(mostGarbage float64) float64 {
-	garbage, emptiest := 0.0, 0.0
-	for _, file := range f {
+// garbage, it is cheaper to wait for a file to expire altogether. At a peak even such files wait, to share one walk
+// of the tree. With more garbage the emptiest files go first.
+func (v *survey) worthSweeping() float64 {
+	most, garbage, emptiest := v.mostGarbage(), 0.0, 0.0
+	for _, file := range v.sweepable {
 		garbage, emptiest = garbage+file.deadShare*float64(file.size), max(emptiest, file.deadShare)
 	}
-	if garbage < mostGarbage*float64(totalSize(f)) {
-		return 1
+	switch {
+	case garbage >= most*float64(totalSize(v.sweepable)):
+		return max(most, 0.75*emptiest)
+	case v.atPeak:
+		return math.Inf(1)
 	}
-	return max(mostGarbage, 0.75*emptiest)
+	return 1
 }
 
 // weighGarbage sets deadShare. The count of dead events is exact if all are of one size, so it stands as far as the samples allow.
