@@ -1548,6 +1548,7 @@ type Answer struct {
 	// With FORBIDDEN: the token has the right name and role, but not the prefix or the operation.
 	OutOfScope bool `protobuf:"varint,11,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
 	// With a search that finds no later seq (see WriteID.trace): it could not have found one below this.
+	// With a traced look-up of an outbox's id from an earlier lineage: a search above that id must begin here.
 	KeptFrom uint64 `protobuf:"varint,12,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
 	// With kept_from: a forced recovery may have lost the claims that this client made before this time.
 	ClaimsLost uint64 `protobuf:"varint,13,opt,name=claims_lost,json=claimsLost,proto3" json:"claims_lost,omitempty"` // The numbers 14 and 15 must stay unused, as recorded answers have private fields there.

@@ -54,7 +54,6 @@ Three scripts of open bugs stopped showing their bug, and now found their cluste
 | The message `Terms`, by which an owner tells nodes outside its shard where the latest terms began | `engine/shard/terms.go` | [recovery-applies-a-refused-write](bugs/recovery-applies-a-refused-write.md) |
 | The map's `Keepers`, three notes in packets (the keepers' revision, their mail, a closed link), a flag at the end of a `Word`, and `Spared` in a disk's identity | `engine/statement`, `cluster/keepers.go` | [statements](statements.md) |
 | The stream table's private records, a fingerprint in the note of a stream's follow-up, and `after` in a delivery that seeks one | `engine/once/streams.go` | [stream-table](stream-table.md) |
-| A note, and a row in the stream table, for a stream whose floor lies in the future | `engine/owner/floors.go` | [outbox-floors](outbox-floors.md#a-floor-that-a-restore-has-dropped) |
 | Event files in a store, pointers to them in its segments, and patches with padded packs | `storage/store/event_file.go`, `pointer.go`, `storage/table/patch.go` | [event-files](event-files.md) |
 | Records of the shared log and volumes of the long log in the compact coding, with their dictionaries | `model/compact`, `raftlog/compact.go`, `longlog/coding.go` | [compact-coding](compact-coding.md) |
 | Blocks of the long log that have offsets in the place of texts, its files `.texts`, and `itemNext` and padding in the shared log | `longlog/borrow.go`, `store/lend.go`, `raftlog/compact.go` | [borrowed-texts](borrowed-texts.md) |

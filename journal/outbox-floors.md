@@ -43,8 +43,9 @@ In the six mixes without fast times, the rule changed their number by 2 in 13,67
 ## A floor that a restore has dropped
 
 A restore can drop the floor's record and set the time back below it. The write then gets an id below its floor.
+This section and the next describe two fixes in the owner which [the floor's lineage](#a-floor-keeps-its-lineage) has replaced. The changes to the libraries remain.
 
-**The owner notes a floor that lies in the future** (`owner/floors.go`), in format 9. A restore changes the lineage, so a copy of the file that has the floor searches before it gives such an id.
+**The owner notes a floor that lies in the future,** in format 9. A restore changes the lineage, so a copy of the file that has the floor searches before it gives such an id.
 No record can be that far ahead, so the search itself shows the owner what has happened. Before it answers, the owner logs a note with the lowest seq that can still apply.
 The note precedes the write in the same log, and so outlasts any recovery or restore that the write does. The stream table keeps it after the outcomes are gone.
 
@@ -80,3 +81,38 @@ So the owner also uses the last row of the table above, narrowed to where it can
 The search then begins at the restore's fence, if the stream's claims may have been lost since. An ordinary recovery drops only floors that are earlier than itself, and so expires no more backlogs than before. Nothing new is stored or sent.
 
 There is one price. An id that ended as `EXPIRED` becomes a floor even if it never arrived. In a restored cluster whose claims were recovered later, the writes behind such an id can now end as `EXPIRED` too. That is from reasoning.
+
+## A floor keeps its lineage
+
+Both fixes had the owner guess, from a floor's value alone, what had dropped its record. So each left [cases](bugs/fast-time-hides-a-sent-write.md) in which a fast floor looked like an ordinary one. The file knows what the owner lacked.
+
+**A floor holds only in a history that has its record. In any other, it falls to the time at which its lineage ended.** A copy of the file can have given a lower id only after that time.
+
+1. The file keeps the lineage of each floor's id, in a field that 1.3.0 passes over.
+2. If a search finds no sign, and the lineage has changed, the outbox looks the floor's id up under that lineage. Nodes of 1.3.0 take this request too.
+3. The answer's `keptFrom` says where the search must begin. The owner names a lower place only if the shard lacks the floor, and a recovery may have lost claims *after* the floor's lineage ended. So a single restore or recovery lowers nothing.
+4. The outbox lowers its floors, and searches again. That is an ordinary search, so it also asks for follow-ups and heeds a folded stream.
+
+The owner's note, its row in the stream table and its second kind of search are gone. Nodes store nothing for the rule, so it holds in format 8 too.
+A lower search can only end a write as `EXPIRED`. It never gives a write another's result, and neither does the look-up of the floor, of whose answer only `keptFrom` is read.
+
+The map gives the date (`Map.Left`). That is the fence of a restore, or the minute of a recovery. It has no date after two restores, after a restore of a cluster that was ever recovered, or if a recovery came within a minute of the one before or set the time back.
+The floor then falls to the cluster's restore, or to nothing, and the stream's earlier writes pass for signs. That is the price. There is one exception: if claims were lost only before a restore, a stream that began after that loss keeps its floor.
+
+The random test has three new mixes, `relapse`, in which an older copy sends after a step back, and up to four more recoveries and restores follow. Each mix had 3,000 seeds.
+
+| Mixes | Writes | Seeds with a wrong answer, before | After | Unsent writes that ended as `EXPIRED`, before | After |
+|---|--:|--:|--:|--:|--:|
+| The three with `relapse` | 248,000 | 93 | 0 | 3,750 | 6,781 |
+| The two with `setback` | 232,000 | 0 | 0 | 1,416 | 2,545 |
+| The eight others with recoveries | 680,000 | 0 | 0 | 17,434 | 18,908 |
+
+So the price is 0.2% of the writes in the last row. Those mixes have several disasters within seconds, where the map has no dates. A search after a change of lineage also takes one more look-up for each shard that has a floor.
+If the floor was dropped by a recovery, a node of 1.3.0 answers that look-up only once every shard has an owner.
+
+| Other design | Why not |
+|---|---|
+| Send the floor's lineage in the search itself. | It saves a look-up, but nodes of 1.3.0 refuse a new field. |
+| Use the write's own lineage, which the file has already. | A write that was queued offline has none, and its floor may be of a later one. |
+| Take a fold for a sign when there is no date. | After some months most names have folded streams, so a restore of a cluster that was ever recovered would expire most backlogs. The device's clock decides there. |
+| Record each backup's lineage, and each recovery's time, in the map. | It would give exact dates and need no exception. It changes the frozen format, so it is left for the next one. |

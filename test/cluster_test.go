@@ -71,7 +71,7 @@ type reply struct {
 	Events                      []struct{ Position, Event, Client, Seq string }
 	ExpiresAt                   uint64 `json:",string"`
 	Next, Cursor                string
-	Cause, Position             string
+	Cause, Position, KeptFrom   string
 	Stuck                       bool
 
 	Answers, Records []reply

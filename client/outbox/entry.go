@@ -107,6 +107,8 @@ type state struct {
 	Since   int64  `json:"since,omitempty"`
 	Heard   int64  `json:"heard,omitempty"`
 	Release string `json:"release,omitempty"`
+
+	FloorLineage string `json:"floorLineage,omitempty"`
 	// Answer is an encoded api.Answer, once the write is settled.
 	Answer []byte `json:"answer,omitempty"`
 }
@@ -131,10 +133,10 @@ func (e entry) release() string {
 func stepOf(save machine.Save) step {
 	s := state{
 		Stream: save.Stream, Seq: save.Seq, Void: save.Void, Lineage: save.Lineage, Floor: save.Floor,
-		Former: save.Former, Since: save.Since, Heard: save.Heard, Release: save.Release,
+		Former: save.Former, Since: save.Since, Heard: save.Heard, Release: save.Release, FloorLineage: save.FloorLineage,
 	}
 	if save.Result != nil {
-		s.Answer = api.AppendMessage(nil, answerOf(save.Result))
+		s.Answer, s.FloorLineage = api.AppendMessage(nil, answerOf(save.Result)), ""
 	}
 	encoded, _ := json.Marshal(s) // It has only texts and numbers.
 	return step{Number: uint64(save.Number), State: encoded, Settled: save.Result != nil}
@@ -157,7 +159,7 @@ func (s step) unsettled() (machine.Write, error) {
 	return machine.Write{
 		Number: int64(s.Number), Key: e.Write.ID.Key, With: e.write().partKeys(), Size: size,
 		Stream: st.Stream, Seq: st.Seq, Void: st.Void, Lineage: st.Lineage, Floor: st.Floor,
-		Former: st.Former, Since: st.Since, Heard: st.Heard, Release: st.Release,
+		Former: st.Former, Since: st.Since, Heard: st.Heard, Release: st.Release, FloorLineage: st.FloorLineage,
 	}, err
 }
 

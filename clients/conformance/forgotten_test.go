@@ -85,6 +85,42 @@ func TestAFileRemembersTheTime(t *testing.T) {
 	}
 }
 
+// TestAFileRemembersItsFloorsLineage opens a file after a recovery. Its floor must be looked up under the floor's own lineage,
+// and the search must begin again where that answer says.
+func TestAFileRemembersItsFloorsLineage(t *testing.T) {
+	for language := range strings.SplitSeq(*languages, ",") {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			_, driver := install(t, language)
+			r := newRig(t, driver, window, 3)
+			settings, _ := withOutbox(t)
+			d := r.start(settings)
+			floor := d.wait(d.put(parcel, "1")).ID
+			seq, err := strconv.ParseUint(floor.Seq, 10, 64)
+			require.NoError(t, err)
+			r.network.setOnline(false)
+			d.put(parcel, "2")
+			d.kill()
+			r.recoverFromFirstNode()
+
+			lower := seq - 1000
+			r.network.decideFates(func(i item) fate {
+				switch {
+				case i.kind == "look" && i.Seq == seq && i.Lineage == floor.Lineage:
+					return fate{refusal: &api.Answer{Outcome: api.Outcome_NOT_APPLIED, Cause: api.Cause_NEVER_ARRIVED, KeptFrom: lower}}
+				case i.kind == "look" && i.Seq == lower:
+					return fate{refusal: &api.Answer{Outcome: api.Outcome_EXPIRED, Position: lower + 1}}
+				}
+				return fate{}
+			})
+			r.network.setOnline(true)
+			result := r.start(settings).wait(2)
+			require.Equal(t, "EXPIRED", result.Outcome)
+			require.Contains(t, result.Reason, "another copy")
+		})
+	}
+}
+
 // TestOlderFilesThatHaveLainForLong has two writes that an older library queued, longer ago than outcomes are kept. They must be sent.
 func TestOlderFilesThatHaveLainForLong(t *testing.T) {
 	for language := range strings.SplitSeq(*languages, ",") {

@@ -1,6 +1,6 @@
 # fast-time-hides-a-sent-write
 
-**State.** Fixed for every time that a node only told. In format 9 it is also fixed where the shards themselves ran fast and a restore set their time back, but for the cases under "What is left". Version 1.3.0 has both forms.
+**State.** Fixed for the writes that this version queues, in format 8 too, but for the cases under "What is left". Version 1.3.0 has every form.
 
 **Found by** [an independent test of the stream table](../runs/stream-table.md).
 
@@ -24,24 +24,34 @@ so no copy of the file can hide a write below the floor, whatever time it is tol
 3. A restore drops that record, and sets cluster time back. The write gets an id below its floor, and applies.
 4. A forced recovery loses that write's claim, and the backup is opened.
 
-**Second fix,** in format 9. The outbox searches before it gives the id of step 3, and so shows the owner a floor that lies in the future. [The owner notes that](../outbox-floors.md#a-floor-that-a-restore-has-dropped) in its log, and starts the backup's search lower.
+**Second fix,** since removed. A search showed the owner a floor that lay in the future, and the owner noted that in its log.
 
 **A third form** was found on real nodes by [an independent test](../runs/imports-and-outboxes.md). In step 3, a copy of the file from *before* step 1 sends the write. That copy has no floor in the future, so its search left no note,
-and the newer copy applied the write again. **Third fix:** if a floor has no record, and is later than the restore and than every recovery of its shard, the search [begins at the restore](../outbox-floors.md#a-floor-that-an-older-copy-lacks).
+and the newer copy applied the write again. **Third fix,** since removed: a floor that was later than the restore and than every recovery of its shard sent the search back to the restore.
 
-**What is left.**
+**Four more forms** remained. The write's own shard was recovered after the right time had passed the floor. A second restore followed. A recovery kept only the write's follow-up. Or the stream table folded the stream, while a fast id made the write look young.
 
-- The third form stays if the write's own shard is recovered after the right time has passed the floor. `test/known/fast-time-hides-a-sent-write` shows that in the model.
-  The owner then has the same records as if the floor had been recorded after the restore and dropped by that recovery. Only the file could tell the two apart, by keeping each floor's lineage. That is not built.
-- A second restore hides the third form's write again, as the search begins at the latest restore.
-- Nodes in format 8 note nothing, so the second form stays until the upgrade is finalized.
-- A write that 1.3.0 queued keeps the floor that it has, since a file does not say whether a floor is a time or an id.
-- The recovery of step 4 may also lose the write and the note, but keep the write's follow-up in another shard. The backup then repeats the follow-up. The shard is in the same state as after an ordinary recovery that has dropped the floor's record, so only a note in each target could tell. That is not built.
-- A full stream table may fold the note's row. That matters only if the floor is later than every id that the table has folded.
+**Last fix.** [A floor keeps its lineage](../outbox-floors.md#a-floor-keeps-its-lineage), and holds only in a history that has its record. Otherwise it falls to the time at which that lineage ended. This one rule replaces the second and third fixes.
 
-The second restore and the last two cases are from reasoning, and have no script.
+## What is left
 
-**Test.** The stories `fast-time-in-the-opening`, `fast-time-in-an-old-opening` and `fast-id-in-a-backup` apply a write twice without the fix, and so does seed 493 in `TestSeedsThatOnceFailed`.
-`fast-time-in-the-file` and `fast-time-in-an-old-file` are for an earlier opening's time. All four libraries follow their transcripts.
-For the second form there are the stories `floor-dropped-by-a-restore` and `floor-lowered`, the random test's mixes with `setback`, `floors_test.go` in `engine/owner`, and `outbox_floor_test.go` in `test`.
-The third form has the story `floor-that-an-older-copy-lacks` and `TestASearchFindsAnIDThatACopyWithoutTheFloorHasGiven`. [A script](../runs/imports-and-outboxes/floors.py) plays the last two forms on real nodes with fast clocks.
+- **A write that 1.3.0 queued** keeps its floor, which may be a time. `test/known/fast-time-hides-a-sent-write` shows the double in the model. Take two histories with a floor F, one record of the stream at H below F, and a lost claim.
+  In the first, H is an earlier write's id, and F is the right time at which this write was queued. In the second, F was a fast time, the device's clock was as fast, and H is this write's id. Once the right time has passed F, the file and the shard are alike in both.
+  The write must be sent in the first, and not in the second. Only giving up every such backlog after a recovery would be safe.
+- **Nodes of 1.3.0** name no lower floor, so every form but the first stays until the nodes are upgraded.
+- **The cluster has forgotten the write's id,** as its stream table has folded the stream, or as format 8 has no table. If the map has no date for the end of the floor's lineage, the device's clock then decides,
+  [as for a write without a floor](lost-claim-doubles-a-follow-up.md). In format 8, a fast id from another shard can also make a write with a sound floor look young.
+- **The same, and a copy of the file then sends more writes of that stream below the floor, and a restore follows the recovery.** The stream then seems to have begun after its claims were lost, so the owner leaves the floor alone.
+  That also happens if only the write's follow-up was kept. [An attempt](../runs/floors-without-the-exception.patch) drops this exception. But then every ordinary restore of a cluster that was ever recovered expires backlogs, and `TestAnIDFromBeforeADroppedFloorIsNoSign` fails.
+  This case is not beyond mending: a restore would have to record its backup's lineage in the map. Format 9 was frozen before we saw that.
+
+The last two cases are from reasoning, and have no script.
+
+## Tests
+
+The stories `fast-time-in-the-opening`, `fast-time-in-an-old-opening` and `fast-id-in-a-backup` apply a write twice without the first form's fix, and so does seed 493 in `TestSeedsThatOnceFailed`.
+`fast-time-in-the-file` and `fast-time-in-an-old-file` are for an earlier opening's time. The second and third forms have `floor-dropped-by-a-restore`, `floor-lowered`, `floor-that-an-older-copy-lacks` and the random test's mixes with `setback`.
+The stories `floor-passed-before-a-recovery`, `floor-two-restores-ago`, `floor-above-a-follow-up` and `heard-above-a-fold`, and the mixes with `relapse`, fail without the last fix. All four libraries follow their transcripts.
+
+`floors_test.go` in `engine/owner` and `outbox_floor_test.go` in `test` check the owner's answers. `TestAFileRemembersItsFloorsLineage` checks each library's file.
+[A script](../runs/imports-and-outboxes/floors.py) plays the forms with a restore on real nodes with fast clocks.

@@ -11,6 +11,6 @@ The other 236 ended as `EXPIRED`, though none had ever arrived. The model shows 
 So the search began below the records of the file's own earlier writes, and took one of them for a sign that a copy of the file had sent the write. The writes behind it ended in the same way.
 The random test missed it, because it has files of 1.0.0 and 1.1.0, and none of 1.3.0.
 
-**Fix.** In a stream of 1.3.0 or an earlier library, an id still serves as a floor (`olderFloor` in `floor.go`). The name of such a stream has no `~`. Its writes keep the exposure to [a fast time](fast-time-hides-a-sent-write.md) that they had in 1.3.0, whose floors are times anyway.
+**Fix.** In a stream of 1.3.0 or an earlier library, an id still serves as a floor (`idAsFloor` in `floor.go`). The name of such a stream has no `~`. Its writes keep the exposure to [a fast time](fast-time-hides-a-sent-write.md) that they had in 1.3.0, whose floors are times anyway.
 
 **Test.** The story `half-sent-backlog-of-1.3.0`, whose transcript all four libraries follow. With the fix, all 300 collections applied once on real nodes.

@@ -28,6 +28,7 @@ No seed in CI showed [the second of the first two bugs](../bugs/import-takes-its
 | Four planted bugs have new texts, the test of crashes during erasure has moved, and a pack is cached at its third read. | As strict. |
 | The script of `dead-photos-keep-their-room` is deleted. | That bug is fixed, and has a test in CI. |
 | The script of `fast-time-hides-a-sent-write` tells another story. | Its former story is now a test that passes. |
+| That script tells a third story, of a file of 1.3.0. The tests of the owner's note on a fast floor are replaced, and the transcripts were made anew. | The second story is a test too, and the note is gone. The owner's tests now play the outbox's look-up of its floor before the search. The earlier stories of floors have the same results. |
 
 ## The freeze
 

@@ -36,6 +36,12 @@ Real nodes ran an hour fast, a restore set the time back, and a recovery lost th
 | Is older, and has no floor | Format 9, with parts and without | **960** |
 | The same, on right clocks | Format 9 | 800 |
 | The same, on fast clocks, after the fix | Format 9, with parts and without | 800 |
+| The same, and the write's shard is recovered once the floor's time has come (`late`) | Format 9 | **960** |
+| The same, and a second restore follows (`twice`) | Format 9 | **960** |
+| Both of those, once [a floor keeps its lineage](../outbox-floors.md#a-floor-keeps-its-lineage) | Format 9 | 800 |
+| With that rule, the older copy | Format 8 | 800 |
+| With that rule, the copy that has the fast floor | Format 9, writes with parts | 800 |
+| With that rule, the older copy on right clocks | Format 9, and nodes of 1.3.0 | 800 |
 
 ## The test of a part's text
 

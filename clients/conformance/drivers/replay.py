@@ -8,7 +8,7 @@ import sys
 from waybill.machine import Answer, Machine, Reply, Write
 
 NAMES = {
-    "source": "from", "target": "to", "part_keys": "with",
+    "source": "from", "target": "to", "part_keys": "with", "floor_lineage": "floorLineage",
     "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost",
 }
 FIELDS = {its: name for name, its in NAMES.items()}

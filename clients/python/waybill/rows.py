@@ -10,6 +10,8 @@ from .outcomes import Outcome, WriteID
 from .queue import Entry
 
 _STATE = ("stream", "client", "seq", "void", "lineage", "floor", "former", "since", "release")
+# These are outside the state, where 1.3.0 passes them over.
+_BESIDE_STATE = ("heard", "floor_lineage")
 # 1.3.0 could not read an outcome that has these fields.
 _OF_PARTS = ("parts", "failed_key")
 # Nor these, which any write may have. So they lie outside the outcome, where 1.3.0 passes them over.
@@ -34,8 +36,7 @@ def text_of(write: Content, note: str, save: Save) -> str:
         rest |= {"id": vars(fields.pop("id")), "outcome": fields}
     else:
         rest["state"] = {name: value for name in _STATE if (value := getattr(save, name))}
-        if save.heard:  # It is outside the state, where 1.3.0 passes it over.
-            rest["heard"] = save.heard
+        rest |= {name: value for name in _BESIDE_STATE if (value := getattr(save, name))}
     return f'{{"content":{write.json},{json.dumps(rest)[1:]}'
 
 
@@ -51,7 +52,8 @@ def outcome_in(row: Entry) -> Outcome:
 
 def state_in(number: int, row: Entry) -> Write:
     write = content_in(row)
-    state = Write(number, write.key, write.size, heard=row.get("heard", 0), part_keys=write.part_keys, **row.get("state", {}))
+    beside = {name: row[name] for name in _BESIDE_STATE if name in row}
+    state = Write(number, write.key, write.size, part_keys=write.part_keys, **beside, **row.get("state", {}))
     if "state" in row:
         return state
     # 1.1.0 gave each write an identity, and noted a cancel of the seq after its id's. 1.0.0 did neither.

@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Generation returns a shard's present generation. A restore or a forced recovery
 // founds a shard anew under a higher one, and no earlier replica takes part again.
@@ -40,7 +43,43 @@ func (m *Map) RecoveredBy(shard uint32) uint64 {
 	if generation < firstDated {
 		return 0
 	}
+	return minuteOf(generation)
+}
+
+func minuteOf(generation uint64) uint64 {
 	return uint64(firstMinute.Add(time.Duration(generation) * time.Minute).UnixMicro())
+}
+
+// Left reports whether the map's history had left a lineage before it issued a generation. Cluster time has not been below
+// at since then. That bound is 0 where the map can't tell, as a restore keeps no dates of the clusters before it.
+func (m *Map) Left(n LineageName, generation uint64) (at uint64, left bool) {
+	var restore Restore
+	if m.Restore != nil {
+		restore = *m.Restore
+	}
+	if n.Cluster != digestOf(m.ID) {
+		if n.Cluster == digestOf(restore.Source) && restore.First < firstDated {
+			return restore.Fence, true
+		}
+		return 0, true
+	}
+	last := slices.IndexFunc(m.Recoveries, func(r Recovery) bool { return r.ID == n.Recovery })
+	if last < 0 && n.Recovery != 0 {
+		return restore.Fence, true
+	}
+	previous := restore.Last
+	for i, step := range m.Recoveries {
+		// A generation that only counts on from the one before has no date, and may have set the time back.
+		dated := step.Generation > max(previous+1, firstDated)
+		switch previous = max(previous, step.Generation); {
+		case i <= last || step.Generation >= generation:
+		case !dated:
+			return restore.Fence, true
+		case !left:
+			at, left = minuteOf(step.Generation-1)-uint64(time.Second.Microseconds()), true
+		}
+	}
+	return at, left
 }
 
 // Restore is the catalog's record of filling the cluster from a backup.

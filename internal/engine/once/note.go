@@ -28,9 +28,6 @@ func FollowUpsOf(client []byte, source uint32) Note {
 	return noteOf(append(codec.AppendFixed(append(make([]byte, 0, 128), 's'), uint64(source)), client...))
 }
 
-// SetBack is noted when a search shows that a stream has a floor in the future. Its record holds the lowest seq that could still apply.
-func SetBack(stream string) Note { return noteOf(append([]byte{'b'}, stream...)) }
-
 func noteOf(what []byte) (n Note) {
 	sum := sha256.Sum256(what)
 	n[0] = entry.PrivateMark

@@ -1,6 +1,7 @@
 package once
 
 import (
+	"math"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -72,13 +73,24 @@ func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
 	return o.RecoveredBefore(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)), p)
 }
 
-// RestoredBelow returns the lowest seq that could apply after the cluster's restore, if a seq is later than that and than all
-// that the shard's recoveries may have lost. Otherwise it returns 0.
-func (o *Origins) RestoredBelow(seq uint64, shard uint32, p Policy) uint64 {
-	if o.layout == nil || o.layout.Restore == nil || seq < max(o.layout.Restore.Fence, o.RecoveredBefore(shard, p)) {
-		return 0
+// Unclaimed bounds the ids that a stream may have been given after a lineage ended, and whose claims a recovery has then lost.
+// There is none unless from is below before.
+func (o *Origins) Unclaimed(stream string, lineage cluster.LineageName, p Policy) (from, before uint64) {
+	m := o.layout
+	if len(m.Generations) == 0 {
+		return 0, 0
 	}
-	return o.layout.Restore.Fence
+	claims := api.ShardOf(api.ClaimKey(stream), len(m.Generations))
+	left, beforeRecovery := m.Left(lineage, m.Generation(claims))
+	from = max(left, api.MinSeq)
+	switch {
+	case !m.IsRecovered(claims) && lineage.Cluster != o.name.Cluster:
+		return from, o.RecoveredBefore(claims, p) // That recovery came before the backup.
+	case m.IsRecovered(claims) && beforeRecovery:
+		// The write's shard may have lost the id and kept its follow-up, so later ids of the stream prove nothing.
+		return from, math.MaxUint64
+	}
+	return 0, 0
 }
 
 func (o *Origins) ofOther(lineage cluster.LineageName, seq uint64, shard uint32) Origin {

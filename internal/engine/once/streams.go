@@ -89,9 +89,6 @@ func WritesOf(stream string) StreamID { return streamID(stream, "") }
 // FollowUpsFrom names the row of the follow-ups that a stream's writes have sent here from other shards.
 func FollowUpsFrom(stream string) StreamID { return streamID(stream, "f") }
 
-// SetBackOf names the row that outlasts a stream's note [SetBack].
-func SetBackOf(stream string) StreamID { return streamID(stream, "b") }
-
 func streamID(stream, kind string) StreamID {
 	hash := func(text string) StreamID {
 		sum := sha256.Sum256([]byte(text))

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,14 +11,50 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
-// fastFloor is an id that a shard had recorded under a fast time, before a restore dropped it.
+// fastFloor is an id that a shard had recorded under a fast time, before a restore or a recovery dropped it.
 const fastFloor = start + 3600e6
 
-// finds searches above a floor, and reports whether an outbox would take the answer for a sign.
-func (r *streamsRig) finds(stream string, floor uint64) bool {
+func (r *streamsRig) lineage() string { return r.layout.LineageName().String() }
+
+// extend has the map say that the one shard was founded anew, under a generation above the last and above least.
+func (r *streamsRig) extend(layout *cluster.Map, least uint64) {
+	generation := max(r.layout.Generation(0), least) + 1
+	layout.Generations = []uint64{generation}
+	layout.Recoveries = append(slices.Clone(layout.Recoveries), cluster.Recovery{ID: generation, Generation: generation})
+	r.layout = layout
+}
+
+func (r *streamsRig) recover() {
+	layout := *r.layout
+	r.extend(&layout, cluster.GenerationAt(r.now.Cluster))
+	r.env.Origins.Use(r.layout)
+}
+
+func (r *streamsRig) restore() {
+	source, layout := r.layout.ID, &cluster.Map{Predecessors: r.layout.Predecessors.With(r.layout.ID)}
+	layout.ID = source + "0"
+	r.extend(layout, 0)
+	layout.Restore = &cluster.Restore{Source: source, First: layout.Generation(0), Last: layout.Generation(0), Fence: r.now.Cluster}
+	r.env.Origins.Use(r.layout)
+}
+
+// write records an id of a stream, well apart from what comes before and after.
+func (r *streamsRig) write(stream string) (seq uint64) {
+	r.idle(3 * time.Minute)
+	seq = r.now.Cluster
+	r.settled(r.send(addOne(stream, seq, 0))).total()
+	r.idle(3 * time.Minute)
+	return seq
+}
+
+// finds plays an outbox whose floor is of an earlier lineage, and reports whether its search shows a sign.
+func (r *streamsRig) finds(stream string, floor uint64, lineage string) bool {
 	sent := r.catchDeliveries(1)
+	from := r.ask(stream, floor, lineage).answer().KeptFrom
+	require.NotZero(r.t, from)
+	deliverAll(sent, r.rig, r.rig)
 	for {
-		answer := r.search(stream, floor+1)
+		answer := r.search(stream, from)
 		if answer.Cause != api.Cause_RESTORING {
 			return answer.Position != 0 || answer.Cause == api.Cause_SUPERSEDED
 		}
@@ -26,85 +63,82 @@ func (r *streamsRig) finds(stream string, floor uint64) bool {
 	}
 }
 
-func TestASearchFindsAnIDBelowAFloorThatARestoreHasDropped(t *testing.T) {
-	for name, later := range map[string]func(*streamsRig){
-		"at once":                 func(*streamsRig) {},
-		"under another owner":     func(r *streamsRig) { r.newOwner(0) },
-		"when outcomes are gone":  (*streamsRig).forget,
-		"when the floor has aged": func(r *streamsRig) { r.idle(time.Hour); r.forget() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newStreamsRig(t)
-			r.settled(r.send(addOne("van/~sent", start, 0))).total()
-			r.settled(r.send(addOne("van/~unsent", start, 0))).total()
-			r.idle(2 * briefWindow)
-			require.False(t, r.finds("van/~sent", fastFloor))
-			require.False(t, r.finds("van/~unsent", fastFloor))
-			below := r.now.Cluster
-			r.settled(r.send(addOne("van/~sent", below, 0))).total()
-			require.False(t, r.finds("van/~sent", fastFloor), "no claim is lost, so the stream's record has the id")
-
-			r.recoverAll(1)
-			later(r)
-			require.True(t, r.finds("van/~sent", fastFloor))
-			require.True(t, r.finds("van/~sent", fastFloor-1e6), "an older backup has an earlier floor")
-			require.False(t, r.finds("van/~sent", below), "the file that sent the write has lowered its floor")
-			require.False(t, r.finds("van/~unsent", fastFloor), "an id from before the restore is no sign")
-		})
+func TestASearchFindsAnIDBelowAFloorThatWasDropped(t *testing.T) {
+	for how, drop := range map[string]func(*streamsRig){"a restore": (*streamsRig).restore, "a recovery": (*streamsRig).recover} {
+		for when, loseClaims := range map[string]func(*streamsRig){
+			"at once":                   (*streamsRig).recover,
+			"under another owner":       func(r *streamsRig) { r.recover(); r.newOwner(0) },
+			"when the floor has passed": func(r *streamsRig) { r.idle(time.Hour); r.forget(); r.recover() },
+			"before another restore":    func(r *streamsRig) { r.recover(); r.idle(time.Hour); r.forget(); r.restore() },
+		} {
+			t.Run(how+", "+when, func(t *testing.T) {
+				r := newStreamsRig(t)
+				lineage, recorded := r.lineage(), r.write("van/~kept")
+				drop(r)
+				r.write("van/~sent")
+				require.False(t, r.finds("van/~sent", fastFloor, lineage), "no claim is lost, so the stream's record has the id")
+				loseClaims(r)
+				require.True(t, r.finds("van/~sent", fastFloor, lineage))
+				require.False(t, r.finds("van/~kept", recorded, lineage), "this floor has its record")
+				require.False(t, r.finds("van/~none", fastFloor, lineage))
+			})
+		}
 	}
 }
 
-func TestASearchFindsAnIDThatACopyWithoutTheFloorHasGiven(t *testing.T) {
-	for name, later := range map[string]func(*streamsRig){
-		"at once":                 func(*streamsRig) {},
-		"when the floor has aged": func(r *streamsRig) { r.idle(time.Hour); r.forget() },
+func TestAnIDFromBeforeADroppedFloorIsNoSign(t *testing.T) {
+	for name, story := range map[string]struct{ before, after []func(*streamsRig) }{
+		"a recovery":                       {after: []func(*streamsRig){(*streamsRig).recover}},
+		"two recoveries":                   {after: []func(*streamsRig){(*streamsRig).recover, (*streamsRig).recover}},
+		"two restores":                     {after: []func(*streamsRig){(*streamsRig).restore, (*streamsRig).restore}},
+		"a restore and a recovery":         {after: []func(*streamsRig){(*streamsRig).restore, (*streamsRig).recover}},
+		"a recovery of a restored cluster": {[]func(*streamsRig){(*streamsRig).restore}, []func(*streamsRig){(*streamsRig).recover}},
+		"a restore of a recovered cluster": {[]func(*streamsRig){(*streamsRig).recover}, []func(*streamsRig){(*streamsRig).restore}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newStreamsRig(t)
-			r.settled(r.send(addOne("van/~unsent", start, 0))).total()
-			r.idle(2 * briefWindow)
-			r.layout.Restore = &cluster.Restore{Fence: r.now.Cluster}
-			below := r.now.Cluster + 10
-			r.settled(r.send(addOne("van/~sent", below, 0))).total()
-			r.idle(2 * briefWindow)
-			r.recoverAll(1)
-			later(r)
-			for range 2 { // The first search may log a note, whose seq is above the write's.
-				require.True(t, r.finds("van/~sent", fastFloor))
+			for _, step := range story.before {
+				step(r)
 			}
-			require.False(t, r.finds("van/~sent", below), "this floor has its record")
-			require.False(t, r.finds("van/~sent", below+10), "the recovery may have dropped this floor")
-			require.False(t, r.finds("van/~unsent", fastFloor), "an id from before the restore is no sign")
+			lineage, dropped := r.lineage(), r.write("van/~a")+10
+			for _, step := range story.after {
+				step(r)
+			}
+			require.False(t, r.finds("van/~a", dropped, lineage))
+			require.False(t, r.finds("van/~a", fastFloor, lineage))
 		})
 	}
 }
 
-func TestAFloorThatARecoveryHasDroppedHidesNothing(t *testing.T) {
-	r := newStreamsRig(t)
-	r.settled(r.send(addOne("van/~a", start, 0))).total()
-	r.idle(time.Second)
-	r.recoverAll(1)
-	require.False(t, r.finds("van/~a", start+10))
-	require.False(t, r.finds("van/~a", start+10), "the first search has noted nothing")
-}
-
-func TestASearchIsAnsweredOnlyOnceItsNoteHasCommitted(t *testing.T) {
-	r := newStreamsRig(t)
-	id := &api.WriteID{Client: "van/~a", Seq: fastFloor + 1, Key: "hub", Trace: true}
-	asked := r.submit(&api.Request{Request: &api.Request_Outcome{Outcome: id}})
-	for range 10 {
-		r.confirmReads()
-		r.propose()
+func TestASearchFindsAStreamThatWentOnAfterItsClaimsWereLost(t *testing.T) {
+	for name, keep := range map[string]time.Duration{"in the table": briefKeep, "among the outcomes": 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			r := newStreamsRig(t)
+			r.env.Policy.KeepOutcomes = keep
+			lineage := r.lineage()
+			r.recover()
+			r.write("van/~sent")
+			r.recover()
+			r.write("van/~sent")
+			r.write("van/~later")
+			r.restore()
+			require.True(t, r.finds("van/~sent", fastFloor, lineage))
+			require.False(t, r.finds("van/~later", fastFloor, lineage))
+		})
 	}
-	require.Nil(t, asked.response)
-	require.Equal(t, api.Cause_STILL_OPEN, r.settled(asked).answer().Cause)
 }
 
-func TestASearchNotesNothingInFormat8(t *testing.T) {
+func TestARecoveryThatSetsTheTimeBackVoidsTheDatesBeforeIt(t *testing.T) {
 	r := newStreamsRig(t)
-	r.env.Formats = cluster.Formats{Required: cluster.BaseFormat, InUse: cluster.BaseFormat}
-	require.False(t, r.finds("van/~a", fastFloor))
-	latest, err := r.store.Latest(0, 1<<20)
-	require.NoError(t, err)
-	require.Empty(t, latest)
+	lineage, layout := r.lineage(), *r.layout
+	r.extend(&layout, cluster.GenerationAt(fastFloor))
+	r.recover()
+	r.write("van/~sent")
+	r.recover()
+	require.True(t, r.finds("van/~sent", fastFloor, lineage))
+}
+
+func TestAFloorOfAnUnrelatedClusterHoldsNoSearchUp(t *testing.T) {
+	r := newStreamsRig(t)
+	require.False(t, r.finds("van/~a", fastFloor, cluster.LineageName{Cluster: 7}.String()))
 }

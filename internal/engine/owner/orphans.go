@@ -31,10 +31,6 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 		o.answer(t, answer)
 		return
 	}
-	if t.searchFrom != 0 {
-		id = id.CloneVT()
-		id.Seq = t.searchFrom
-	}
 	// That there is no sign says nothing of the time before the outcomes that are kept.
 	tableFrom, lost := answer.KeptFrom, o.applied.Times.Lost
 	answer.KeptFrom, answer.ClaimsLost = o.applied.Times.KeptFrom, o.env.Origins.ClaimsLost(id.Client, o.env.Policy)

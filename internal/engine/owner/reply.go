@@ -6,6 +6,10 @@ import (
 )
 
 func (o *Owner) answer(t *task, answer *api.Answer) {
+	if t.searchFrom != 0 {
+		answer = answer.CloneVT()
+		answer.KeptFrom = t.searchFrom
+	}
 	o.reply(t, answer.Response())
 }
 

@@ -32,9 +32,8 @@ type task struct {
 	predecessor fate
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.
 	notFollowedUp bool
-	// floorChecked and searchFrom are for an outbox's search, which may have to begin below its id: see floors.go.
-	floorChecked bool
-	searchFrom   uint64
+	// searchFrom, unless it is 0, is where an outbox's search above this look-up's id must begin: see floors.go.
+	searchFrom uint64
 	// loggedTime and emptyAt are for a read with a cursor from before the first event: see history_empty.go.
 	loggedTime bool
 	emptyAt    uint64

@@ -1,5 +1,6 @@
 """Real nodes run an hour fast, a restore sets the time back, a recovery loses the claims, and a backup of an outbox is opened.
-Usage: floors.py [parts] [older] [right-time] [format-8]. CLOCKS is the library that test/known/probes/clocks/preload.c builds."""
+Usage: floors.py [parts] [older] [late] [twice] [right-time] [format-8]. CLOCKS is the library that test/known/probes/clocks/preload.c builds.
+With late, the nodes are 40 s fast, and the write's own shard is recovered once that time has come. With twice, a second restore comes last."""
 import struct
 import os
 import shutil
@@ -14,7 +15,8 @@ if "format-8" in sys.argv:
 SHAPE, gate = ("--shards", "2", "--window", "3s"), Gateway()
 c = Cluster(0, "--nodes", "1", *SHAPE)
 run("backup", "--to", T + "/backup", c.addr)
-open(T + "/clock", "wb").write(struct.pack("4q", 0 if "right-time" in sys.argv else 3600 * 10**9, 0, 0, 0))
+AHEAD = 0 if "right-time" in sys.argv else 40 if "late" in sys.argv else 3600
+open(T + "/clock", "wb").write(struct.pack("4q", AHEAD * 10**9, 0, 0, 0))
 c.kill(c.nodes[0])
 os.environ |= {"CLOCK_FILE": T + "/clock", "LD_PRELOAD": os.environ["CLOCKS"]}
 c.start(c.nodes[0])
@@ -57,6 +59,7 @@ if "older" in sys.argv:  # The first 16 writes go under the fast time, and leave
         print(fates(box, range(3, 19)))
 copy("file", "newer")
 c.stop()
+floor_passes = time.time() + AHEAD
 
 gate.to, c = offline, Cluster(0, "--nodes", "5", *SHAPE)
 run("restore", "--from", T + "/backup", "--beside-old", c.addr)
@@ -66,13 +69,32 @@ c.kill(c.nodes[2])
 gate.to = online
 with gate.open("older") as box:
     print("after the restore:", fates(box, range(3, 23)))
-for n in c.nodes[3:]:
-    c.kill(n)
-    shutil.rmtree(n["dir"])
-for n in c.nodes[2:]:
-    c.start(n)
-while run("shard", "recover", "--accept-loss", "--old-machines-off", c.addr, check=False).returncode:
-    time.sleep(0.5)
+
+
+def recover() -> None:
+    for n in c.nodes[3:]:
+        c.kill(n)
+        shutil.rmtree(n["dir"])
+    for n in c.nodes[2:]:
+        if n is not c.nodes[2] or not recoveries:
+            c.start(n)
+    while run("shard", "recover", "--accept-loss", "--old-machines-off", c.addr, check=False).returncode:
+        time.sleep(0.5)
+    recoveries.append(time.time())
+
+
+recoveries: list[float] = []
+recover()
+if "late" in sys.argv:
+    time.sleep(max(floor_passes - time.time(), 0))
+    run("shard", "move", str(claims), "--to", "n1,n2,n3", c.addr)
+    run("shard", "move", str(1 - claims), "--to", "n3,n4,n5", c.addr)
+    recover()
+if "twice" in sys.argv:
+    run("backup", "--to", T + "/second", c.addr)
+    c.stop()
+    c = Cluster(0, "--nodes", "3", *SHAPE)
+    run("restore", "--from", T + "/second", "--beside-old", c.addr)
 before = c.settle("/v1/record", key=key)
 with gate.open("newer") as box:
     print("after the recovery:", fates(box, range(3, 23)))

@@ -51,7 +51,7 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		return false
 	}
 	if !e.hasID() {
-		return searchAnswered(f.lanes[i], a)
+		return m.searchAnswered(f.lanes[i], a)
 	}
 	if e.Size > maxRequest {
 		e.invalid = oversize

@@ -19,7 +19,7 @@ type stream struct {
 	// stale says that the record must be read before it is relied on.
 	stale, busy bool
 	// floors has the floor of a new write, by shard. It is kept only while the stream takes new writes.
-	floors map[int64]int64
+	floors map[int64]floor
 
 	claimedAt, failures, retryAt int64
 	trouble                      *Answer
@@ -27,7 +27,7 @@ type stream struct {
 
 // newStream marks the name, so that shards remember the stream's highest id after they have dropped its outcomes.
 func (m *Machine) newStream() *stream {
-	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:], floors: map[int64]int64{}}
+	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:], floors: map[int64]floor{}}
 }
 
 func (s *stream) known() bool { return !s.stale && !s.busy }

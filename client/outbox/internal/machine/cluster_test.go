@@ -36,8 +36,6 @@ type record struct {
 	answer        Answer
 	scan          *scan
 	stream, event string
-	// setBack is the stream of a note that says from which seq on that stream may have ids below its floors.
-	setBack string
 	// place orders the writes that have applied, across all shards.
 	place int
 }
@@ -65,8 +63,11 @@ type cluster struct {
 	// A restore counts the one up, and a recovery the other.
 	restores, recoveries    int
 	restoredAt, recoveredAt int64
-	lostClaims              bool
-	applied                 int
+	// steps has the times of the recoveries since the last restore, or 0 for one without a date, and inherited that of the last one before.
+	steps                 []int64
+	inherited, generation int64
+	lostClaims            bool
+	applied               int
 	// tables is set if the shards have stream tables, as from format 9 on.
 	tables bool
 	// folded is the seq up to which the tables have folded all streams.
@@ -110,7 +111,11 @@ func (s *shard) cut(at int64) (claims bool) {
 }
 
 func (c *cluster) recover(s *shard, at int64) {
-	c.recoveries++
+	c.recoveries, c.steps = c.recoveries+1, append(c.steps, c.now)
+	if c.now/minute <= c.generation {
+		c.steps[len(c.steps)-1] = 0
+	}
+	c.generation = max(c.generation, c.now/minute) + 1
 	c.lostClaims = s.cut(at) || c.lostClaims
 	s.recovered, s.fence, s.recoveredAt, c.recoveredAt = c.recoveries, c.now, c.now, c.now
 }
@@ -118,6 +123,7 @@ func (c *cluster) recover(s *shard, at int64) {
 // restore needs no note of lost claims, as a cut that has a write has its claim.
 func (c *cluster) restore(at int64) {
 	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
+	c.steps, c.inherited = nil, c.recoveredAt
 	for _, s := range c.shards {
 		s.cut(at)
 		s.recovered, s.fence, s.orphaned, s.orphans, s.recoveredAt = 0, 0, 0, nil, c.recoveredAt
@@ -266,28 +272,27 @@ func (c *cluster) doubt(id Item, w *scan, a Answer) Answer {
 	return a
 }
 
-// searchFrom returns where a search begins, as internal/engine/owner/floors.go decides that.
+// searchFrom returns where a search above an id of an earlier lineage must begin, as internal/engine/owner/floors.go decides that.
 func (c *cluster) searchFrom(s *shard, id Item) int64 {
-	if !c.tables || id.Lineage != "" || id.Seq <= api.MinSeq || !api.IsStream([]byte(id.Client)) || c.now < s.downUntil {
-		return id.Seq
+	var restores, recoveries int
+	_, _ = fmt.Sscanf(id.Lineage, "c%dr%d", &restores, &recoveries)
+	claims, from := c.shardOf(api.ClaimKey(id.Client)), int64(api.MinSeq)
+	switch {
+	case claims.recoveredAt == 0 || restores == c.restores && claims.recovered <= recoveries+1:
+		return id.Seq + 1
+	case restores == c.restores && slices.Contains(c.steps[recoveries:claims.recovered-1], 0):
+		from = max(from, c.restoredAt)
+	case restores == c.restores:
+		from = c.steps[recoveries]/minute*minute - second
+	case restores == c.restores-1 && c.inherited == 0:
+		from = c.restoredAt
 	}
-	floor := id.Seq - 1
-	isNote := func(r record) bool { return r.setBack == id.Client }
-	if !slices.ContainsFunc(s.log, isNote) && floor > c.now+c.window/15+second {
-		s.add(record{at: c.now, seq: max(c.horizon(), s.fence, c.restoredAt), setBack: id.Client})
+	first := slices.IndexFunc(s.log, func(r record) bool { return r.client == id.Client })
+	beganLater := claims.recovered == 0 && first >= 0 && s.log[first].seq >= claims.recoveredAt+2*minute
+	if s.latest[id.Client] >= id.Seq || beganLater {
+		return id.Seq + 1
 	}
-	from := id.Seq
-	if noted := slices.IndexFunc(s.log, isNote); noted >= 0 {
-		from = s.log[noted].seq
-	}
-	if c.restoredAt != 0 && floor >= max(c.restoredAt, s.recoveredAt+c.window/15+second) {
-		from = min(from, c.restoredAt)
-	}
-	_, recorded := s.byID[Item{Client: id.Client, Seq: floor}]
-	if !recorded && from <= floor && from < c.shardOf(api.ClaimKey(id.Client)).recoveredAt {
-		return from
-	}
-	return id.Seq
+	return min(from, id.Seq+1)
 }
 
 func (c *cluster) noteMissed(s *shard, stream string) {
@@ -329,9 +334,6 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 		case Look:
 			s := c.shardOf(scans[i].key)
 			a := c.lookUp(s, id)
-			if from := c.searchFrom(s, id); from != id.Seq {
-				id.Seq, a = from, Answer{Outcome: "EXPIRED"}
-			}
 			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}
@@ -362,6 +364,9 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			}
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
 				c.noteMissed(s, id.Client)
+			}
+			if id.Lineage != "" && a.Cause != "NO_OWNER" && api.IsStream([]byte(id.Client)) && !c.hasLostNothingSince(s, id) {
+				a.KeptFrom = c.searchFrom(s, id)
 			}
 			r.Answers = append(r.Answers, a)
 		}

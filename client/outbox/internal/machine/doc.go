@@ -21,6 +21,7 @@
 //     So does its age, if a sign would be forgotten by now, and its claims' shard has since been recovered.
 //     From format 9 on a shard keeps those signs for good, and the age matters only where its stream table can't speak.
 //     A search starts above the write's floor: the last id that its shard has recorded for its stream, and never a time (floor.go).
+//     If that id is of another lineage, it is looked up too. The owner lowers a floor whose record the shard has lost.
 //     For a write of 1.1.0, the owner also looks for its event (older.go).
 //  7. A restore may bring back what a recovery, or another restore, had dropped. So a write remembers the first id that became
 //     void that way, and its search begins with that id (lookback.go).

@@ -18,6 +18,21 @@ type search struct {
 	// again, unless it is 0, is the time above which a second look-up is made. A stream table that has folded the
 	// stream gives a sign only to a look-up from a time, and a write without a floor has none in its first.
 	again int64
+	// relied is the id of another lineage that a search without a sign has relied on. It is looked up last.
+	relied floor
+}
+
+// reliedOn returns that id for the first write: its floor, or else the id that has made it look young enough to be found.
+func (m *Machine) reliedOn(l *lane) floor {
+	e, s := l.writes[0], l.search
+	id := e.floor()
+	if id.seq == 0 && min(s.keptFrom, s.claimsLost) > api.MinSeq && api.IsStream([]byte(e.Stream)) {
+		id = floor{e.Heard, e.Lineage}
+	}
+	if id.seq < api.MinSeq || id.lineage == "" || id.lineage == m.lineage {
+		return floor{}
+	}
+	return id
 }
 
 // outOfSight reports whether e may have been sent with no claim to show for it, and too long ago for the search to find.
@@ -54,14 +69,18 @@ func (m *Machine) needsSearch(l *lane) bool {
 	return !first.claimed && !first.isListed() && !m.wasFound(l) && (!m.cleared(l, first) || m.dead[l.shard])
 }
 
-// searchItem has no lineage, so that the owner judges it by its records alone.
+// searchItem returns the next look-up of a search. One that looks for a sign has no lineage, so that the owner judges it by its records alone.
 func (m *Machine) searchItem(l *lane) Item {
 	first := l.writes[0]
 	if first.Former != 0 && first.absentUnder != m.lineage {
 		l.search = search{lineage: m.lineage}
 		return Item{Number: first.Number, Client: first.Stream, Seq: first.Former}
 	}
-	if s := l.search; s.again != 0 && !s.done && s.stream == first.stream && s.lineage == m.lineage {
+	switch s := l.search; {
+	case s.done || s.stream != first.stream || s.lineage != m.lineage:
+	case s.relied.seq != 0:
+		return Item{Number: first.Number, Client: first.Stream, Seq: s.relied.seq, Lineage: s.relied.lineage}
+	case s.again != 0:
 		return Item{Number: first.Number, Client: first.Stream, Seq: s.again + 1}
 	}
 	l.search = search{stream: first.stream, floor: first.Floor, lineage: m.lineage}
@@ -81,11 +100,27 @@ func formerAnswered(l *lane, a *Answer) bool {
 	return true
 }
 
-func searchAnswered(l *lane, a *Answer) bool {
+// reliedAnswered ends the search, or has it begin again from lower down. Nodes of 1.3.0 name no such place.
+func (m *Machine) reliedAnswered(l *lane, a *Answer) bool {
+	switch s := &l.search; {
+	case a.KeptFrom == 0 && a.Outcome == "UNKNOWN" && a.Cause != "STILL_OPEN":
+		return false
+	case a.KeptFrom == 0 || a.KeptFrom > s.relied.seq:
+		s.done = true
+	default:
+		m.lowerFloors(l, floor{a.KeptFrom - 1, s.relied.lineage})
+		*s = search{}
+	}
+	return true
+}
+
+func (m *Machine) searchAnswered(l *lane, a *Answer) bool {
 	s := &l.search
 	switch {
 	case s.stream == nil:
 		return formerAnswered(l, a)
+	case s.relied.seq != 0:
+		return m.reliedAnswered(l, a)
 	case a.Outcome == "EXPIRED":
 		// An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
 		s.found, s.keptFrom, s.claimsLost = a.Position != 0, max(s.keptFrom, a.KeptFrom), max(s.claimsLost, a.ClaimsLost)
@@ -100,6 +135,10 @@ func searchAnswered(l *lane, a *Answer) bool {
 		s.done, s.found = true, true
 	default:
 		return false
+	}
+	if s.done && !s.found {
+		s.relied = m.reliedOn(l)
+		s.done = s.relied.seq == 0
 	}
 	// The record may list the id by now.
 	s.stream.stale = s.stream.stale || s.found

@@ -41,6 +41,8 @@ type Write struct {
 	Lineage string `json:"lineage,omitempty"`
 	// Floor is the last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here.
 	Floor int64 `json:"floor,omitempty"`
+	// FloorLineage is that of the floor's id. A floor holds only in a history that has its record.
+	FloorLineage string `json:"floorLineage,omitempty"`
 	// Former is the seq of its first id that became void under another lineage. A restore can bring that id's write back.
 	Former int64 `json:"former,omitempty"`
 	// Since is when it was queued, by the device's wall clock.
@@ -69,6 +71,7 @@ type Answer struct {
 	OutOfScope bool   `json:"outOfScope,omitempty"`
 	Checksum   string `json:"checksum,omitempty"`
 	// A search could have found no id below KeptFrom, and the stream's claims from before ClaimsLost may be lost.
+	// For an id with a lineage, KeptFrom is where a search above that id must begin.
 	KeptFrom   int64 `json:"keptFrom,omitempty"`
 	ClaimsLost int64 `json:"claimsLost,omitempty"`
 	// Detail is the driver's. It comes back in the result.

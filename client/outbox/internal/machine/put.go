@@ -34,8 +34,9 @@ func (m *Machine) Put(now, number int64, key string, with []string, size int64) 
 	shard := m.shardOf(key)
 	e := &entry{stream: m.own, isNew: true, Write: Write{
 		Number: number, Key: key, With: with, Size: size, Stream: m.own.name, Lineage: m.lineage,
-		Floor: m.own.floors[shard], Since: m.config.Epoch + now, Heard: m.recorded,
+		Since: m.config.Epoch + now, Heard: m.recorded,
 	}}
+	e.setFloor(m.own.floors[shard])
 	mayHaveID := false
 	if m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
 		l := m.lanes[shard]

@@ -36,6 +36,9 @@ var mixes = []string{
 	"copy late sleep recover undo tables parts",
 	"copy late sleep recover tables setback",
 	"copy late sleep forget recover restore tables setback",
+	"copy late sleep recover restore tables relapse",
+	"copy late sleep forget recover restore tables relapse",
+	"copy late sleep recover restore relapse",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -63,6 +66,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	play(t, 15151, "copy late sleep recover tables setback")
 	play(t, 19099, "copy late sleep forget recover restore tables setback")
 	play(t, 658, "copy late sleep forget recover restore tables setback")
+	// In these, the owner could not tell from a floor alone what had dropped its record.
+	play(t, 39, "copy late sleep recover restore tables relapse")
+	play(t, 57, "copy late sleep forget recover restore tables relapse")
+	play(t, 154, "copy late sleep recover restore relapse")
 }
 
 type seeded struct {
@@ -173,6 +180,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		case x >= 76 && x < 80 && has("setback"):
 			cuts = append(cuts, w.now)
 			backups = append(backups, d.runAheadAndRestore())
+		case x >= 80 && x < 84 && has("relapse"):
+			cuts = append(cuts, w.now)
+			d.sendTwiceAcrossAStepBack()
 		default:
 			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
 		}
@@ -216,6 +226,45 @@ func (d *device) runAheadAndRestore() (backup file) {
 	d.ahead, d.offline = 0, false
 	d.restore(cut)
 	return d.copy()
+}
+
+// sendTwiceAcrossAStepBack has a backlog half sent under a fast time, which a restore or a recovery sets back. An older copy of
+// the file then sends that backlog. More recoveries and restores follow, at any time, before the newer copy is opened.
+func (d *device) sendTwiceAcrossAStepBack() {
+	w := d.world
+	w.offline = true
+	for range 2 + w.rand.IntN(8) {
+		d.put(w.randomScan())
+	}
+	w.run(second)
+	older, cut := d.copy(), w.now
+	w.ahead, w.offline = pick[int64](w, 100*second, 3*minute, hour, 30*day), false
+	for queued := len(d.rows); len(d.rows) >= queued && w.now < cut+minute; {
+		w.run(10 * millisecond)
+	}
+	newer := d.copy()
+	d.close()
+	w.quiesce()
+	if w.ahead = 0; w.chance(70) {
+		w.restore(cut)
+	} else {
+		for _, s := range w.shards {
+			w.recover(s, cut)
+		}
+	}
+	cut, d.file = w.now, pick(w, older, older, newer).copy()
+	d.open()
+	w.run(pick[int64](w, second, 10*second))
+	d.close()
+	w.quiesce()
+	for range 1 + w.rand.IntN(4) {
+		if w.sleep(pick[int64](w, second, 5*minute, 2*hour)); w.chance(25) {
+			w.restore(w.now)
+		} else {
+			w.recover(pick(w, w.shards...), pick(w, cut, w.now))
+		}
+	}
+	w.newDevice(newer).open()
 }
 
 // quiesce lets what is on its way arrive, and nothing more leave.

@@ -73,11 +73,11 @@ func (m *Machine) resolve(l *lane) bool {
 	if len(l.givingUp) > 0 {
 		return false // Another copy of the file may have heard that these never arrived.
 	}
-	floor := m.passFloor(l, len(ids))
+	left := m.passFloor(l, len(ids))
 	for i, e := range ids {
 		if fates[i].result != nil {
 			m.finish(e, fates[i].result)
-		} else if m.void(e, floor); fates[i].search {
+		} else if m.void(e, left); fates[i].search {
 			e.Lineage = ""
 		}
 	}
@@ -122,11 +122,12 @@ func (m *Machine) fatesOf(ids []*entry) []fate {
 	return fates
 }
 
-func (m *Machine) void(e *entry, floor int64) {
+func (m *Machine) void(e *entry, left floor) {
 	if e.Former == 0 && e.Lineage != "" && e.Lineage != m.lineage {
 		e.Former = e.Seq
 	}
-	e.Void, e.Client, e.Floor = true, "", floor
+	e.Void, e.Client = true, ""
+	e.setFloor(left)
 	e.answer, e.invalid, e.expired, e.cancelled, e.resend = nil, nil, false, false, false
 	m.changed[e.Number] = e
 }

@@ -542,6 +542,66 @@ var stories = []story{
 		w.sleep(2 * hour)
 		w.newDevice(newer).open()
 	}, "APPLIED,APPLIED APPLIED,EXPIRED"},
+	{"floor-passed-before-a-recovery", "The same, but the write's own shard is recovered too, once the right time has passed the floor.", func(w *world, d *device) {
+		newer, home, claims := sendFromAnOlderCopy(w, d, hour)
+		w.sleep(2 * hour)
+		w.recover(claims, 0)
+		w.recover(home, w.now)
+		w.newDevice(newer).open()
+	}, "APPLIED,APPLIED APPLIED,EXPIRED"},
+	{"floor-two-restores-ago", "The same, but a second restore follows the loss of the claim.", func(w *world, d *device) {
+		newer, _, claims := sendFromAnOlderCopy(w, d, hour)
+		w.recover(claims, 0)
+		w.sleep(2 * hour)
+		w.restore(w.now)
+		w.newDevice(newer).open()
+	}, "APPLIED,APPLIED APPLIED,EXPIRED"},
+	{"floor-above-a-follow-up", "A recovery loses a write below its floor and its claim, but keeps its follow-up. The backup finds that.", func(w *world, d *device) {
+		w.tables = true
+		key, _ := d.keyApartFromClaims()
+		runFast(w, d, key)
+		backup := loseAClaim(w, d)
+		w.scans[1].followedUp = true
+		w.sleep(2 * hour)
+		w.recover(w.shardOf(key), 0)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"floor-above-a-fold", "A write below its floor has lost its claim, and the stream table has folded its stream. The backup takes the fold for a sign.", func(w *world, d *device) {
+		w.tables, w.keep = true, 20*minute
+		key, _ := d.keyApartFromClaims()
+		runFast(w, d, key)
+		backup := loseAClaim(w, d)
+		w.folded = w.now
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"heard-above-a-fold", "The same for a write without a floor, which looks young by an id that another shard recorded under the fast time.", func(w *world, d *device) {
+		w.tables, w.keep = true, 20*minute
+		key, _ := d.keyApartFromClaims()
+		runFast(w, d, map[string]string{here: there, there: here}[key])
+		backup := loseAClaim(w, d)
+		w.folded = w.now
+		w.sleep(2 * hour)
+		w.newDevice(backup).open()
+	}, "APPLIED APPLIED,EXPIRED"},
+	{"floors-dropped-at-the-right-time", "A restore drops one floor, and two recoveries drop another. The stream's earlier records are no sign.", func(w *world, d *device) {
+		w.tables = true
+		key, claims := d.keyApartFromClaims()
+		for _, drop := range []func(int64){w.restore, func(cut int64) { w.recover(w.shardOf(key), cut) }} {
+			d.scan(key)
+			w.drain(minute)
+			w.sleep(minute)
+			cut := w.now
+			d.scan(key)
+			w.drain(minute)
+			w.sleep(minute)
+			d.scanOffline(key)
+			drop(cut)
+			w.sleep(minute)
+			w.recover(claims, 0)
+			w.drain(minute)
+		}
+	}, "APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED"},
 	{"floor-lowered", "A backlog is half sent below its floor when a recovery loses its claim. The writes that were sent are no sign of the others.", func(w *world, d *device) {
 		w.tables, w.maxInFlight = true, 1
 		key, claims := d.open().keyApartFromClaims()

@@ -55,7 +55,7 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
     if cause in ("UNAUTHENTICATED", "FORBIDDEN") and not (answer.out_of_scope and kind == "send"):
         return False
     if not e.has_id():
-        return search_answered(flight.lanes[i], answer)
+        return search_answered(m, flight.lanes[i], answer)
     if e.size > MAX_REQUEST:
         e.invalid = _OVERSIZE
     if outcome == "EXPIRED" and kind != "look":

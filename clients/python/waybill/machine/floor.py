@@ -1,8 +1,10 @@
 """A write's floor is an id that its shard has recorded, and never a time. A node may tell a time that is fast."""
 
-from .lanes import Entry, Lane
+from .lanes import Entry, Floor, Lane
 from .messages import SECOND
 from .state import State
+
+NO_FLOOR = Floor()
 
 
 def _recorded_seq(e: Entry) -> int:
@@ -12,42 +14,49 @@ def _recorded_seq(e: Entry) -> int:
     return e.seq
 
 
-def _is_marked(e: Entry) -> bool:
+def is_marked(e: Entry) -> bool:
     return e.record.name.rpartition("/")[2].startswith("~")
 
 
-def _older_floor(m: State, e: Entry) -> int:
-    """A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor."""
-    return 0 if _is_marked(e) or m.far_ahead(e.seq) else e.seq
+def _id_as_floor(m: State, e: Entry) -> Floor:
+    """A stream without the mark is that of 1.3.0 or an earlier library. Those let any id of a write stand for its floor."""
+    if is_marked(e):
+        return Floor(_recorded_seq(e), e.lineage or m.lineage)
+    return Floor(_recorded_seq(e) if m.far_ahead(e.seq) else e.seq)
 
 
-def _lower_floors(m: State, lane: Lane, e: Entry) -> None:
-    """A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place."""
-    evaluated = e.answer is not None and (e.answer.outcome == "APPLIED" or e.answer.cause == "CONDITION_FAILED")
-    if not evaluated or e.seq >= e.floor or not _is_marked(e):
-        return
-    for other in lane.writes:
-        if other.record is e.record and other.floor > e.seq:
-            other.floor = e.seq
-            m.changed[other.number] = other
-    e.record.floors.pop(lane.shard, None)
+def lower_floors(m: State, lane: Lane, to: Floor) -> None:
+    """This is for the writes of the lane's first stream. What they have heard from above the new floor is as doubtful as the old floor was."""
+    record = lane.writes[0].record
+    for e in lane.writes:
+        if e.record is record and max(e.floor, e.heard) > to.seq:
+            if e.floor > to.seq:
+                e.floor, e.floor_lineage = to
+            e.heard = min(e.heard, to.seq)
+            m.changed[e.number] = e
+    record.floors.pop(lane.shard, None)
 
 
-def pass_floor(m: State, lane: Lane, count: int) -> int:
+def pass_floor(m: State, lane: Lane, count: int) -> Floor:
     """Returns the floor that the lane's first writes leave to their stream's later ones, and gives that floor to the next."""
     record = lane.writes[0].record
     for e in lane.writes[:count]:
-        _lower_floors(m, lane, e)
-    floor = record.floors.get(lane.shard, 0)
+        # A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place.
+        if e.seq < e.floor and e.answer and (e.answer.outcome == "APPLIED" or e.answer.cause == "CONDITION_FAILED") and is_marked(e):
+            lower_floors(m, lane, _id_as_floor(m, e))
+    left = record.floors.get(lane.shard, NO_FLOOR)
     for e in lane.writes[:count]:
-        seq = _recorded_seq(e)
-        floor, m.recorded = max(floor, e.floor, seq, _older_floor(m, e)), max(m.recorded, seq)
+        if e.floor > left.seq:
+            left = Floor(e.floor, e.floor_lineage)
+        if (own := _id_as_floor(m, e)).seq > left.seq:
+            left = own
+        m.recorded = max(m.recorded, _recorded_seq(e))
     if record is m.own:
-        record.floors[lane.shard] = floor
-    if count < len(lane.writes) and (following := lane.writes[count]).record is record and floor > following.floor:
-        following.floor = floor
+        record.floors[lane.shard] = left
+    if count < len(lane.writes) and (following := lane.writes[count]).record is record and left.seq > following.floor:
+        following.floor, following.floor_lineage = left
         m.changed[following.number] = following
-    return floor
+    return left
 
 
 def lead(m: State) -> int:

@@ -1,6 +1,7 @@
 """The unsettled writes, by shard, and the calls that are under way for them."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from operator import attrgetter
 from typing import Collection
 
@@ -10,6 +11,13 @@ from .messages import Answer, Call, Item, Save, Write
 _WEIGHT_BYTES = 512
 
 by_number = attrgetter("number")
+
+
+class Floor(NamedTuple):
+    """An id of a stream. It has no lineage if the stream has no mark, as no owner would lower it."""
+
+    seq: int = 0
+    lineage: str = ""
 
 
 @dataclass(slots=True, eq=False)
@@ -28,7 +36,7 @@ class Record:
     retry_at: int = 0
     trouble: Answer | None = None
     # The floor of a new write, by shard. It is kept only while the stream takes new writes.
-    floors: dict[int, int] = field(default_factory=dict)
+    floors: dict[int, Floor] = field(default_factory=dict)
 
     def known(self) -> bool:
         return not self.stale and not self.busy
@@ -45,7 +53,7 @@ class Entry(Save):
     def __init__(self, w: Write, record: Record) -> None:
         super().__init__(
             w.number, w.key, w.size, record.name, w.client, w.seq, w.void, w.lineage, w.floor, w.former,
-            w.since, w.release, w.heard, w.part_keys,
+            w.since, w.release, w.heard, w.part_keys, w.floor_lineage,
         )
         self.record, self.weight = record, 1 + w.size // _WEIGHT_BYTES
         # The shard of its key, and the other shards that its parts are in.
@@ -88,7 +96,7 @@ class Entry(Save):
     def save(self) -> Save:
         return Save(
             self.number, self.key, self.size, self.stream, self.client, self.seq, self.void, self.lineage, self.floor, self.former,
-            self.since, self.release, self.heard, self.part_keys, self.result,
+            self.since, self.release, self.heard, self.part_keys, self.floor_lineage, self.result,
         )
 
 
@@ -111,6 +119,8 @@ class Search:
     claims_lost: int = 0
     # The time above which a second look-up is made, or 0. Only such a look-up finds a sign of a folded stream.
     again: int = 0
+    # The id of another lineage that a search without a sign has relied on. It is looked up last.
+    relied: Floor | None = None
 
 
 @dataclass(slots=True, eq=False)

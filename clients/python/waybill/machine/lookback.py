@@ -1,7 +1,7 @@
 """A recovery or a restore may lose a claim, and older libraries made none. So a write of another lineage, or none, is looked for first."""
 
-from .floor import lead
-from .lanes import Entry, Lane, Search
+from .floor import is_marked, lead, lower_floors
+from .lanes import Entry, Floor, Lane, Search
 from .messages import Answer, Item
 from .state import State
 
@@ -40,14 +40,17 @@ def needs_search(m: State, lane: Lane) -> bool:
 
 
 def search_item(m: State, lane: Lane) -> Item:
-    """It has no lineage, so that the owner judges it by its records alone."""
+    """The next look-up of a search. One that looks for a sign has no lineage, so that the owner judges it by its records alone."""
     first = lane.writes[0]
     if first.former and first.absent_under != m.lineage:
         lane.search = Search(lineage=m.lineage)
         return Item(first.number, first.stream, first.former)
     s = lane.search
-    if s.again and not s.done and s.record is first.record and s.lineage == m.lineage:
-        return Item(first.number, first.stream, s.again + 1)
+    if not s.done and s.record is first.record and s.lineage == m.lineage:
+        if s.relied:
+            return Item(first.number, first.stream, s.relied.seq, s.relied.lineage)
+        if s.again:
+            return Item(first.number, first.stream, s.again + 1)
     lane.search = Search(first.record, first.floor, m.lineage)
     return Item(first.number, first.stream, max(first.floor + 1, _MIN_SEQ))
 
@@ -64,10 +67,32 @@ def _former_answered(lane: Lane, answer: Answer) -> bool:
     return True
 
 
-def search_answered(lane: Lane, answer: Answer) -> bool:
+def _relied_on(m: State, lane: Lane) -> Floor | None:
+    """The first write's floor, or else the id that has made it look young enough to be found, if that is of another lineage."""
+    e, s = lane.writes[0], lane.search
+    by_age = not e.floor and min(s.kept_from, s.claims_lost) > _MIN_SEQ and is_marked(e)
+    relied = Floor(e.heard, e.lineage) if by_age else Floor(e.floor, e.floor_lineage)
+    return relied if relied.seq >= _MIN_SEQ and relied.lineage not in ("", m.lineage) else None
+
+
+def _relied_answered(m: State, lane: Lane, relied: Floor, answer: Answer) -> bool:
+    """Ends the search, or has it begin again from lower down. Nodes of 1.3.0 name no such place."""
+    if not answer.kept_from and answer.outcome == "UNKNOWN" and answer.cause != "STILL_OPEN":
+        return False
+    if 0 < answer.kept_from <= relied.seq:
+        lower_floors(m, lane, Floor(answer.kept_from - 1, relied.lineage))
+        lane.search = Search()
+    else:
+        lane.search.done = True
+    return True
+
+
+def search_answered(m: State, lane: Lane, answer: Answer) -> bool:
     s = lane.search
     if not s.record:
         return _former_answered(lane, answer)
+    if s.relied:
+        return _relied_answered(m, lane, s.relied, answer)
     if answer.outcome == "EXPIRED":  # An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
         s.found, heard = answer.position != 0, lane.writes[0].heard
         s.kept_from, s.claims_lost = max(s.kept_from, answer.kept_from), max(s.claims_lost, answer.claims_lost)
@@ -80,6 +105,9 @@ def search_answered(lane: Lane, answer: Answer) -> bool:
         s.done = s.found = True
     else:
         return False
+    if s.done and not s.found:
+        s.relied = _relied_on(m, lane)
+        s.done = not s.relied
     if s.found:  # The record may list the id by now.
         s.record.stale = True
     return True

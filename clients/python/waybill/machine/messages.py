@@ -55,6 +55,8 @@ class Write:
     heard: int = 0
     # The keys of its parts.
     part_keys: Sequence[str] = ()
+    # That of the floor's id. A floor holds only in a history that has its record.
+    floor_lineage: str = ""
 
     def has_id(self) -> bool:
         return self.seq != 0 and not self.void

@@ -3,7 +3,7 @@
 from typing import Iterator
 
 from .floor import pass_floor
-from .lanes import Entry, Lane, Search
+from .lanes import Entry, Floor, Lane, Search
 from .lookback import was_found
 from .messages import Answer
 from .state import State
@@ -91,10 +91,10 @@ def _fates_of(answers: list[tuple[Entry, Answer]], lineage: str) -> Iterator[tup
         yield e, result, search
 
 
-def _void(m: State, e: Entry, floor: int, search: bool) -> None:
+def _void(m: State, e: Entry, floor: Floor, search: bool) -> None:
     if not e.former and e.lineage not in ("", m.lineage):
         e.former = e.seq
-    e.void, e.client, e.floor, e.lineage = True, "", floor, "" if search else e.lineage
+    e.void, e.client, (e.floor, e.floor_lineage), e.lineage = True, "", floor, "" if search else e.lineage
     e.answer, e.invalid, e.expired, e.cancelled, e.resend = None, None, False, False, False
     m.changed[e.number] = e
 

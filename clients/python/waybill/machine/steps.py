@@ -5,6 +5,7 @@ from typing import Callable, Iterable, Sequence
 from . import contact
 from .answers import answers_of, items_answered
 from .claim import claim, claim_answered, read_answered
+from .floor import NO_FLOOR
 from .lanes import Entry, Lane, Record, by_number, weight_of
 from .lookback import needs_search
 from .messages import MILLISECOND, SECOND, Output, Reply, Write
@@ -77,7 +78,7 @@ class Machine(State):
             self.own = self.new_stream()
         shard = self.shard_of(key)
         e = Entry(Write(number, key, size, lineage=self.lineage, since=self.epoch + now, heard=self.recorded, part_keys=part_keys), self.own)
-        e.is_new, e.floor = True, self.own.floors.get(shard, 0)
+        e.is_new, (e.floor, e.floor_lineage) = True, self.own.floors.get(shard, NO_FLOOR)
         has_room = self.used - self._late_weight() < self.limit
         may_have_id = has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(shard)
         self.enqueue(e)

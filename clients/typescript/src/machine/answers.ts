@@ -38,7 +38,7 @@ export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefine
     const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
     const refused = a !== undefined && f.call.kind === "look" && refusesDoubt(f.call.items[i], a);
     e.undoubted ||= refused;
-    if (refused || (a && !awaitsToken && (e.hasID() ? take(m, f, l, e, a) : searchAnswered(l, a)))) {
+    if (refused || (a && !awaitsToken && (e.hasID() ? take(m, f, l, e, a) : searchAnswered(m, l, a)))) {
       answered += e.weight;
       if (first) {
         l.recover();

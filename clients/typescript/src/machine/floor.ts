@@ -2,54 +2,68 @@
 
 import type { Entry, Lane, Stream } from "./lane.js";
 import type { Machine } from "./machine.js";
-import { second } from "./messages.js";
+import { type Floor, second } from "./messages.js";
 
 /** The seq of e's id if its shard has recorded that id, or has passed it. Otherwise 0. */
 function recordedSeq({ answer: a, cancelled, state }: Entry): number {
   return !a || a.cause === "NEVER_ARRIVED" || (a.outcome === "INVALID" && !cancelled) ? 0 : state.seq;
 }
 
-const isMarked = ({ name }: Stream): boolean => name.startsWith("/~", name.lastIndexOf("/"));
+export const isMarked = ({ name }: Stream): boolean => name.startsWith("/~", name.lastIndexOf("/"));
 
-/** A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor. */
-function olderFloor(m: Machine, { stream, state }: Entry): number {
-  return isMarked(stream) || m.farAhead(state.seq) ? 0 : state.seq;
+/** A stream without the mark is that of 1.3.0 or an earlier library. Those let any id of a write stand for its floor. */
+function idAsFloor(m: Machine, e: Entry): Floor {
+  if (isMarked(e.stream)) {
+    return { floor: recordedSeq(e), floorLineage: e.state.lineage || m.lineage };
+  }
+  return { floor: m.farAhead(e.state.seq) ? recordedSeq(e) : e.state.seq };
 }
 
-/** A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place. */
-function lowerFloors(m: Machine, l: Lane, { answer, stream, state }: Entry): void {
-  const evaluated = answer?.outcome === "APPLIED" || answer?.cause === "CONDITION_FAILED";
-  if (!evaluated || state.seq >= state.floor || !isMarked(stream)) {
-    return;
-  }
-  for (const other of l.writes) {
-    if (other.stream === stream && other.state.floor > state.seq) {
-      other.state.floor = state.seq;
-      m.changed.add(other);
+export function setFloor({ state }: Entry, to: Floor): void {
+  [state.floor, state.floorLineage] = [to.floor, to.floorLineage];
+}
+
+/** This is for the writes of l's first stream. What they have heard from above the new floor is as doubtful as the old floor was. */
+export function lowerFloors(m: Machine, l: Lane, to: Floor): void {
+  const [{ stream }] = l.writes;
+  for (const e of l.writes) {
+    const { floor, heard = 0 } = e.state;
+    if (e.stream === stream && Math.max(floor, heard) > to.floor) {
+      if (floor > to.floor) {
+        setFloor(e, to);
+      }
+      e.state.heard &&= Math.min(heard, to.floor);
+      m.changed.add(e);
     }
   }
   stream.floors.delete(l.shard);
 }
 
 /** Returns the floor that l's first writes leave to their stream's later ones, and gives that floor to the next. */
-export function passFloor(m: Machine, l: Lane, count: number): number {
+export function passFloor(m: Machine, l: Lane, count: number): Floor {
   const [{ stream }, next] = [l.writes[0], l.writes.at(count)];
   for (const e of l.writes.slice(0, count)) {
-    lowerFloors(m, l, e);
+    // A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place.
+    const evaluated = e.answer?.outcome === "APPLIED" || e.answer?.cause === "CONDITION_FAILED";
+    if (evaluated && e.state.seq < e.state.floor && isMarked(stream)) {
+      lowerFloors(m, l, idAsFloor(m, e));
+    }
   }
-  let floor = stream.floors.get(l.shard) ?? 0;
+  let left = stream.floors.get(l.shard) ?? { floor: 0 };
   for (const e of l.writes.slice(0, count)) {
-    floor = Math.max(floor, e.state.floor, recordedSeq(e), olderFloor(m, e));
+    for (const { floor, floorLineage } of [e.state, idAsFloor(m, e)]) {
+      left = floor > left.floor ? { floor, floorLineage } : left;
+    }
     m.recorded = Math.max(m.recorded, recordedSeq(e));
   }
   if (stream === m.own) {
-    stream.floors.set(l.shard, floor);
+    stream.floors.set(l.shard, left);
   }
-  if (next?.stream === stream && floor > next.state.floor) {
-    next.state.floor = floor;
+  if (next?.stream === stream && left.floor > next.state.floor) {
+    setFloor(next, left);
     m.changed.add(next);
   }
-  return floor;
+  return left;
 }
 
 /** How far ahead of cluster time an id may be when a shard records it. */

@@ -1,6 +1,6 @@
 // The unsettled writes, and what they are grouped by.
 
-import { divide, hasID, type Answer, type Item, type State, type Write } from "./messages.js";
+import { type Answer, divide, type Floor, hasID, type Item, type State, type Write } from "./messages.js";
 
 /** A large write counts as many small ones, so that a bound on writes is one on bytes too. */
 const weightBytes = 512;
@@ -18,7 +18,7 @@ export class Stream {
   retryAt = 0;
   trouble?: Answer;
   /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
-  readonly floors = new Map<number, number>();
+  readonly floors = new Map<number, Floor>();
 
   constructor(readonly name: string) {}
 
@@ -98,6 +98,8 @@ export interface Search {
   claimsLost?: number;
   /** The time above which a second look-up is made. Only such a look-up finds a sign of a folded stream. */
   again?: number;
+  /** The id of another lineage that a search without a sign has relied on. It is looked up last. */
+  relied?: Floor;
 }
 
 /** One shard's unsettled writes, in order. It has at most one call under way, and only its first stream's writes get ids. */

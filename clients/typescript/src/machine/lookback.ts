@@ -1,9 +1,9 @@
 // A recovery or a restore may lose a claim, and older libraries made none. So a write from before is looked for before its claim.
 
-import { lead } from "./floor.js";
+import { isMarked, lead, lowerFloors } from "./floor.js";
 import type { Entry, Lane, Search } from "./lane.js";
 import type { Machine } from "./machine.js";
-import type { Answer, Item } from "./messages.js";
+import type { Answer, Floor, Item } from "./messages.js";
 
 /** The lowest that a node takes. */
 const minSeq = 1_577_836_800_000_000;
@@ -35,7 +35,7 @@ export function needsSearch(m: Machine, l: Lane): boolean {
   return !first.claimed && !first.isListed() && !wasFound(m, l) && (!cleared(m, l, first) || m.dead.has(l.shard));
 }
 
-/** It has no lineage, so that the owner judges it by its records alone. */
+/** The next look-up of a search. One that looks for a sign has no lineage, so that the owner judges it by its records alone. */
 export function searchItem(m: Machine, l: Lane): Item {
   const { number, stream, absentUnder, state: { floor, former } } = l.writes[0];
   if (former && absentUnder !== m.lineage) {
@@ -43,7 +43,11 @@ export function searchItem(m: Machine, l: Lane): Item {
     return { number, client: stream.name, seq: former };
   }
   const s = l.search;
-  if (s.again && !s.done && s.stream === stream && s.lineage === m.lineage) {
+  const goesOn = !s.done && s.stream === stream && s.lineage === m.lineage;
+  if (goesOn && s.relied) {
+    return { number, client: stream.name, seq: s.relied.floor, lineage: s.relied.floorLineage };
+  }
+  if (goesOn && s.again) {
     return { number, client: stream.name, seq: s.again + 1 };
   }
   l.search = { stream, floor, lineage: m.lineage };
@@ -63,10 +67,34 @@ function formerAnswered({ search, writes: [e] }: Lane, a: Answer): boolean {
   return true;
 }
 
-export function searchAnswered(l: Lane, a: Answer): boolean {
+/** The first write's floor, or else the id that has made it look young enough to be found, if that is of another lineage. */
+function reliedOn(m: Machine, { search: { keptFrom = 0, claimsLost = 0 }, writes: [{ state, stream }] }: Lane): Floor | undefined {
+  const byAge = !state.floor && Math.min(keptFrom, claimsLost) > minSeq && isMarked(stream);
+  const [floor = 0, floorLineage] = byAge ? [state.heard, state.lineage] : [state.floor, state.floorLineage];
+  return floor >= minSeq && floorLineage && floorLineage !== m.lineage ? { floor, floorLineage } : undefined;
+}
+
+/** Ends the search, or has it begin again from lower down. Nodes of 1.3.0 name no such place. */
+function reliedAnswered(m: Machine, l: Lane, relied: Floor, { outcome, cause, keptFrom }: Answer): boolean {
+  if (!keptFrom && outcome === "UNKNOWN" && cause !== "STILL_OPEN") {
+    return false;
+  }
+  if (keptFrom && keptFrom <= relied.floor) {
+    lowerFloors(m, l, { ...relied, floor: keptFrom - 1 });
+    l.search = {};
+  } else {
+    l.search.done = true;
+  }
+  return true;
+}
+
+export function searchAnswered(m: Machine, l: Lane, a: Answer): boolean {
   const s = l.search;
   if (!s.stream) {
     return formerAnswered(l, a);
+  }
+  if (s.relied) {
+    return reliedAnswered(m, l, s.relied, a);
   }
   if (a.outcome === "EXPIRED") { // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
     s.found = Boolean(a.position);
@@ -83,6 +111,10 @@ export function searchAnswered(l: Lane, a: Answer): boolean {
     s.done = s.found = true;
   } else {
     return false;
+  }
+  if (s.done && !s.found) {
+    s.relied = reliedOn(m, l);
+    s.done = !s.relied;
   }
   s.stream.stale ||= Boolean(s.found); // The record may list the id by now.
   return true;

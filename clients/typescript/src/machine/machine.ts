@@ -100,8 +100,8 @@ export class Machine extends Contact {
       this.own = this.#newStream();
     }
     const shard = this.#shardOf(key);
-    const [floor, since] = [this.own.floors.get(shard) ?? 0, this.config.epoch + now];
-    const e = new Entry({ number, key, with: partKeys, size, state: { ...noState, lineage: this.lineage, floor, since } }, this.own);
+    const [floor, since] = [this.own.floors.get(shard), this.config.epoch + now];
+    const e = new Entry({ number, key, with: partKeys, size, state: { ...noState, lineage: this.lineage, ...floor, since } }, this.own);
     e.isNew = true;
     if (this.recorded) {
       e.state.heard = this.recorded;

@@ -32,6 +32,8 @@ export interface State {
   lineage: string;
   /** The last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here. */
   floor: number;
+  /** That of the floor's id. A floor holds only in a history that has its record. */
+  floorLineage?: string;
   /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
   former?: number;
   /** When it was queued, by the device's wall clock. */
@@ -41,6 +43,9 @@ export interface State {
   /** That of an older library which queued it, and may have sent it since. */
   release?: string;
 }
+
+/** An id of a stream. It has no lineage if the stream has no mark, as no owner would lower it. */
+export type Floor = Pick<State, "floor" | "floorLineage">;
 
 export const noState: Readonly<State> = { stream: "", client: "", seq: 0, void: false, lineage: "", floor: 0 };
 

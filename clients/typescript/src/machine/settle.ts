@@ -1,10 +1,10 @@
 // An id is void once the cluster says that no copy arrived and none now can. Any other final answer is its write's result.
 
-import { passFloor } from "./floor.js";
+import { passFloor, setFloor } from "./floor.js";
 import type { Entry, Lane } from "./lane.js";
 import { wasFound } from "./lookback.js";
 import type { Machine } from "./machine.js";
-import type { Answer } from "./messages.js";
+import type { Answer, Floor } from "./messages.js";
 import { forget } from "./parts.js";
 
 const sentElsewhere: Answer = {
@@ -130,11 +130,12 @@ function fatesOf(ids: Entry[], lineage: string): Fate[] {
   });
 }
 
-function makeVoid(m: Machine, e: Entry, floor: number, search: boolean): void {
+function makeVoid(m: Machine, e: Entry, floor: Floor, search: boolean): void {
   if (e.state.lineage !== "" && e.state.lineage !== m.lineage) {
     e.state.former ??= e.state.seq;
   }
-  Object.assign(e.state, { void: true, client: "", floor, lineage: search ? "" : e.state.lineage });
+  Object.assign(e.state, { void: true, client: "", lineage: search ? "" : e.state.lineage });
+  setFloor(e, floor);
   [e.answer, e.invalid, e.expired, e.cancelled, e.resend] = [undefined, undefined, false, false, false];
   m.changed.add(e);
 }

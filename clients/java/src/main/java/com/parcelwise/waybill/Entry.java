@@ -51,6 +51,7 @@ final class Entry {
             json.putOpt("former", state.former == 0 ? null : Long.toString(state.former));
             json.putOpt("since", state.since == 0 ? null : Long.toString(state.since)).putOpt("release", state.release.isEmpty() ? null : state.release);
             json.putOpt("heard", state.heard == 0 ? null : Long.toString(state.heard));
+            json.putOpt("floorLineage", state.floorLineage.isEmpty() || state.result != null ? null : state.floorLineage);
             Answer result = state.result;
             if (result != null) {
                 JSONObject answer = new JSONObject().put("outcome", result.outcome).put("cause", result.cause).put("reason", result.reason);
@@ -95,6 +96,7 @@ final class Entry {
         state.isVoid = json.optBoolean("void");
         state.lineage = json.optString("lineage");
         state.floor = Json.number(json, "floor");
+        state.floorLineage = json.optString("floorLineage");
         state.former = Json.number(json, "former");
         state.since = Json.number(json, "since");
         state.heard = Json.number(json, "heard");

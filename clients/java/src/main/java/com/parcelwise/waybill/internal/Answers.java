@@ -58,7 +58,7 @@ final class Answers {
             return false;
         }
         if (!write.hasId()) {
-            return Lookback.answered(flight.lanes.get(i), answer);
+            return machine.lookback.answered(flight.lanes.get(i), answer);
         }
         if (write.size > Sending.MAX_REQUEST) {
             write.invalid = OVERSIZE;

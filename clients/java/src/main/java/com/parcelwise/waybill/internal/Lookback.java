@@ -16,6 +16,8 @@ final class Lookback {
         long keptFrom, claimsLost;
         /** The time above which a second look-up is made, or 0. Only such a look-up finds a sign of a folded stream. */
         long again;
+        /** The id of another lineage that a search without a sign has relied on, or null. It is looked up last. */
+        Floor relied;
     }
 
     private final Machine machine;
@@ -57,7 +59,7 @@ final class Lookback {
         return !first.claimed && !first.isListed() && !wasFound(lane) && (!isCleared(lane, first) || contact.dead.contains(lane.shard));
     }
 
-    /** The item has no lineage, so that the owner judges it by its records alone. */
+    /** The next look-up of a search. One that looks for a sign has no lineage, so that the owner judges it by its records alone. */
     Call.Item begin(Lane lane) {
         Pending first = lane.first();
         Search search = new Search();
@@ -67,7 +69,11 @@ final class Lookback {
             return new Call.Item(first.number, first.stream, first.former, "", 0);
         }
         Search last = lane.search;
-        if (last.again != 0 && !last.done && last.stream == first.record && last.lineage.equals(contact.lineage)) {
+        boolean goesOn = !last.done && last.stream == first.record && last.lineage.equals(contact.lineage);
+        if (goesOn && last.relied != null) {
+            return new Call.Item(first.number, first.stream, last.relied.seq, last.relied.lineage, 0);
+        }
+        if (goesOn && last.again != 0) {
             return new Call.Item(first.number, first.stream, last.again + 1, "", 0);
         }
         search.stream = first.record;
@@ -92,11 +98,37 @@ final class Lookback {
         return true;
     }
 
+    /** The first write's floor, or else the id that has made it look young enough to be found. It is null unless it is of another lineage. */
+    private Floor reliedOn(Lane lane) {
+        Pending first = lane.first();
+        boolean byAge = first.floor == 0 && Math.min(lane.search.keptFrom, lane.search.claimsLost) > MIN_SEQ && Settling.isMarked(first.record);
+        Floor id = byAge ? new Floor(first.heard, first.lineage) : Floor.of(first);
+        return id.seq < MIN_SEQ || id.lineage.isEmpty() || id.lineage.equals(contact.lineage) ? null : id;
+    }
+
+    /** Ends the search, or has it begin again from lower down. Nodes of 1.3.0 name no such place. */
+    private boolean reliedAnswered(Lane lane, Answer answer) {
+        if (answer.keptFrom == 0 && answer.is("UNKNOWN") && !answer.because("STILL_OPEN")) {
+            return false;
+        }
+        Floor relied = lane.search.relied;
+        if (answer.keptFrom != 0 && answer.keptFrom <= relied.seq) {
+            machine.settling.lowerFloors(lane, new Floor(answer.keptFrom - 1, relied.lineage));
+            lane.search = new Search();
+        } else {
+            lane.search.done = true;
+        }
+        return true;
+    }
+
     /** Returns whether the answer has brought the search a step on. */
-    static boolean answered(Lane lane, Answer answer) {
+    boolean answered(Lane lane, Answer answer) {
         Search search = lane.search;
         if (search.stream == null) {
             return formerAnswered(lane, answer);
+        }
+        if (search.relied != null) {
+            return reliedAnswered(lane, answer);
         }
         if (answer.is("EXPIRED")) {
             search.found = answer.position != 0; // An id that is forgotten or lost is never SUPERSEDED, so the owner names a later one.
@@ -114,7 +146,8 @@ final class Lookback {
             }
             search.found = true;
         }
-        search.done = true;
+        search.relied = search.found ? null : reliedOn(lane);
+        search.done = search.relied == null;
         search.stream.stale |= search.found; // The record may list the id by now.
         return true;
     }

@@ -123,7 +123,7 @@ public final class Machine {
         write.size = size;
         write.lineage = contact.lineage;
         long shard = shardOf(key);
-        write.floor = own.floorIn(shard);
+        own.floorIn(shard).giveTo(write);
         write.since = epoch + now;
         write.heard = recorded;
         write.isNew = true;

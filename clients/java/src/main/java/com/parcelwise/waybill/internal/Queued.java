@@ -23,6 +23,8 @@ public class Queued {
     public String lineage = "";
     /** The last id that the file knows this shard to have recorded for this stream, or 0. Older libraries kept a time here. */
     public long floor;
+    /** That of the floor's id. A floor holds only in a history that has its record. */
+    public String floorLineage = "";
     /** The seq of its first id that became void under another lineage. A restore can bring that id's write back. */
     public long former;
     /** When it was queued, by the device's wall clock. */
@@ -47,6 +49,7 @@ public class Queued {
         isVoid = other.isVoid;
         lineage = other.lineage;
         floor = other.floor;
+        floorLineage = other.floorLineage;
         former = other.former;
         since = other.since;
         heard = other.heard;

@@ -55,50 +55,57 @@ final class Settling {
         machine.save(write);
     }
 
-    private static boolean isMarked(Stream stream) {
+    static boolean isMarked(Stream stream) {
         return stream.name.startsWith("/~", stream.name.lastIndexOf('/'));
     }
 
-    /** A stream without the mark is that of 1.3.0 or an earlier library. Those let a write's id stand for its floor. */
-    private long olderFloor(Pending write) {
-        return isMarked(write.record) || machine.contact.farAhead(write.seq) ? 0 : write.seq;
+    /** A stream without the mark is that of 1.3.0 or an earlier library. Those let any id of a write stand for its floor. */
+    private Floor idAsFloor(Pending write) {
+        if (isMarked(write.record)) {
+            return new Floor(write.recordedSeq(), write.lineage.isEmpty() ? machine.contact.lineage : write.lineage);
+        }
+        return new Floor(machine.contact.farAhead(write.seq) ? write.recordedSeq() : write.seq, "");
     }
 
-    /** A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place. */
-    private void lowerFloors(Lane lane, Pending write) {
-        boolean evaluated = write.answer != null && (write.answer.is("APPLIED") || write.answer.because("CONDITION_FAILED"));
-        if (!evaluated || write.seq >= write.floor || !isMarked(write.record)) {
-            return;
-        }
-        for (Pending other : lane.writes) {
-            if (other.record == write.record && other.floor > write.seq) {
-                other.floor = write.seq;
-                machine.save(other);
+    /** This is for the writes of the lane's first stream. What they have heard from above the new floor is as doubtful as the old floor was. */
+    void lowerFloors(Lane lane, Floor to) {
+        Stream stream = lane.first().record;
+        for (Pending write : lane.writes) {
+            if (write.record == stream && Math.max(write.floor, write.heard) > to.seq) {
+                if (write.floor > to.seq) {
+                    to.giveTo(write);
+                }
+                write.heard = Math.min(write.heard, to.seq);
+                machine.save(write);
             }
         }
-        write.record.floors.remove(lane.shard);
+        stream.floors.remove(lane.shard);
     }
 
     /**
      * Returns the floor that the lane's first writes leave to their stream's later ones, and gives that floor to the next.
      * A floor is an id that its shard has recorded, and never a time. A node may tell a time that is fast.
      */
-    private long passFloor(Lane lane, int count) {
+    private Floor passFloor(Lane lane, int count) {
         Stream stream = lane.first().record;
         for (Pending write : lane.writes.subList(0, count)) {
-            lowerFloors(lane, write);
+            // A shard that has evaluated a write below its floor has lost that floor's record. The write's id then takes the floor's place.
+            boolean evaluated = write.answer != null && (write.answer.is("APPLIED") || write.answer.because("CONDITION_FAILED"));
+            if (evaluated && write.seq < write.floor && isMarked(stream)) {
+                lowerFloors(lane, idAsFloor(write));
+            }
         }
-        long floor = stream.floorIn(lane.shard);
+        Floor floor = stream.floorIn(lane.shard);
         for (Pending write : lane.writes.subList(0, count)) {
-            floor = Math.max(Math.max(floor, write.floor), Math.max(write.recordedSeq(), olderFloor(write)));
+            floor = floor.raised(Floor.of(write)).raised(idAsFloor(write));
             machine.recorded = Math.max(machine.recorded, write.recordedSeq());
         }
         if (stream == machine.own) {
             stream.floors.put(lane.shard, floor);
         }
         Pending next = count < lane.writes.size() ? lane.writes.get(count) : null;
-        if (next != null && next.record == stream && floor > next.floor) {
-            next.floor = floor;
+        if (next != null && next.record == stream && floor.seq > next.floor) {
+            floor.giveTo(next);
             machine.save(next);
         }
         return floor;
@@ -169,7 +176,7 @@ final class Settling {
         if (!lane.givingUp.isEmpty()) {
             return false; // Another copy of the file may have heard that these never arrived.
         }
-        long floor = passFloor(lane, ids.size());
+        Floor floor = passFloor(lane, ids.size());
         for (int i = 0; i < ids.size(); i++) {
             if (results[i] != null) {
                 finish(ids.get(i), results[i]);
@@ -180,14 +187,14 @@ final class Settling {
         return true;
     }
 
-    private void makeVoid(Pending write, long floor, boolean search) {
+    private void makeVoid(Pending write, Floor floor, boolean search) {
         if (write.former == 0 && !write.lineage.isEmpty() && !write.lineage.equals(machine.contact.lineage)) {
             write.former = write.seq;
         }
         write.isVoid = true;
         write.lineage = search ? "" : write.lineage;
         write.client = "";
-        write.floor = floor;
+        floor.giveTo(write);
         write.answer = write.invalid = null;
         write.expired = write.cancelled = write.resend = false;
         machine.save(write);

@@ -15,15 +15,15 @@ final class Stream {
     long claimedAt, failures, retryAt;
     Answer trouble;
     /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
-    final Map<Long, Long> floors = new HashMap<>();
+    final Map<Long, Floor> floors = new HashMap<>();
 
     Stream(String name) {
         this.name = name;
     }
 
-    long floorIn(long shard) {
-        Long floor = floors.get(shard);
-        return floor == null ? 0 : floor;
+    Floor floorIn(long shard) {
+        Floor floor = floors.get(shard);
+        return floor == null ? Floor.NONE : floor;
     }
 
     boolean isKnown() {
