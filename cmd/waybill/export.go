@@ -33,6 +33,13 @@ func newExportCommand() *cobra.Command {
 	keyFlag(cmd, &config.Key)
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to export, if there are backups of several")
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for eight shards and some of the backup's log (default the system's)")
+	loadAccess := cmd.PreRunE
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if flags.Changed("from") { // No node is asked, so a token in the environment plays no part.
+			return nil
+		}
+		return loadAccess(cmd, args)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("from") {
 			if flags.Changed("at") {
