@@ -65,9 +65,9 @@ tokens and the default 2,000 shards. Packages, systemd, continuous backups and t
 | With the whole cluster lost, `waybill status` first advised `waybill dev`. | The advice begins with `--addr`, and offers `dev` only for a trial. |
 | The restore pointed to the whole page on setup, whose step 4 writes, and so would prevent the restore. | The page names steps 1 to 3. |
 | With the old `waybill-keys`, n3 got its revoked certificate again. The restore warned that it had not revoked that one, but the page said that it repeats all earlier revocations. | The page says to make new certificates, and to revoke what the command names. |
-| The restore needs the old cluster's `--shards`, and `backup verify` does not print the number. The tester had used the default. | The page says that the restore asks for the right number. `verify` is unchanged. |
+| The restore needs the old cluster's `--shards`, and `backup verify` does not print the number. The tester had used the default. | `verify` [prints the flags](bugs/verify-omits-the-settings.md). |
 | The restore's progress said that ids "are fenced", which the manual never explains. | The message uses plain words. |
-| Straight after `the cluster serves`, `waybill status` said `DEGRADED: 3 of 3 nodes are not ready`. Reads worked, and the nodes were ready under two seconds later. The page's test repeats `status`, and so hid this. | The page says to wait. **The command still does not wait for the nodes to be ready.** |
+| Straight after `the cluster serves`, `waybill status` said `DEGRADED: 3 of 3 nodes are not ready`. Reads worked, and the nodes were ready under two seconds later. The page's test repeats `status`, and so hid this. | The command [waits for the nodes](bugs/restore-returns-before-ready.md). |
 | The page checked a restore by one record, so the tester had to invent a check of all. | The page compares an export of the backup with one of the cluster. |
 | The examples of writes to several records need `waybill dev`, and did not say so. On a secured cluster, their client's name is refused too. | The page says what a secured cluster needs. |
 | That page's example for the command line failed its condition, because no bag was `sealed`. | The example works on a new cluster. |

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/auth/pki"
+	"github.com/parcelwise/waybill/internal/base/sleep"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
@@ -115,6 +117,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast.Revocations())); err != nil {
 		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
 	}
+	r.awaitReadyNodes(ctx)
 	return summary, nil
 }
 
@@ -230,4 +233,23 @@ func (r *restorer) awaitService(ctx context.Context) error {
 		}
 		return wait <= 0, nil
 	})
+}
+
+// awaitReadyNodes waits until the nodes that are up pass their health checks, which is a little after their shards serve.
+// The restore is complete by now and can't be run again, so nothing here fails it. It may also have revoked its own token.
+func (r *restorer) awaitReadyNodes(ctx context.Context) {
+	r.show(func() string { return "waiting for the nodes to be ready" })
+	ctx, cancel := context.WithTimeout(ctx, timeout.Stuck)
+	defer cancel()
+	for {
+		var status admin.Status
+		_, err := r.cluster.callAny(ctx, "GET", "status", timeout.Longest, nil, &status)
+		if isFinal(err) || err == nil && !status.Restoring && status.NodesReady == status.NodesUp {
+			return
+		}
+		if sleep.For(ctx, retryPause) != nil {
+			r.Say("some nodes are not ready yet: see `waybill status`")
+			return
+		}
+	}
 }

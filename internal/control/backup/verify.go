@@ -45,6 +45,9 @@ func Verify(ctx context.Context, from bucket.Bucket, key *archive.Key, out io.Wr
 			}
 			fmt.Fprintf(out, "%v: sound; %d cuts from %s to %s (read %v)\n", series, holds.Cuts, archive.Describe(holds.From), archive.Describe(holds.To), read)
 		}
+		if s := holds.Settings; err == nil && holds.Cuts > 0 {
+			fmt.Fprintf(out, "  to restore it, found a cluster with --shards %d --window %v --keep-outcomes %v\n", s.Shards, s.Window, max(s.KeepOutcomes, s.Window))
+		}
 	}
 	if sound == 0 && failures == nil {
 		return errNoBackup

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // Holdings is what a series can restore.
@@ -19,6 +21,8 @@ type Holdings struct {
 	From, To uint64
 	// Gaps are the stretches between them that it cannot restore, oldest first.
 	Gaps []Gap
+	// Settings are the cluster's at the latest cut.
+	Settings cluster.Settings
 }
 
 // A Gap is left where the log broke off, and a shard was copied again. Both its ends restore.
@@ -59,7 +63,7 @@ func (s Series) Verify(ctx context.Context, read func(size int)) (h Holdings, er
 		if v.isDropped(ctx, cuts[len(cuts)-1].Needs, err) {
 			continue
 		}
-		h.To = cuts[len(cuts)-1].Time
+		h.To, h.Settings = cuts[len(cuts)-1].Time, v.settings
 		begins := uint64(0)
 		for _, c := range slices.Backward(cuts) {
 			if c.Needs < v.keptFrom.Load() {
@@ -83,6 +87,8 @@ type verifier struct {
 	// begins has each manifest that was read, with the latest time of its images that no log leads to.
 	begins map[string]uint64
 	read   func(size int)
+	// settings are those of the latest cut.
+	settings cluster.Settings
 }
 
 // isDropped reports whether the series has given up a stamp. It looks again if the failure to read something says that it may have.
@@ -119,6 +125,7 @@ func (v *verifier) checkAll(ctx context.Context) error {
 		return err
 	}
 	v.keptFrom.Store(latest.Manifest.KeptFrom)
+	v.settings = latest.Manifest.Settings
 	// A series has several lines of descent if it had to start again.
 	for _, c := range slices.Backward(cuts) {
 		line, err := v.ancestry(ctx, c.Name)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/bucket"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
@@ -50,7 +51,7 @@ func TestVerifyLeavesOutWhatIsDroppedMeanwhile(t *testing.T) {
 		})}
 		holds, err := pruned.Verify(t.Context(), func(int) {})
 		require.NoError(t, err)
-		require.Equal(t, Holdings{Cuts: 1, From: 29, To: 29}, holds)
+		require.Equal(t, Holdings{Cuts: 1, From: 29, To: 29, Settings: cluster.Settings{Shards: 2}}, holds)
 	}
 }
 
@@ -70,7 +71,7 @@ func TestVerifyNamesJustTheTimesThatDoNotRestore(t *testing.T) {
 
 	holds, err := s.Verify(t.Context(), func(int) {})
 	require.NoError(t, err)
-	require.Equal(t, Holdings{Cuts: 4, From: 9, To: 49, Gaps: []Gap{{19, 35}}}, holds)
+	require.Equal(t, Holdings{Cuts: 4, From: 9, To: 49, Gaps: []Gap{{19, 35}}, Settings: cluster.Settings{Shards: 2}}, holds)
 	for time := holds.From; time <= holds.To; time++ {
 		_, err := s.restore(time)
 		require.Equal(t, 19 < time && time < 35, err != nil, "at %d: %v", time, err)
