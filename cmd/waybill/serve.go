@@ -71,7 +71,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&who.Settings.Shards, "shards", who.Settings.Shards, "the number of shards of a new cluster, which can never change")
 	flags.DurationVar(&who.Settings.Window, "window", who.Settings.Window, "how long a new cluster answers a retry with its original result")
 	addOptionFlags(flags, &who.Settings)
-	flags.StringVar(&s.memory, "memory", "2GiB", "the memory budget")
+	flags.StringVar(&s.memory, "memory", "", "the memory budget (default 2GiB, or half of the container's limit if that is less)")
 	flags.StringVar(&s.retainedLog, "retained-log", "", "most disk that the long log may take, such as 500GiB (default a fifth of the disk)")
 	flags.DurationVar(&s.node.Balancer.ReplaceAfter, "replace-after", balancer.DefaultReplaceAfter, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.IntVar(&s.node.Balancer.MovesPerNode, "moves-per-node", balancer.DefaultMovesPerNode, "how many shards the balancer has one node send and receive at a time")
@@ -118,9 +118,10 @@ func (s *serveCommand) parse() (err error) {
 	if s.node.FixedDelay < 0 || s.node.FixedDelay > 100*time.Millisecond {
 		return errors.New("--fixed-delay must be from 0 to 100ms")
 	}
-	memory, err := humanize.ParseBytes(s.memory)
-	if err != nil || memory < node.MinMemory {
-		return fmt.Errorf("--memory must be a size of at least %s", humanize.IBytes(node.MinMemory))
+	allowed := memoryLimit(os.DirFS("/"))
+	memory, err := memoryBudget(s.memory, allowed)
+	if err != nil {
+		return err
 	}
 	s.node.Memory = int64(memory)
 	if s.retainedLog != "" {
@@ -148,6 +149,9 @@ func (s *serveCommand) parse() (err error) {
 	}
 	s.node.Logger = logger.With("node", who.Name)
 	slog.SetDefault(s.node.Logger) // for libraries that use package log
+	if memory > allowed {
+		s.node.Logger.Warn("--memory is more than the container allows, so the kernel may kill this node", "memory", humanize.IBytes(memory), "limit", humanize.IBytes(allowed))
+	}
 	s.node.Version = thisBuild().Version
 	who.Logger, s.node.Balancer.Logger = s.node.Logger, s.node.Logger
 	return nil
