@@ -104,3 +104,22 @@ func TestChartReplacesOldPodsOnlyOnceAllAreGone(t *testing.T) {
 	set.Status.Replicas = 0
 	require.NoError(t, upgrade())
 }
+
+func TestChartRefusesANameThatWouldGetNoPod(t *testing.T) {
+	longest := strings.Repeat("z", 52-len("waybill-"))
+	_, err := render(map[string]any{"zones": []any{"a", "b", longest}})
+	require.NoError(t, err)
+	_, err = render(map[string]any{"zones": []any{"a", "b", longest + "z"}})
+	require.ErrorContains(t, err, "over 52 characters")
+}
+
+func TestChartRefusesAValueThatItWouldIgnore(t *testing.T) {
+	for name, values := range map[string]map[string]any{
+		"shard":        {"shard": 16},
+		"nodeSelector": {"nodeSelector": map[string]any{"disk": "fast"}},
+		"storageClass": {"storage": map[string]any{"storageClass": "fast"}},
+	} {
+		_, err := render(values)
+		require.ErrorContains(t, err, name)
+	}
+}

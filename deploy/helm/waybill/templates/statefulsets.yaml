@@ -1,6 +1,10 @@
 {{- include "waybill.refuseToRoll" . }}
 {{- range $zone := .Values.zones }}
 {{- with $ }}
+{{- /* Kubernetes accepts a longer name, but adds 11 characters to it in a label of each pod, and then creates none. */}}
+{{- if gt (len (printf "%s-%s" .Release.Name $zone)) 52 }}
+{{- fail (printf "%s-%s has over 52 characters, so Kubernetes would create no pod: choose a shorter name for the release" .Release.Name $zone) }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
