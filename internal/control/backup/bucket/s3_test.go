@@ -2,9 +2,11 @@ package bucket
 
 import (
 	"context"
+	"encoding/pem"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -14,7 +16,10 @@ import (
 )
 
 func served(t *testing.T, handle http.HandlerFunc) Bucket {
-	server := httptest.NewServer(handle)
+	return openAt(t, httptest.NewServer(handle))
+}
+
+func openAt(t *testing.T, server *httptest.Server) Bucket {
 	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "here", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "key"} {
 		t.Setenv(name, value)
@@ -76,5 +81,24 @@ func TestCredentialsThatFailForAWhileAreNoLackOfRights(t *testing.T) {
 		})
 		_, err := b.List(t.Context(), "")
 		require.Equal(t, want, IsWithheld(err), err)
+	}
+}
+
+func TestAPrivateAuthorityIsTrustedAsAmazonsToolsDo(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	bundle := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	t.Setenv("AWS_CA_BUNDLE", bundle)
+	require.NoError(t, openAt(t, server).Put(t.Context(), "cut", []byte("data")))
+}
+
+func TestSettingsThatWouldBeIgnoredAreRefused(t *testing.T) {
+	for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": "http://127.0.0.1:1/tenant", "AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""} {
+		t.Run(name, func(t *testing.T) {
+			served(t, http.NotFound)
+			t.Setenv(name, value)
+			_, err := Open("s3://backups")
+			require.ErrorContains(t, err, "AWS_")
+		})
 	}
 }
