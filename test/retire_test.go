@@ -150,3 +150,9 @@ func TestARetiredClusterCanBeRecoveredForItsLastBackup(t *testing.T) {
 	require.Contains(t, begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds(), "stays retired")
 	begin(t, nil, "backup", "--to", t.TempDir(), c.addr()).succeeds()
 }
+
+func TestAnImportIntoARetiredClusterIsRefused(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
+	begin(t, nil, "retire", c.whereabouts().Cluster, c.addr()).succeeds()
+	begin(t, nil, "import", "-", c.addr()).fails("import into the cluster that took its place")
+}

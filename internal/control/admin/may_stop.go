@@ -49,6 +49,10 @@ func clearance(req StopRequest, state *catalog.State, seen *survey.Survey, statu
 	}
 	answer := Clearance{Nodes: names(state, stopping)}
 	switch {
+	case state.Retired:
+		err = refuse(http.StatusConflict, "%v, so it will not be healthy again, and no client needs its nodes", cluster.ErrRetired)
+	case len(status.Problems) > 0 && 2*len(stopping) > len(state.Nodes): // The end of the problems would change nothing.
+		err = checkMajoritiesStay(state, stopping)
 	case len(status.Problems) > 0:
 		answer.NotYet = strings.Join(status.Problems, "; ")
 	case status.ShardsMoving > 0:

@@ -62,6 +62,14 @@ func (z *zoned) mayStop(req StopRequest, down ...cluster.NodeID) string {
 	return answer.NotYet
 }
 
+func TestNoOneWaitsForAClearanceThatCannotCome(t *testing.T) {
+	type ids = []cluster.NodeID
+	z := newZoned("abc", ids{1, 2, 3}, ids{1, 2, 3})
+	assert.Contains(t, z.mayStop(StopRequest{Nodes: []string{"n1", "n2"}}, 3), "would stop")
+	z.state.Retired = true
+	assert.Contains(t, z.mayStop(StopRequest{Nodes: []string{"n1"}}), "will not be healthy again")
+}
+
 func TestNodesMayStopOnlyIfTheRestAreWholeAndEnough(t *testing.T) {
 	type ids = []cluster.NodeID
 	sound := func() *zoned { return newZoned("abcabc", ids{1, 2, 3}, ids{1, 2, 3}, ids{4, 5, 6}) }

@@ -230,6 +230,9 @@ func (im *importer) send(ctx context.Context, pieces *api.Import) (*api.Response
 	_ = out.End()
 	response := new(api.Response)
 	return response, im.cluster.persist(ctx, func() error {
+		if im.cluster.view().Retired {
+			return final{fmt.Errorf("%w: import into the cluster that took its place", ErrRetired)}
+		}
 		req := request{
 			node: im.cluster.view().Shards[pieces.Shard].Owner, method: "POST", path: feed.ImportPath,
 			query: shardQuery(pieces.Shard), body: bytes.NewReader(body.Bytes()), patience: timeout.Reply,
