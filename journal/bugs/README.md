@@ -129,6 +129,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
 - [changes-print-terminal-controls](changes-print-terminal-controls.md)
 - [chart-refuses-its-services-name](chart-refuses-its-services-name.md)
+- [chart-takes-what-cannot-work](chart-takes-what-cannot-work.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
@@ -189,6 +190,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [default-memory-passes-the-container](default-memory-passes-the-container.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [dev-raises-erase-within](dev-raises-erase-within.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
@@ -224,6 +226,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
+- [export-of-a-backup-needs-an-address](export-of-a-backup-needs-an-address.md)
 - [export-omits-put-off-records](export-omits-put-off-records.md)
 - [export-runs-out-of-files](export-runs-out-of-files.md)
 - [failed-put-applies](failed-put-applies.md)
@@ -291,6 +294,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [help-exits-as-applied](help-exits-as-applied.md)
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
+- [hopeless-verbs-wait](hopeless-verbs-wait.md)
 - [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
 - [hot-shard-test-excuses-a-stall](hot-shard-test-excuses-a-stall.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
@@ -602,6 +606,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-ignores-a-successors-revocations](restore-ignores-a-successors-revocations.md)
 - [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
+- [restore-returns-before-ready](restore-returns-before-ready.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
@@ -633,6 +638,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rolled-back-volume](rolled-back-volume.md)
 - [root-overruns-ext4](root-overruns-ext4.md)
 - [s3-hangs-and-goes-anonymous](s3-hangs-and-goes-anonymous.md)
+- [s3-settings-are-ignored](s3-settings-are-ignored.md)
 - [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvage-of-old-copies](salvage-of-old-copies.md)
@@ -773,6 +779,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [verbs-mislead-on-a-retired-cluster](verbs-mislead-on-a-retired-cluster.md)
 - [verify-condemns-a-sound-backup](verify-condemns-a-sound-backup.md)
 - [verify-hides-a-hole](verify-hides-a-hole.md)
+- [verify-omits-the-settings](verify-omits-the-settings.md)
 - [verify-races-pruning](verify-races-pruning.md)
 - [void-id-looks-young](void-id-looks-young.md)
 - [volume-aged-by-a-pause](volume-aged-by-a-pause.md)
