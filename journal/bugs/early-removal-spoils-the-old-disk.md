@@ -28,6 +28,17 @@ But a reboot in those minutes [waits for the dead node](long-dead-node-stops-a-r
 | The four stories of a reboot during a refill beside a gone node | All serve. | None serves. |
 | The simulator's seeds 1 to 100, of which 14 have such a reboot | All mend. | 13 do not mend. |
 
+All 13 seeds fail alike. The lost voter is still a member, so the rebooted voter waits for the gone node. The removal would end that wait, but it can't commit without the rebooted voter.
+
+**Tried: trust the new disk's first run.** [This patch](../runs/trust-the-first-run.patch) adds a rule to the delay, with no change of format or protocol. A node's mark counts the starts of its disk.
+While the successor's disk is in its first run, the lost disk can't have run on that machine since the refill began, so a rebooted replica passes over gone nodes. A second start on the new disk ends the delay at once.
+
+This bug's script then passed, and so did the script of a reboot during a refill, the four histories, the four stories, the seeds 1 to 100 and 2,000 fresh seeds. Of those 2,000, 334 had such a reboot. The one story of a replaced disk that failed was the one that demands the early removal.
+
+**But the rule loses a write, so it was not kept.** The new disk may be in another machine. That machine is out of reach for a while, the old machine runs under the same name, and the history of [replaced-disk-runs-again](replaced-disk-runs-again.md) follows with the first run unbroken.
+No seed has two machines under one name. `TestReplacedMachineHelpsNoMoveThatARebootCouldMiss` has that history: it passes on today's code, and with the patch a committed entry is overwritten.
+The new machine can't tell the others of the danger. It sees only that a peer was away for a while and has rebooted, as in the harmless case.
+
 **No design can have everything.** A shard is on A, B and C, the refill of B has begun, and G is listed as gone. We would like three things:
 
 1. If A and C reboot, they serve without G.
@@ -44,6 +55,7 @@ That argument needs the rebuild on G, which this bug's script does not ask for. 
 | 1.3.0 | Demand 1. `node remove` of G ends the wait. |
 | The early removal | Demand 2. A forced recovery ends the wait. |
 | The delay | Demand 1 for five minutes, and demand 2 after that. |
+| The delay, and trust in the first run | Demand 3, if the old disk runs in another machine. Also demand 2 after five minutes, and demand 1 if B reboots too. |
 | The refill's entry lists the gone nodes. A reboot passes over those, and the shard does not move to them until every voter knows that the list is withdrawn. | Only the rebuild on G in demand 2, so this gives up least. It is not built. It needs a new format, the balancer must know of the list, and [two earlier rules](replaced-disk-runs-again.md) for passing over a node each lost a write. |
 
 **Test.** `test/known/early-removal-spoils-the-old-disk` is expected to fail. It passes on 1.3.0, and if n4 is removed first.

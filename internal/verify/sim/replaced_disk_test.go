@@ -81,6 +81,48 @@ func TestReplacedDiskHelpsNoMoveThatARebootCouldMiss(t *testing.T) {
 	}
 }
 
+// The same history, but the new disk is in another machine, which is only out of reach while the replaced one runs.
+// So an unbroken run on the new disk does not show that the replaced disk has stayed off.
+func TestReplacedMachineHelpsNoMoveThatARebootCouldMiss(t *testing.T) {
+	shape := calmShape(4)
+	shape.window = 5 * time.Minute
+	tellOn(t, shape, func(s script) {
+		victim, swapped, away := s.cast()
+		holder := s.others()[0]
+		swapped.stop(killed)
+		disk, kept := swapped.disk, swapped.kept
+		resume := s.beginRefill(swapped, victim, away)
+		s.runFor(2 * time.Second)
+		stale, successor := *s.layout(), *swapped
+		successor.process.pause(time.Hour)
+		swapped.process, swapped.disk, swapped.kept, swapped.leads, disk.gone = nil, disk, kept, nil, false
+		resume()
+
+		away.stop(powerCut)
+		victim.backUp()
+		swapped.start()
+		s.runFor(2 * timeout.Longest)
+		s.place(0, victim.id, away.id, holder.id)
+		s.until("the shard has left the replaced disk", func() bool { return swapped.process.core.Replica(0) == nil })
+		wr := s.apply(victim)
+		s.cutPower()
+		s.runFor(time.Second)
+		s.putBack(victim)
+
+		p := successor.process
+		swapped.process, swapped.disk, swapped.kept, swapped.leads = p, successor.disk, successor.kept, successor.leads
+		p.pausedUntil, p.earliest, p.roundAt = s.now, s.now, s.now
+		stale.Nodes = slices.Clone(stale.Nodes)
+		stale.Nodes[slices.IndexFunc(stale.Nodes, func(n cluster.Node) bool { return n.ID == holder.id })].Gone = true
+		mend := s.putBackMap(&stale, victim, away, swapped)
+		victim.start()
+		away.start()
+		s.staysOwnerless()
+		mend()
+		s.waitsForHolder(wr, holder)
+	})
+}
+
 // untilAcknowledged runs until the owner has applied a change of members that the follower has only logged.
 func (s script) untilAcknowledged(owner, follower *machine) {
 	replica := owner.process.core.Replica(0)
