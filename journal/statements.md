@@ -95,6 +95,30 @@ On nine nodes at 3,000 writes a second, the new code had 0.4% of the samples in 
     go test ./internal/verify/sim -run 'TestSeeds$' -v -first 15000000004000000 -seeds 2600
     go test ./internal/verify/sim -run 'PlantedBugs/^statement-' -planted -v -timeout 0
 
+### On the code of 1.4.0
+
+These ran at commits from 772891a8 to 8eace91f, on a crowded machine. [The fresh seeds](runs/seeds-1.4.md) are listed apart: of 20,000 with a minority away, none gave a wrong answer, but five failed.
+
+`bench/dark-zone ./waybill` ran once, with 36 nodes and 2,000 shards on 16 cores, at 2,000 writes a second. One zone was dark. Each of the other 24 nodes lost power for 2 s, as soon as the one before it was ready, and one came back on a disk that was about a minute old.
+No operator acted, and the audit of 484,254 writes was clean. **The longest wait of a write was 4.6 s,** and that of a read 6.9 s. The first four nodes, which hold the catalog's seats, were ready 9 to 10 s after they lost power, and the others 3 to 5 s after.
+
+The scripts of the independent test that found these bugs ran once each, unchanged.
+
+| Script | Result |
+|---|---|
+| A reboot beside a dead node, and beside a dead zone | Every shard served. The longest wait was 4.7 s in both. |
+| [returned-node-deadlocks-a-rebuild](bugs/returned-node-deadlocks-a-rebuild.md) | The rebuild ended 21 s after the return. |
+| [returning-node-stops-serving-shards](bugs/returning-node-stops-serving-shards.md) | The return stopped no shard. |
+| [long-dead-node-stops-a-refill](bugs/long-dead-node-stops-a-refill.md) | Every shard served, and the longest wait was 4.7 s. |
+| [dead-shards-empty-the-balancer](bugs/dead-shards-empty-the-balancer.md) | All three survivors passed both checks. |
+| [dark-zone-holds-typescript](bugs/dark-zone-holds-typescript.md) | The longest wait in TypeScript was 5.2 s. |
+| [missed-move-waits-for-old-peers](bugs/missed-move-waits-for-old-peers.md) | **It still fails.** It plays the case that its page shows to have no safe fix. |
+
+The stories of sidelining's two losses passed on 3, 5 and 9 nodes, and all 17 planted bugs were caught.
+
+**Statements take about 0.15% of the processor time.** We profiled nine nodes with keepers for 30 s, at 30,000 writes a second, at commit 8eace91f. Of 6,793 samples, 10 had a frame in the files of this design, or on a line elsewhere that names statements, keepers or closed links.
+On three nodes, which have no keepers, that was 3 of 5,563. A profile does not show what the code costs others in cache misses, and this machine has no counter of instructions.
+
 ## What is left
 
 - **A disk that is put back can pass for a fork,** if only one node remembers a run that it has lost. The two nodes then ignore each other until an operator chooses, and nothing is lost.
