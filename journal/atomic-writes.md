@@ -131,7 +131,7 @@ its disk, and each figure is one run of 6 or 12 s. So they are rough.
 The hottest of 100,000 such keys takes 8% of the writes, so a part's record carried about 150 writes a second.
 The profile at 21,900 a second is flat: a quarter is system calls, and another quarter the owners' decisions.
 
-**The target is 50,000 a second on 12 cores at a p99 of 100 ms, and short runs met it: 76,700 had 72 ms.** PostgreSQL has not been measured beside it.
+**The target is 50,000 a second on 12 cores at a p99 of 100 ms, and short runs met it: 76,700 had 72 ms.**
 These are all the runs of cbd6d539 on a quiet machine of 32 cores, with one real disk and 64 shards. Each is a single run of 10 s on a new cluster, and every record added up afterwards. The host withheld at most 1 s in each.
 
     taskset -c 12-31 go run ./bench/parts -server-cpus 0-11 -shape with -clients 3000
@@ -160,6 +160,36 @@ right behind the oldest write. The table has three alternating runs, with all no
 | 6,000 clients with parts: writes a second | 5,959; 3,216; 3,277 | 1,926; 3,782; 4,298 |
 | 50 such clients beside 90,000 offered plain writes: their p99 in seconds | 11.2; 8.8; 8.4 | 5.5; 3.9; 10.4 |
 
+### Beside PostgreSQL
+
+`go run -C bench/peers ./parts` gives the same load to PostgreSQL 15, with a primary and two standbys, of which one must have synced each commit. Each write has a completion record, and the records must add up afterwards.
+PostgreSQL locks both rows of a write alike, so **each of its figures stands for a hot part too**. With `-batch`, a free gateway puts the waiting writes into one transaction, and gives each connection its own busy records, as in [the other comparison](comparing-with-peers.md).
+That is easy here because this load has no conditions. Writes whose conditions can fail are harder to batch, and we did not measure those.
+
+These are single runs of 10 s at commit 8eace91f, on 12 cores of a machine of 32. The last of each system is 30 s at a fixed rate, with waits that count from when a write was due.
+
+| | Clients | Writes a second | p50, ms | p99 | Seconds that the host withheld |
+|---|--:|--:|--:|--:|--:|
+| PostgreSQL, a transaction for each write, 32 connections | 64 | 5,520 | 8.4 | 97 | 5 |
+| The same, 128 connections | 128 | 4,688 | 3.4 | 622 | 16 |
+| PostgreSQL, `-batch 500`, 4 connections | 3,000 | 45,216 | 62 | 146 | 0 |
+| The same, 8 connections | 3,000 | 67,908 | 35 | 135 | 1 |
+| | 8,000 | 55,077 | 75 | 614 | 0 |
+| The same, 16 connections | 3,000 | **94,573** | 24 | 103 | 1 |
+| The same, 8 connections, `-rate 50000` | 5,000 | 50,011 | 5.8 | 17 | 1 |
+| Waybill, `with` | 3,000 | 31,931 | 76 | 379 | **192** |
+| Waybill, `hot-part` | 64 | 3,678 | 6.3 | 173 | 17 |
+| | 32 | 2,320 | 7.9 | 115 | 31 |
+| Waybill, `with`, `-rate 50000` | 5,000 | **25,515** | 10,299 | 18,222 | **498** |
+
+Waybill's four runs met a crowded host, and missed the target there. Its figures on a quiet host are in the table before this one.
+
+**Waybill has no lead over a PostgreSQL that batches.** That carried 94,600 writes a second where Waybill's quiet runs carried 89,500 at the same p99, and more connections might carry more.
+Against a transaction for each write, Waybill carries 14 times as many if the busy record is the write's own, and about as many if the busy record is the part.
+
+On four cores of a very crowded machine, with 1,000 clients and in turn, PostgreSQL with 8 connections and batches carried 48,600 and 49,600 writes a second, and Waybill 7,600 and 19,500.
+With 64 clients and a transaction for each write, PostgreSQL carried 3,400 there. Waybill's hot part ranged from 650 to 2,100, and that of cbd6d539 from 1,500 to 2,300.
+
 ## How it is tested
 
 - **The simulator.** Add `WithParts` and `InNewestFormat` (or `Upgrading`) to a seed of any family. `sim/check_parts.go` demands that a locked record changes
@@ -172,8 +202,33 @@ right behind the oldest write. The table has three alternating runs, with all no
 - **Real processes** (`test/parts_test.go`) race for trucks and make transfers among 17 balances, while nodes are killed and paused. The sum must hold
   in every read of all 17, in the exports of 20 cuts, and in one restored cluster.
 
+### On the code of 1.4.0
+
+These ran on real processes at commits from 772891a8 to 8eace91f, on six cores of a crowded machine. [A patch](runs/parts-at-full-size.patch) has the three tests that `test/` lacks.
+[20,000 fresh seeds](runs/seeds-1.4.md) with parts passed in the simulator, and [an independent checker](runs/promises-1.4.0.md) tested the serial order.
+
+| Check | Result |
+|---|---|
+| 30 racers for a truck of 10 | 100 runs of 100 passed. Each had a kill, a pause and over ten trucks. |
+| An offline hand-over after its own collections | The Go library's 12 cases with parts passed, with 200 kills of its outbox. |
+| Transfers among 17 balances, with three kills and three pauses | The sum held in all 179 reads of all balances. Each of 20 cuts was restored to a new cluster, and had the sum, with no balance below zero. Seven of the cuts had commits queued. |
+| 64 clients, whose writes each cross on two to four of four keys, with 15 kills and 15 pauses | The longest waits of three runs were 7.2, **8.5** and 6.3 s. The third had its data in memory. Every record added up. |
+| Plain writes | The code for parts was in 7 of 5,563 samples on three nodes, and in 5 of 6,793 on nine, at commit 8eace91f. That is about 0.1%. |
+
+The crossing clients stay under 10 s with little to spare. Their writes run one at a time, and even with no fault the longest wait was 1.9 to 3.2 s on that machine.
+
+**Unrelated writes keep their p99 while a shard is dead.** Of five nodes with their data in memory, we killed the two that held replicas of only one shard. 512 clients kept trying writes with that shard as their home or as a part.
+512 others made 2,000 writes a second to other records, at a fixed rate. Spells of 15 s alternated three times.
+
+| p99, ms | The shard serves | The shard is dead |
+|---|---|---|
+| Plain writes | 23, 24, 20 | 21, 21, 20 |
+| Writes with a part | 65, 74, 61 | 60, 65, 64 |
+
+A first try gave that rate to 64 clients. Those with parts could not keep its pace even with no fault, so only its plain writes count: 17 to 20 ms, against 19 to 21.
+
 ## What is left
 
 1. **The standard load and the drills** make no such writes, so the audit sees them only in `test/parts_test.go`.
-2. **The figures** of a long run at a fixed rate, PostgreSQL's beside them, and the p99 of unrelated writes while a shard is dead.
+2. **The figures** of a long run at a fixed rate, and PostgreSQL's for writes with conditions.
 3. **A consumer that starts from the records** may get the commit of a part without its record, if the record passed its deadline under the lock.
