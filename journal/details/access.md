@@ -108,3 +108,25 @@ nodes have run for 10 minutes on it. That has two consequences:
 - If most clocks are set back in the first 10 minutes after such an outage, a token that ended during it works again, for no longer than the outage lasted.
 
 A node that has rebooted has only its own clock until it hears half of the nodes. Meanwhile it takes `catalog rebuild` only from a token that has over 48 hours left.
+
+## Finer points of 1.4.0
+
+These hold for version 1.4.0. Each heading names the part of the manual that it adds to.
+
+### Tokens and certificates: names and prefixes
+
+An import creates events under any client's name. A token's prefixes may have 1,024 bytes in all.
+
+### Tokens and certificates: revoking tokens
+
+The list of revoked tokens takes 100,000 names in 366 days. To revoke more,
+[replace the keys](../../docs/operators/secure-cluster.md#8-replace-the-keys).
+
+### Tokens and certificates: limits on one client
+
+| What | Limit |
+|---|--:|
+| Connections | 16 |
+| Open requests. Each write of a batch, and each KiB, counts as one more. | 4,096 |
+| HTTP requests in a second. Pings and repeated writes count too, and a refused request counts as 100. | 5,000 |
+| Memory for large requests that are still arriving, and for answers that the client has not read | A fortieth of `--memory` |

@@ -169,3 +169,42 @@ Its node halts as soon as it meets one that has the recovery. Wipe it, or run [`
 | are fewer than half of the nodes | They serve nothing. |
 | have rebooted, or were all stopped or paused for over a lease | They wait for the survivor. Don't tell them to [do without it](../../docs/repair/node.md#shards-wait-for-an-absent-node). |
 | are half of the nodes and a majority of the shard, and one has kept running | **[They can still serve](../bugs/old-disks-serve-after-recovery.md)**, and what they acknowledge is lost. So switch them off before you recover, and start them only where they reach the cluster. |
+
+## Finer points of 1.4.0
+
+These hold for version 1.4.0. Each heading names the part of the manual that it adds to.
+
+### Import and export: import a CSV file
+
+A spreadsheet may use commas, semicolons or tabs, and have a title above the header. The text must be UTF-8, or have a
+byte order mark, unless you give `--encoding`, such as `windows-1252`.
+
+### Import and export: move records between clusters
+
+You can write the lines of an export yourself. An event then needs only its `event`, and a record needs no `histories`.
+A seq must be a time between 2020 and now, in microseconds since 1970.
+
+The first and last lines of a backup's export show that the file is whole, so the import refuses a file that is cut
+short or has lost a line. To move only some records, export them with `--prefix`.
+
+### Import and export: what an import promises
+
+An import needs room for about the file's size in `--scratch`, and memory for a few times its longest record.
+
+A [consumer of changes](../../docs/clients/changes.md) gets each imported record as a change of the kind `RECORD`, whose
+histories are still empty. Each event follows as a write with one append, under the event's own client and seq.
+
+An import takes all of an idle cluster's processors. While clients write it keeps to about half, but their writes can
+still wait several times as long as usual. A node that is overloaded serves its clients first. So run a large import
+outside the peak. [The journal](../import.md#speed) has figures, and `bench/import` measures them.
+
+### A lost majority: writes in doubt
+
+Each new owner tells up to three nodes outside its shard where it took over. These witnesses remember that until they
+restart. A cluster of three nodes has no witnesses. If a witness knows that writes were overwritten, the recovery prints
+`writes in the survivor's log never committed, and are left out`.
+
+### Which clusters a restore replaces
+
+A restored cluster replaces the cluster that was backed up, the clusters from which that one was restored, and any
+earlier restore of it that was backed up to the same place.

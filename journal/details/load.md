@@ -143,3 +143,34 @@ From Linux 6.5 on, cold reads pass the kernel's cache by, which halves their CPU
 Where they are refused, as many reads are still in flight. On other systems than Linux, at most 32 are.
 
 A continuous backup of that load, with follow-ups, saved about 150 GB in its first half hour. Much of that is full copies, which come less often as the data grows.
+
+## Finer points of 1.4.0
+
+These hold for version 1.4.0. Each heading names the part of the manual that it adds to.
+
+### Sizing: memory
+
+An idle node uses little of its budget. A busy node takes two fifths of the budget within seconds, up to 3.2 GiB, and
+more as its caches fill.
+
+### Sizing: disk
+
+During a peak a node puts off some tidying, and may fill up to a quarter of the free space with erased events.
+`erase-within` still holds. Each shard also remembers how far each [outbox](../../docs/clients/outbox.md) has got, which
+takes up to 46 MB a replica with hundreds of thousands of devices.
+
+A disk writes more than it keeps. For each write, a replica writes about 300 bytes if records expire within minutes, and
+an estimated 600 in a store of terabytes whose records live for weeks. Use a file system that has hard links, because
+the long log shares files with the store. Without them, each write costs about 85 bytes more.
+
+### Sizing: open files
+
+A node has a connection to each other node, to each hub server, and to its share of the scanners. Its store also keeps
+up to a quarter of the limit on open files. The node reserves at least 2,048 files for itself, and resets new
+connections when clients have taken the rest, so set the limit to several times the number of connections that you
+expect.
+
+### Monitoring: a slow node
+
+A slow node takes its shards back about 10 seconds after it recovers. If it was slow only under load, it tries again
+after 2 minutes, and then less and less often. If most nodes are slow, nothing moves.

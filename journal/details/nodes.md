@@ -258,3 +258,64 @@ Then it marks its directory, so that no older program starts there, and serves. 
 The stop [puts records' deadlines off](../../docs/clients/retention.md#how-late-a-record-can-expire) by its length. From 1.0.0 it may count from the cluster's last write.
 
 If that node returns with the old program, it can neither serve nor change the map, though its catalog member may still vote. Start the new program there, on the same disk or an empty one, or `waybill node remove` it.
+
+## Finer points of 1.4.0
+
+These hold for version 1.4.0. Each heading names the part of the manual that it adds to.
+
+### Installing: what has been tested
+
+| | Tested | Never tested |
+|---|---|---|
+| The package | It installs, and a node that is started with the unit's user and command takes a write. | Under a running systemd |
+| The image | Six nodes run from its files alone, read-only and as its user. | In a container runtime |
+| The chart | It passes Helm's linter, and six nodes with its flags and probes found a cluster. | On Kubernetes |
+
+### Settings, regions and clocks: keeping less
+
+After `keep-outcomes` is shortened, existing outcomes stay until their old time is up or the new time has passed from
+then, whichever comes first. You can undo a slip until that moment.
+
+### Add, remove and restart nodes: add nodes
+
+While a node is down, the balancer evens out the others and leaves that node's shards where they are.
+
+When at least nine nodes join together, whole shards move to the new nodes, and each node still shares its shards with
+about six others.
+
+### Add, remove and restart nodes: trust the disks
+
+Even with `trust-disks`, a node whose disk is empty, is visibly a copy, or has a damaged log checks with its peers
+first.
+
+### Add, remove and restart nodes: reboot every machine
+
+With 5 TB each, on disks that read 1 GB a second, 36 machines take two days to search their stores one at a time, and
+under 5 hours one zone at a time. To put fewer shards at risk at once, give `may-stop` half of a zone's nodes in place
+of `--zone`, which takes twice as long.
+
+### Add, remove and restart nodes: change addresses
+
+A node refuses to start if a node of its name is still running at the old address.
+
+Addresses may be DNS names. A running cluster remembers where each name last led, so it outlasts a name server that is
+down or wrong. A node that is starting needs the right answers.
+
+### Upgrade: what finalizing turns on
+
+Until an upgrade is finalized, nodes and Go clients with `Direct` get no news of a shard's new owner. Each learns of the
+new owner when it next calls that shard.
+
+### A lost node or disk: a disk is full
+
+A node keeps a reserve of 16 MiB in the file `waybill-ballast`, so that it can still vote and be drained after another
+program has filled its disk. That reserve does not last long, so act soon.
+
+### Architecture: disks that go back in time
+
+A replica keeps the random ids of its shard's last 32 terms at hand (`shard/past.go`), and the older ones in the store
+(`shard/archive.go`).
+
+The lost disk normally stays a voter until its successor has caught up, and a replica that reboots meanwhile waits for
+every node. So if the map lists a dead node that holds nothing, the owner removes the lost voter first
+(`membership/plan.go`).

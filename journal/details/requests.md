@@ -147,3 +147,81 @@ These are the ranges of at least four runs, with the nodes on two cores of a bus
 
     go build -o bin/waybill ./cmd/waybill
     taskset -c 2 go run ./bench/http -server-cpus 0-1 -shards 64 -duration 4s -writers 3 -batch 256    # or -writers 256
+
+## Finer points of 1.4.0
+
+These hold for version 1.4.0. Each heading names the part of the manual that it adds to.
+
+### Writing: conditions
+
+- `current` has a counter's `total`, a `state`, or a history's length as `position`. It is the value at the moment of
+  the refusal, without any of the write's own operations. Every retry and look-up gets that same value.
+- A field that does not exist counts as 0 or `""`. A failed `expire` has no `current`.
+- `current` is also left out if your token may not see the record. After a restore it may be missing if the record has
+  been [erased](../../docs/clients/retention.md#when-the-bytes-go), or if it was the state of a
+  [part](../../docs/clients/atomic-writes.md).
+- The libraries give both fields under the same names, as in Go's `RefusedError.Current` and Python's `failed_op`.
+
+### Time to live and erasure: when the bytes go
+
+To keep the promise of `erase-within`, a node may have to rewrite its whole store once or twice in that time. A large
+store starts that work as late as it safely can, with between a tenth and a half of the time left. Most of the disk
+space comes back much sooner than the limit.
+
+### The outbox
+
+Each `Put` syncs the disk, and concurrent calls share one sync. After a quiet spell, a `Put` may also wait 0.25 s for a
+node to answer. In every language, closing an outbox also closes its client.
+
+### The outbox: how it works
+
+An outbox's claims take about 150 bytes each, and never expire.
+
+### Reading: stale reads
+
+With a `max_stale` of under 1 s, only shards that are read very often are answered nearby.
+
+### Writes to several records: a client's order
+
+In a library, a write with parts waits for each earlier write that shares a shard with it, unless their own keys are in
+the same shard. While a part's shard is unavailable, the write also holds up the client's later writes to its other
+shards.
+
+### Writes to several records: limits
+
+A look-up or a cancel does not send the parts. Its answer therefore has empty results in place of the states that the
+parts set, and has `failedPart`, an index into `with`, in place of `failedKey`. Under a token that is limited to
+prefixes, it has none of the parts' values.
+
+### Feeds: follow a feed
+
+Waiting reads do not hold up writes. A node holds one waiting read for each 80 KiB of its `--memory`, which is about
+26,000 by default, and refuses more as `OVERLOADED`.
+
+### Changes: choose what to follow
+
+`--from oldest` leaves out the changes that will be dropped within a minute. To go from two consumers to four, give
+parts 1/4 and 3/4 the cursor of part 1/2, and give the other two the cursor of part 2/2.
+
+Any token may read changes, but [a narrow token](../../docs/operators/access.md#narrow-tokens) must ask for a prefix
+that it covers. If the token is refused, `--follow` waits for a new token to appear in its `--token-file`.
+
+### Changes: start at a time
+
+Give the time in RFC 3339, with `Z` or an offset such as `-05:00`. The time is compared with cluster time, and may be in
+the future.
+
+A shard that was idle may also refuse a time in the oldest hour of `keep-log`, or from before the cluster's
+[upgrade](../../docs/operators/upgrade.md) was finalized.
+
+### Changes: PostgreSQL
+
+A setting that the driver for PostgreSQL does not support, such as `sslcrl`, is refused.
+
+The command refuses a prefix or a part that overlaps another consumer's, or that has rows in the table but no cursor. If
+you multiply the number of parts, the command shares the cursors out for you.
+
+### Changes: watch the lag
+
+An idle shard can hold `waybill_changes_lag_seconds` at up to 5 s. A shard without an owner delays only its own changes,
+and pages list that shard as `stuck`.
