@@ -80,6 +80,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
+- [s3-settings-are-ignored](s3-settings-are-ignored.md)
 - [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [second-node-undoes-a-retired-keys-roll](second-node-undoes-a-retired-keys-roll.md)
 - [second-revocation-undoes-a-roll](second-revocation-undoes-a-roll.md)
@@ -638,7 +639,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rolled-back-volume](rolled-back-volume.md)
 - [root-overruns-ext4](root-overruns-ext4.md)
 - [s3-hangs-and-goes-anonymous](s3-hangs-and-goes-anonymous.md)
-- [s3-settings-are-ignored](s3-settings-are-ignored.md)
 - [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvage-of-old-copies](salvage-of-old-copies.md)

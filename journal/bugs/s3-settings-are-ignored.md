@@ -1,6 +1,6 @@
 # s3-settings-are-ignored
 
-**State.** Fixed.
+**State.** Fixed in part. A profile still gives only credentials.
 
 **Found by** a search for settings that are silently ignored.
 
