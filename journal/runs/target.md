@@ -137,3 +137,14 @@ The slowest 1% spent 62% of their time waiting for admission, the clock or the s
 That node's p99 was 508 ms, and the six other owners had 97 to 135. It kept its shards, probably because its load excused it. The fix for starved hot owners aims at that, and has not been tried here.
 
 **Why it sank.** [The bug's page](../bugs/reboot-without-a-region-sinks-the-rate.md) has what we saw. [The first story above](#what-we-found) ended in much the same way, and some of the changes that ended it then were [left out of the release](../unpublished-release.md).
+
+## In 1.4.0
+
+**Does a third of the target hold on the code that is released?** The run above came before three fixes that aim at its misses: the collector's, the one for starved hot owners, and the early relief of an overloaded owner.
+It also lacked the target's reads, and its restore was interrupted. So we ask:
+
+1. Do 12 machines of 8 cores carry 133,000 aged writes a second at a p99 of 50 ms, and 100 ms with a region gone? If not, what rate meets the 50 ms, and where does the time go?
+2. Does the cluster recover from a reboot while a region is dark, and is every write kept through that, an upgrade and a loss of all power?
+3. Do 200,000 reads a second, beside 67,000 writes, have a p99 of 100 ms? Does each change arrive within 5 s? Does a restore reach 116 MB a second for each node, which is the target's four hours?
+
+The reasons for real machines, and for this many, are those above.
