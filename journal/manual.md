@@ -74,3 +74,33 @@ tokens and the default 2,000 shards. Packages, systemd, continuous backups and t
 | The help for `--with` said twice that it needs "format 9", which the page of concepts does not explain. | Reported to those who were editing that help. |
 
 The manual had 38,466 words before these changes, and 38,458 after them.
+
+## The last edit before 1.4.0
+
+The aim was about 25,000 words without the generated reference. **That aim is missed.** These counts are by `wc -w`, so
+they include commands and the bars of tables.
+
+| | Before | After |
+|---|--:|--:|
+| Concepts, guarantees and known issues | 4,323 | 4,146 |
+| The pages for clients | 9,546 | 8,591 |
+| The pages for operators | 10,950 | 9,693 |
+| The repairs | 6,939 | 6,757 |
+| **All 29 pages** | **31,758** | **29,187** |
+| `ARCHITECTURE.md` | 4,236 | 3,966 |
+
+Facts that two pages gave now stand on one. For example, the cases in which the keepers cannot help are only in the
+guarantees, and the catalog's size is only in the concepts. Rare details moved to the pages in [`details`](details), under
+the heading "Finer points of 1.4.0". `ARCHITECTURE.md` lost what the packages' own comments and this journal say. No
+block of commands that a test runs was changed, and no step of a procedure was dropped.
+
+**Why the edit stopped there.** Another 4,200 words could come only from these parts:
+
+- The repairs and the setup have 7,900 words. Nearly all are steps, expected output and warnings, and `waybill status`
+  can lead an operator to each repair.
+- The guarantees and the known issues have 3,200 words, which are promises, their limits and open bugs. Fixing bugs is
+  the way to shorten those.
+- The upgrade has 1,100 words, half of them for versions before 1.3.0. Those can go when such upgrades are no longer
+  supported.
+- The page on modelling has 1,200 words. It could move to `examples`, but that would lower the count and leave a reader
+  as much to read.
