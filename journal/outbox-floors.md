@@ -96,8 +96,9 @@ Both fixes had the owner guess, from a floor's value alone, what had dropped its
 The owner's note, its row in the stream table and its second kind of search are gone. Nodes store nothing for the rule, so it holds in format 8 too.
 A lower search can only end a write as `EXPIRED`. It never gives a write another's result, and neither does the look-up of the floor, of whose answer only `keptFrom` is read.
 
-The map gives the date (`Map.Left`). That is the fence of a restore, or the minute of a recovery. It has no date after two restores, after a restore of a cluster that was ever recovered, or if a recovery came within a minute of the one before or set the time back.
-The floor then falls to the cluster's restore, or to nothing, and the stream's earlier writes pass for signs. That is the price. There is one exception: if claims were lost only before a restore, a stream that began after that loss keeps its floor.
+The map gives the date (`Map.Left`). That is the fence of a restore, or the minute of a recovery. Recoveries within a minute share the first one's date. The map has no date after two restores, after a restore of a cluster that was ever recovered, or if a recovery's date lies in the future.
+The floor then falls to the cluster's restore, or to nothing, and the stream's earlier writes pass for signs. That is the price. If claims were lost only before a restore, two kinds of floor still hold: that of a stream which began after the loss, and one from the restored cluster's source whose lineage has a recovery.
+The second exception and the shared date came after [an independent test](bugs/lowered-floor-expires-a-backlog.md), and after the table below was measured. The model's 3,000 seeds of each mix still pass.
 
 The random test has three new mixes, `relapse`, in which an older copy sends after a step back, and up to four more recoveries and restores follow. Each mix had 3,000 seeds.
 

@@ -373,6 +373,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
+- [lowered-floor-expires-a-backlog](lowered-floor-expires-a-backlog.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)

@@ -44,8 +44,11 @@ and the newer copy applied the write again. **Third fix,** since removed: a floo
 - **The same, and a copy of the file then sends more writes of that stream below the floor, and a restore follows the recovery.** The stream then seems to have begun after its claims were lost, so the owner leaves the floor alone.
   That also happens if only the write's follow-up was kept. [An attempt](../runs/floors-without-the-exception.patch) drops this exception. But then every ordinary restore of a cluster that was ever recovered expires backlogs, and `TestAnIDFromBeforeADroppedFloorIsNoSign` fails.
   This case is not beyond mending: a restore would have to record its backup's lineage in the map. Format 9 was frozen before we saw that.
+- **Three disasters, of which the map has kept too little.** Both cases are the price of [a fix for right clocks](lowered-floor-expires-a-backlog.md), and the same record in the map would mend them.
+  In one, the floor's lineage already has a recovery, a further recovery sets the time back, another loses the claim, and the cluster is restored after the right time has passed the floor.
+  In the other, a recovery is made while the time is fast, a second sets the time back, a third loses the claim, and the backup is opened after the right time has passed the first.
 
-The last two cases are from reasoning, and have no script.
+The last three items are from reasoning, and have no script.
 
 ## Tests
 

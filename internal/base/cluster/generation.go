@@ -52,13 +52,13 @@ func minuteOf(generation uint64) uint64 {
 
 // Left reports whether the map's history had left a lineage before it issued a generation. Cluster time has not been below
 // at since then. That bound is 0 where the map can't tell, as a restore keeps no dates of the clusters before it.
-func (m *Map) Left(n LineageName, generation uint64) (at uint64, left bool) {
+func (m *Map) Left(n LineageName, generation, now uint64) (at uint64, left bool) {
 	var restore Restore
 	if m.Restore != nil {
 		restore = *m.Restore
 	}
 	if n.Cluster != digestOf(m.ID) {
-		if n.Cluster == digestOf(restore.Source) && restore.First < firstDated {
+		if m.IsRestoredFrom(n) && restore.First < firstDated {
 			return restore.Fence, true
 		}
 		return 0, true
@@ -67,19 +67,28 @@ func (m *Map) Left(n LineageName, generation uint64) (at uint64, left bool) {
 	if last < 0 && n.Recovery != 0 {
 		return restore.Fence, true
 	}
-	previous := restore.Last
+	previous, date := restore.Last, restore.Fence
 	for i, step := range m.Recoveries {
-		// A generation that only counts on from the one before has no date, and may have set the time back.
-		dated := step.Generation > max(previous+1, firstDated)
-		switch previous = max(previous, step.Generation); {
-		case i <= last || step.Generation >= generation:
-		case !dated:
+		// A generation that only counts on from the one before keeps its date, as do the rounds of one recovery.
+		if step.Generation > max(previous+1, firstDated) {
+			date = minuteOf(step.Generation-1) - uint64(time.Second.Microseconds())
+		}
+		if previous = max(previous, step.Generation); i <= last || step.Generation >= generation {
+			continue
+		}
+		if date > now { // A later step has set the time back.
 			return restore.Fence, true
-		case !left:
-			at, left = minuteOf(step.Generation-1)-uint64(time.Second.Microseconds()), true
+		}
+		if !left {
+			at, left = date, true
 		}
 	}
 	return at, left
+}
+
+// IsRestoredFrom reports whether a lineage is of the cluster whose backup filled this one.
+func (m *Map) IsRestoredFrom(n LineageName) bool {
+	return m.Restore != nil && n.Cluster == digestOf(m.Restore.Source)
 }
 
 // Restore is the catalog's record of filling the cluster from a backup.

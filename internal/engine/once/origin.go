@@ -73,19 +73,24 @@ func (o *Origins) ClaimsLost(stream string, p Policy) uint64 {
 	return o.RecoveredBefore(api.ShardOf(api.ClaimKey(stream), len(o.layout.Generations)), p)
 }
 
-// Unclaimed bounds the ids that a stream may have been given after a lineage ended, and whose claims a recovery has then lost.
+// Unclaimed bounds the ids that a stream may have been given after its floor's lineage ended, and whose claims a recovery has then lost.
 // There is none unless from is below before.
-func (o *Origins) Unclaimed(stream string, lineage cluster.LineageName, p Policy) (from, before uint64) {
+func (o *Origins) Unclaimed(stream string, floor uint64, lineage cluster.LineageName, now uint64, p Policy) (from, before uint64) {
 	m := o.layout
 	if len(m.Generations) == 0 {
 		return 0, 0
 	}
 	claims := api.ShardOf(api.ClaimKey(stream), len(m.Generations))
-	left, beforeRecovery := m.Left(lineage, m.Generation(claims))
+	left, beforeRecovery := m.Left(lineage, m.Generation(claims), now)
 	from = max(left, api.MinSeq)
 	switch {
 	case !m.IsRecovered(claims) && lineage.Cluster != o.name.Cluster:
-		return from, o.RecoveredBefore(claims, p) // That recovery came before the backup.
+		// That recovery came before the backup. The map lacks its id, so a floor whose lineage has any recovery counts as
+		// later, unless it is ahead of the restore. Otherwise an ordinary restore would expire the backlogs of open outboxes.
+		if m.IsRestoredFrom(lineage) && lineage.Recovery != 0 && floor < m.Restore.Fence {
+			return 0, 0
+		}
+		return from, o.RecoveredBefore(claims, p)
 	case m.IsRecovered(claims) && beforeRecovery:
 		// The write's shard may have lost the id and kept its follow-up, so later ids of the stream prove nothing.
 		return from, math.MaxUint64

@@ -29,7 +29,7 @@ func (o *Owner) checkFloor(t *task) bool {
 	default:
 	}
 	stream, floor := strings.Clone(id.Client), id.Seq
-	from, before := o.env.Origins.Unclaimed(stream, brief.Lineage, o.env.Policy)
+	from, before := o.env.Origins.Unclaimed(stream, floor, brief.Lineage, o.times().Time, o.env.Policy)
 	if from > floor || from >= before {
 		t.searchFrom = floor + 1
 		return true

@@ -110,6 +110,32 @@ func TestAnIDFromBeforeADroppedFloorIsNoSign(t *testing.T) {
 	}
 }
 
+func TestAStreamThatRanThroughARecoveryKeepsItsFloorInARestore(t *testing.T) {
+	r := newStreamsRig(t)
+	r.write("van/~a")
+	r.recover()
+	lineage, soonAfter := r.lineage(), r.now.Cluster
+	r.idle(10 * time.Minute)
+	later := r.now.Cluster - 1
+	r.restore()
+	require.False(t, r.finds("van/~a", soonAfter, lineage))
+	require.False(t, r.finds("van/~a", later, lineage))
+	require.True(t, r.finds("van/~a", fastFloor, lineage))
+}
+
+func TestTheRoundsOfOneRecoveryShareItsDate(t *testing.T) {
+	r := newStreamsRig(t)
+	lineage, dropped := r.lineage(), r.write("van/~a")+10
+	r.write("van/~sent")
+	for range 3 {
+		r.recover()
+	}
+	require.False(t, r.finds("van/~a", dropped, lineage))
+	r.write("van/~sent")
+	r.recover()
+	require.True(t, r.finds("van/~sent", fastFloor, lineage))
+}
+
 func TestASearchFindsAStreamThatWentOnAfterItsClaimsWereLost(t *testing.T) {
 	for name, keep := range map[string]time.Duration{"in the table": briefKeep, "among the outcomes": 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {

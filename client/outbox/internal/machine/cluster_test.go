@@ -63,7 +63,7 @@ type cluster struct {
 	// A restore counts the one up, and a recovery the other.
 	restores, recoveries    int
 	restoredAt, recoveredAt int64
-	// steps has the times of the recoveries since the last restore, or 0 for one without a date, and inherited that of the last one before.
+	// steps has the dates of the recoveries since the last restore, and inherited that of the last one before.
 	steps                 []int64
 	inherited, generation int64
 	lostClaims            bool
@@ -111,10 +111,11 @@ func (s *shard) cut(at int64) (claims bool) {
 }
 
 func (c *cluster) recover(s *shard, at int64) {
-	c.recoveries, c.steps = c.recoveries+1, append(c.steps, c.now)
+	date := c.now/minute*minute - second
 	if c.now/minute <= c.generation {
-		c.steps[len(c.steps)-1] = 0
+		date = append([]int64{c.restoredAt}, c.steps...)[len(c.steps)]
 	}
+	c.recoveries, c.steps = c.recoveries+1, append(c.steps, date)
 	c.generation = max(c.generation, c.now/minute) + 1
 	c.lostClaims = s.cut(at) || c.lostClaims
 	s.recovered, s.fence, s.recoveredAt, c.recoveredAt = c.recoveries, c.now, c.now, c.now
@@ -280,10 +281,12 @@ func (c *cluster) searchFrom(s *shard, id Item) int64 {
 	switch {
 	case claims.recoveredAt == 0 || restores == c.restores && claims.recovered <= recoveries+1:
 		return id.Seq + 1
-	case restores == c.restores && slices.Contains(c.steps[recoveries:claims.recovered-1], 0):
+	case restores == c.restores-1 && claims.recovered == 0 && recoveries > 0 && id.Seq < c.restoredAt:
+		return id.Seq + 1
+	case restores == c.restores && slices.Max(c.steps[recoveries:claims.recovered-1]) > c.now:
 		from = max(from, c.restoredAt)
 	case restores == c.restores:
-		from = c.steps[recoveries]/minute*minute - second
+		from = max(from, c.steps[recoveries])
 	case restores == c.restores-1 && c.inherited == 0:
 		from = c.restoredAt
 	}
