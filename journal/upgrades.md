@@ -46,6 +46,10 @@ Code below the node knows no older format, but for the readers of stored bytes. 
 It comes before all else that a node does, with both ports served by stand-ins. Waiting inside the running node would have left `catalog rebuild` and revocations free to change the disk.
 A node follows any peer that is past the wait, so a late one needs only one answer. Otherwise the node with the latest map decides, as an older map may lack a node.
 
+We tried [deleting the wait](runs/no-upgrade-wait.patch) for 1.4.0, as it matters only to operators of older programs. That saves 186 lines. We then made the likely mistake, and restarted one of three nodes of
+format 7 with the new program, as the steps from 1.3.0 say. With the wait, the node said why it waited, and the old program made the cluster healthy again. Without the wait, the old program refused that node's disk for good.
+Those steps take no backup, so the wait stays.
+
 **Finalizing** is one edit here, and nodes don't wait for it. The two steps guard against a node that goes back in between, which the closed port already does. To wait would have put the catalog on the way to serving.
 
 **A dead node.** We chose a flag, `--upgrade-without`, on any one node:
