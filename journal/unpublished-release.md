@@ -4,7 +4,7 @@ A build that followed 11942f21 called itself 1.2.0. It failed CI on [one unstead
 We kept its fixes with their tests, and left out its work on speed, since 1.3.0 only fixed bugs.
 Two later commits, 1f5343d6 and 7f31f5b0, also call themselves 1.2.0. Users may run those, so the changelog speaks of them, and [their data opens](../test/testdata/README.md).
 
-**Pages that speak of "1.2.0" with a figure mean that build:** [the old store's tail](aged-tail.md), [wide merges](wide-merges.md), and the runs of [speed](runs/speed-1.2.md), [the fleets](runs/fleet-1.2.md), [the target](runs/target.md), [the promises](runs/promises-1.2.0.md) and [the release](runs/release.md).
+**Pages that speak of "1.2.0" with a figure mean that build:** [the old store's tail](aged-tail.md), [wide merges](wide-merges.md), and the runs of [speed](runs/speed-1.2.md), [the fleets](runs/fleet-1.2.md), [the target](runs/target.md), [the promises](runs/promises-1.2.0.md) and [the release](runs/release.md#an-independent-test-of-120).
 The manual has none of those figures.
 
 ## Left out

@@ -1,9 +1,87 @@
-# An independent test of the release of 1.2.0
+# Tests of releases
+
+## 1.4.0
+
+The program and the libraries were installed outside the checkout, and used as the manual says. Everything ran on two cores of a busy machine, so no time here is a measurement.
+**No write was lost or doubled.** The test's own scripts are not in the repository. The results are of commit 5efaa118, unless another is named.
+
+### Installing 1.4.0
+
+In a fresh clone:
+
+    go run -C deploy/release . 1.4.0
+    dpkg --install dist/1.4.0/waybill_1.4.0_amd64.deb
+    pip install ./clients/python
+    (cd clients/typescript && npm ci && npm pack) && npm install clients/typescript/parcelwise-waybill-1.4.0.tgz
+    mvn -f clients/java install
+    go mod edit -replace github.com/parcelwise/waybill=CLONE && go mod tidy
+
+Maven and pip ran offline, with Debian's tools. The package went into a mount namespace. The libraries of aca921a3 (1.3.0) were installed in the same way.
+
+### The main job in each language
+
+Three nodes had TLS, narrow tokens and 64 shards. One program in each of the four languages used only the calls of 1.3.0. The four ran together, behind a proxy that broke the connection in place of 1% of its answers.
+
+1. Each program put writes into its outbox, and was killed after about 200 puts. Each write added $40 to a parcel, appended an event, and had a follow-up for a driver's cash.
+2. Each program started again on the same file, went on to 1,000 puts, and meanwhile made 400 plain writes, which it retried if they ended as unknown.
+3. One node was killed during step 2, and started again 5 s later.
+
+The check compared every result, every parcel's total, the order of every history and each driver's cash with what the program had asked for.
+
+| Nodes | Library in step 1 | Library in step 2 | All four languages |
+|---|---|---|---|
+| 1.4.0 | 1.4.0 | 1.4.0 | Right |
+| 1.4.0 | 1.3.0 | 1.3.0 | Right |
+| 1.4.0 | 1.3.0 | 1.4.0 | Right |
+| 1.4.0 | 1.4.0 | 1.3.0 | Right |
+| 1.3.0 | 1.4.0 | 1.4.0 | Right |
+| 1.3.0 | 1.3.0 | 1.4.0 | Right |
+| 1.3.0, upgraded node by node after step 3, and finalized | 1.3.0 | 1.3.0 | Right |
+
+Go's program was built anew for each library. Java's ran in step 2 as it had been compiled for step 1. The table was also right at ead2b29d, a draft of f519bae4.
+
+**One earlier run failed, by a mistake in the test's program.** Java's 373rd plain write had no result, as the program had closed its outbox just before. Closing an outbox closes its client, in 1.3.0 too.
+The class's comment said so, and the libraries' page now does. The program now waits for its plain writes first.
+
+### Programs and documents of 1.3.0
+
+The README's quick start, the first example of the three libraries' READMEs, and the billing example ran unchanged against a new `waybill dev`, with the old libraries and with the new.
+Each example ran twice, and counted its $40 once. The command line of 1.3.0 read the totals.
+
+At 4eebe202, no public name was gone or incompatible: in Go by `apidiff`, in Java by `javap`, and in Python by its signatures. TypeScript's declarations were compared only by reading.
+
+### Old data
+
+`TestDataAndBackupsOfOlderFormatsOpenWhole` passed its 26 cases: stopped disks, killed disks and backups of formats 2 to 9.
+
+Two programs of format 1, e4eaa77 and the parent of 895f0e29, each ran three nodes, which were stopped once and killed once. The new program refused every directory, with `has format 1, and this program reads only 2 to 9`.
+No file's bytes, mode or time changed, and the old program then served its record again.
+
+### Code that was to go
+
+| Search, at 4eebe202 | Found |
+|---|---|
+| `deadcode -test` | Nothing. Its two findings are an example, and a function that `bench/peers` calls. |
+| `deadcode` without tests, against the same for aca921a3 | In the product's packages, two more functions, which tests use |
+| Constants, fields and methods that nothing names | Nothing but keys of maps, methods of interfaces, and what tests use |
+| Runs of six lines that this release repeats | Generated code, declarations and tests, and no logic of the product |
+
+A review had listed three things that exist only for old programs:
+
+| What | Verdict |
+|---|---|
+| The name of the peer protocol of 1.0.0 | Deleted. `TestUpgradeGoesOnWithoutADeadNode` now expects the refusal's new wording. |
+| The layout of a history's cursor | Kept, as consumers have saved such cursors. |
+| The wait for all nodes in an upgrade from before 1.3.0 | Kept, as [without it one mistaken restart can't be undone](../upgrades.md#the-one-upgrade-that-stops-all-nodes). |
+
+Not run: a running systemd, containers, Kubernetes, arm64, Android, and the conformance suite of 1.3.0 against the new nodes.
+
+## An independent test of 1.2.0
 
 Someone who had written none of the code followed the manual. Upgrades and installs had two cores, on a machine with a load of 70 to 150, so no time here is a measurement.
 **No write was lost or doubled by an upgrade, a restore or an install.** The test's own scripts are not in the repository.
 
-## Found
+### Found
 
 | What | Now |
 |---|---|
@@ -13,7 +91,7 @@ Someone who had written none of the code followed the manual. Upgrades and insta
 | No page said how to depend on the Go library, that an upgrade puts deadlines off, or that it leaves a gap in `backup --follow`. | They do. |
 | After most nodes were away, [a Go client's write can wait 16 s more](../bugs/outage-spends-the-resends.md). | Fixed since: 7 s |
 
-## The scripts of earlier finds
+### The scripts of earlier finds
 
 All 127 ran at 52c63067, where 119 exited 0, and again at f980c6f0, where 116 did. An exit of 1 shows a bug, and 2 is no verdict. Nobody else has checked the changed copies.
 
@@ -32,7 +110,7 @@ All 127 ran at 52c63067, where 119 exited 0, and again at f980c6f0, where 116 di
 
 The 12 scripts with wrong clocks also ran with the newer shim of `test/known`, the two above as changed, and passed. Five that show a race passed five runs of five.
 
-## Upgrades
+### Upgrades
 
 Each of cf9abb2 (1.0.0) and 50b458a6 (1.1.0) ran three nodes with TLS, tokens, 64 shards and `backup --follow`, and got:
 
@@ -55,12 +133,12 @@ Each of cf9abb2 (1.0.0) and 50b458a6 (1.1.0) ran three nodes with TLS, tokens, 6
 
 An earlier run, to 32443476, passed up to the restore. There the check itself was wrong, as it wanted the cursor to go on.
 
-## Programs of 1.1.0
+### Programs of 1.1.0
 
 Its billing example, Go's examples, and the examples and snippets of the other three READMEs ran against a new `waybill dev`: with their own libraries, and unchanged with the new ones. Java's ran as compiled against the old jar.
 All gave the right totals, once Java's one bad line had a variable. Of the public names that were compared, only `api.CutApplied` is gone, which no page names. TypeScript's `Outbox.trouble` is now read-only.
 
-## Installing
+### Installing
 
 In a fresh clone of 32443476, outside the checkout:
 
@@ -79,7 +157,7 @@ Java's 104 conformance cases also ran with the JVM's usual `org.json` (20250517)
 
 Not run: a running systemd, containers, Kubernetes, arm64, Android, and a package of an older version.
 
-## The final code
+### The final code
 
 The server was frozen at 96a82292. There all the scripts above ran again, with the same verdicts, and the upgrades, old programs and installs passed at a smaller size.
 
