@@ -55,6 +55,7 @@ func TestWhoIsAnOutlier(t *testing.T) {
 		"a squeezed hot owner":      {Pace{Round: 40 * ms, Work: 2000, Taken: 71}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, true},
 		"squeezed, with little lag": {Pace{Round: 3 * ms, Work: 2000, Taken: 71}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, false},
 		"a hot owner's own network": {Pace{Round: 40 * ms, Work: 2000, Taken: 61}, Pace{Round: 2 * ms, Work: 1000, Taken: 54}, false},
+		"a hot owner that is full":  {Pace{Round: 25 * ms, Sync: 5 * ms, Work: 700, Taken: 73}, Pace{Round: 6 * ms, Sync: 4 * ms, Work: 230, Taken: 54}, false},
 		"hot on a crowded machine":  {Pace{Round: 40 * ms, Work: 2000, Taken: 97}, Pace{Round: 2 * ms, Work: 1000, Taken: 92}, false},
 		"all robbed":                {robbedHot, unharmed, false},
 		"rivals that do no harm":    {unharmed, sound, false},
