@@ -4,7 +4,7 @@ We ran the main job on the whole fleet, in format 9, and followed single writes 
 A typical write took 27 ms, where this hardware needs at least 2.3. The p99 was 310 ms at the nine load machines that their hosts starved least, and 920 ms at all thirty. The aim was 40.
 
 The machines were busy, and mostly with packets. The tail came from whichever owner had run out of idle time because its host took that away.
-The hosts withheld 13% of the median machine, against 5% in [the last such run](runs/fleet-1.2.md), which had a p99 of 60 ms. So this run can't say whether format 9 is quicker or slower than that code.
+The hosts withheld 13% of the median machine, against 5% in [the last such run](runs/fleet-1.2.md), which had a p99 of 60 ms. So this run can't say whether format 9 is quicker or slower than that code. [A later run](fleet-in-turn.md) compared two releases on the same machines.
 
 ## The questions
 
@@ -160,7 +160,7 @@ The fleet saturates near 520,000 writes a second, and keeps that rate under more
 
 ## What we tried
 
-**A starved hot owner now gives way.** The traces showed that the rule for robbed nodes was blind on these machines. [The bug's page](bugs/starved-hot-owner-passes-for-busy.md) has the fix, which took the p99 of a simulated story from over 1 s to 45 ms or less. It has not run on a fleet.
+**A starved hot owner now gives way.** The traces showed that the rule for robbed nodes was blind on these machines. [The bug's page](bugs/starved-hot-owner-passes-for-busy.md) has the fix, which took the p99 of a simulated story from over 1 s to 45 ms or less. On a fleet it [had to be narrowed](bugs/hot-shard-passes-round-its-replicas.md).
 
 **Rests are gone.** About 165 began in the ten minutes, beside 551 verdicts of slowness, and [they gained nothing that we could show](first-stall.md#the-second-run-and-the-verdict).
 

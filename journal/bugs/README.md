@@ -9,6 +9,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
+- [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -57,6 +58,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
+- [hot-shard-passes-round-its-replicas](hot-shard-passes-round-its-replicas.md)
 - [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)

@@ -1,6 +1,6 @@
 # starved-hot-owner-passes-for-busy
 
-**State.** Fixed, and shown in the simulator. The fix has not run on real machines. No answer was wrong.
+**State.** Fixed, and shown in the simulator. On real machines the fix [also moved hot shards that were only busy](hot-shard-passes-round-its-replicas.md), so it has been narrowed. No answer was wrong.
 
 **Found by** [following single writes across 120 machines](../where-the-time-goes.md).
 
@@ -10,10 +10,10 @@ Once the host took 50 to 69% for ten seconds, and writes waited up to 7.3 s befo
 **Cause.** A node that lags is excused if it has more load than its peers, unless it is *robbed*: others take 30 points more of its processors than of its peers'.
 On those machines the network and the host took 54% from the median node. And when a host withholds more, the network gets less, so the starved owner read only 71%.
 
-**Fix.** Load no longer excuses a lag if others take 30% of what they leave to the peers, and at least 10 points (`isSqueezed` in `liveness/outlier.go`). The node must still lag by the full factor of two.
+**Fix.** Load no longer excuses a lag if others take 30% of what they leave to the peers, and at least 10 points (`isStarved` in `liveness/outlier.go`). Its rounds must also take six times as long as its peers'.
 [The earlier objection to a ratio](../slow-is-not-dead.md#asking-the-kernel) was that the node with the fewest shards on a shared machine would pass for robbed. That node has no load to excuse it, so nothing changes for it.
 
-We tried both rules on the run's samples, for the seconds in which a machine owned the counter:
+Before that last condition was added, we tried both rules on the run's samples, for the seconds in which a machine owned the counter:
 
 | The owner's rounds a second | Seconds | Robbed, by the old rule | Squeezed |
 |---|--:|--:|--:|

@@ -1,0 +1,20 @@
+# hot-owner-admits-too-little
+
+**State.** Open. No answer was wrong. On one machine 1.3.0 stalls too.
+
+**Found by** [a run on 120 machines of two cores](../fleet-in-turn.md#the-ten-minutes), whose hottest counter had 5,500 calls a second.
+
+**How it showed.** The counter's owner was paused for 20 s. Its heirs had under 5% idle time, and never worked off the backlog, so writes waited up to 15 s. A zone was then cut off.
+From about 50 s after the pause the whole fleet's rate sank, from 250,000 writes a second to 91,000, although the median node was a quarter idle. The longest wait was 83 s. The backlog drained about 40 s after the zone's return, by when the load had ended.
+
+**Cause.** We have no metrics from those owners, so the first three steps come from one machine.
+
+1. Admission lets in as many calls as rounds have lately served in 10 ms, and at least 32 (`perRound` in `admission/limits.go`). That takes a round's whole length for the cost of its calls.
+2. On a starved node, packets and a follower's repair make a round last 40 to 100 ms whatever it admits. So the limit falls to its floor, and the node serves 300 to 1,000 calls a second. The fleet's hot owners logged rounds of 64 and 74 ms.
+3. The oldest ids go first, and those are copies that the woken node has forwarded. So almost no new write is decided.
+4. A hub server has 256 calls in flight, and sends the counter 5.5 a second. So writes that do not end fill its window in 46 s, and all its other writes wait behind them. That fits the time at which the fleet's rate began to sink.
+
+**On one machine.** Three nodes shared two cores with twelve spinning programs, under `bench --rate 1000 --hot-rate 10000 --hot-direct --hot-writers 900`. We paused the hot owner for 7 to 10 s.
+When that node woke, the heir's `admission_per_round` fell from 600 to between 32 and 50, and `writes_decided_total` rose by about 100 a second for 3 s.
+
+**Test.** None yet.
