@@ -78,7 +78,7 @@ At 604 s the hottest counter's owner was paused for 20 s, and at 640 s a zone wa
 | p50 and p99 with no fault | p99 40 ms | 27 and **220 ms** |
 | The p99 of the median second, and of the best | | 133 and 59 ms |
 | The longest wait with no fault | 10 s | 6.7 s |
-| The hottest counter's owner is paused | 2 s | **About 15 s**, and still rising when the zone was cut off |
+| The hottest counter's owner is paused | 2 s | **19 s**, and still rising when the zone was cut off |
 | A zone is cut off | 2 s | **83 s**, on top of that backlog |
 | Writes that waited over the promised 10 s | none | **2,508,097** |
 
@@ -88,12 +88,13 @@ At 604 s the hottest counter's owner was paused for 20 s, and at 640 s a zone wa
 
 The checks have three gaps:
 
-- **61 million of the writes were never read back**, so the audit could not have seen their loss. We gave the storage machines back on schedule, while the backlog had put off the load's last reads. The other 114 million were read back during the load.
-- **The backup was not verified to its end.** The check had read 35 GB of over 50 with no complaint when our time ran out. Its cuts were up to four minutes behind.
-- The audit counts 352 writes as refused for good, and finds that none of them shows up. We did not see why they were refused. The last run had none.
+- **61 million of the writes were never read back**, so the audit could not have seen their loss. We gave the storage machines back on schedule, while the backlog had put off the load's last reads. The other 114 million were read back.
+- **The backup was not verified to its end.** The check had read 35 GB with no complaint when our time ran out. The backup's cuts were up to four minutes behind, and its full copy had reached 1,825 of the 2,000 shards.
+- The audit counts 352 writes as refused for good, and finds that none of them shows up. The load waits 30 s for its last answers and then cancels the rest, and about that many were still open then.
+  So we take them for those cancels, but have not seen their records. The load had counted no wrong refusal up to its last second.
 
 Two things made the faults worse than in [the last run](where-the-time-goes.md), where they cost 5 to 6 s. At 617 s the nodes' own use rose from 21 to 30% of each machine for about 20 s, with four times the writes to disk. We take that for a merge that all nodes began together.
-And one of the hot shard's replicas had judged itself slow 4 s before the cut. It stayed half idle for 45 s, while the only other one in reach had under 7% idle time.
+And one of the hot shard's replicas had judged itself slow 4 s before the cut. It stayed half idle for 45 s, while the only other one in reach had under 10% idle time.
 
 ## What stands in the way
 

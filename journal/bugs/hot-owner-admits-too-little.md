@@ -4,8 +4,8 @@
 
 **Found by** [a run on 120 machines of two cores](../fleet-in-turn.md#the-ten-minutes), whose hottest counter had 5,500 calls a second.
 
-**How it showed.** The counter's owner was paused for 20 s. Its heirs had under 5% idle time, and never worked off the backlog, so writes waited up to 15 s. A zone was then cut off.
-From about 50 s after the pause the whole fleet's rate sank, from 250,000 writes a second to 91,000, although the median node was a quarter idle. The longest wait was 83 s. The backlog drained about 40 s after the zone's return, by when the load had ended.
+**How it showed.** The counter's owner was paused for 20 s. Its heirs had at most 10% idle time, and never worked off the backlog, so writes waited up to 19 s. A zone was then cut off.
+From about 50 s after the pause the whole fleet's rate sank, from 250,000 writes a second to about 90,000, although the median node was a quarter idle. The longest wait was 83 s. The load ended 15 s after the zone's return, and the backlog took about 30 s more to drain.
 
 **Cause.** We have no metrics from those owners, so the first three steps come from one machine.
 

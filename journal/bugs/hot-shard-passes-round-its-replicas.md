@@ -7,7 +7,7 @@
 **How it showed.** The owner of the hottest counter judged itself slow and gave its shards away. Three or four seconds later its heir did the same, and then the third replica. Each such move took the fleet's p99 to between 0.4 and 2 s for some seconds.
 
 **Cause.** [The fix for starved hot owners](starved-hot-owner-passes-for-busy.md) stopped excusing a lag by load once others took about 68% of the machine, against 54% from its peers.
-But a hot owner's own packets take that much. Its host also withholds 20 to 30% from whichever machine is the busiest, against 8% from the median one. Each of the three replicas read 71 to 75% while it owned the counter.
+But a hot owner's own packets take that much. Its host also withholds 20 to 30% from whichever machine is the busiest, against 8% from the median one. Nine of the ten verdicts that we read gave 71 to 75%.
 
 **Fix.** Such a node's rounds must also take six times as long as its peers' (`isStarved` in `liveness/outlier.go`). The first owner's rounds had mostly taken about four times as long.
 
