@@ -12,7 +12,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// appendJSON appends what protojson makes of a message, without spaces. The usual answers to writes, and pages of lists, are made by hand, for speed.
+// appendJSON appends what protojson makes of a message, without spaces. The usual answers to writes, and pages of lists and of histories, are made by hand, for speed.
 func appendJSON(buf []byte, message proto.Message) ([]byte, error) {
 	switch m := message.(type) {
 	case *api.AnswerBatch:
@@ -21,6 +21,10 @@ func appendJSON(buf []byte, message proto.Message) ([]byte, error) {
 		}
 	case *api.RecordPage:
 		if whole, usual := appendPage(buf, m); usual {
+			return whole, nil
+		}
+	case *api.HistoryPage:
+		if whole, usual := appendHistory(buf, m); usual {
 			return whole, nil
 		}
 	case *api.Answer:

@@ -9,7 +9,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-// pageEncoder writes a page of a list as JSON.
+// pageEncoder writes a page of a list or of a history as JSON.
 type pageEncoder struct {
 	buf     []byte
 	names   []string
@@ -29,18 +29,40 @@ func appendPage(buf []byte, page *api.RecordPage) (_ []byte, usual bool) {
 		encodeFields(&e, `,"counters":{`, r.Counters, e.signed)
 		encodeFields(&e, `,"states":{`, r.States, e.text)
 		encodeFields(&e, `,"histories":{`, r.Histories, e.unsigned)
-		if r.ExpiresAt != 0 {
-			e.raw(`,"expiresAt":`)
-			e.unsigned(r.ExpiresAt)
-		}
+		encodeIfSet(&e, `,"expiresAt":`, r.ExpiresAt, e.unsigned)
 		e.raw("},")
 	}
 	e.buf[len(e.buf)-1] = ']'
-	if page.Next != "" {
-		e.raw(`,"next":`)
-		e.text(page.Next)
-	}
+	encodeIfSet(&e, `,"next":`, page.Next, e.text)
 	return append(appendStamp(e.buf, page.Now, ""), '}'), len(page.Records) > 0 && !e.badText
+}
+
+// appendHistory reports whether the page has events, and all of them have a position and are in UTF-8.
+func appendHistory(buf []byte, page *api.HistoryPage) (_ []byte, usual bool) {
+	e := pageEncoder{buf: append(buf, `{"events":[`...)}
+	for _, event := range page.GetEvents() {
+		if event.GetPosition() == 0 {
+			return nil, false
+		}
+		encodeIfSet(&e, `{"position":`, event.Position, e.unsigned)
+		encodeIfSet(&e, `,"event":`, event.Event, e.text)
+		encodeIfSet(&e, `,"client":`, event.Client, e.text)
+		encodeIfSet(&e, `,"seq":`, event.Seq, e.unsigned)
+		e.raw("},")
+	}
+	e.buf[len(e.buf)-1] = ']'
+	encodeIfSet(&e, `,"next":`, page.GetNext(), e.unsigned)
+	encodeIfSet(&e, `,"cursor":`, page.GetCursor(), e.text)
+	encodeIfSet(&e, `,"now":`, page.GetNow(), e.unsigned)
+	return append(e.buf, '}'), len(page.GetEvents()) > 0 && !e.badText
+}
+
+// encodeIfSet leaves out a zero or an empty text, as protojson does.
+func encodeIfSet[V comparable](e *pageEncoder, opening string, v V, value func(V)) {
+	if v != *new(V) {
+		e.raw(opening)
+		value(v)
+	}
 }
 
 // encodeFields writes the fields in the order of their names, as protojson does.
