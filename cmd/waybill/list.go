@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -34,28 +35,50 @@ func newListCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
+		// The nodes make the next page while this one is printed.
+		pages := make(chan []*api.KeyedRecord)
+		ctx, stop := context.WithCancel(cmd.Context())
+		defer stop()
+		var errFetch error
+		go func() {
+			defer close(pages)
+			errFetch = fetchListed(ctx, c, &flags, options, cmp.Or(*limit, math.MaxUint64), pages)
+		}()
 		out := bufio.NewWriter(cmd.OutOrStdout())
-		for left := cmp.Or(*limit, math.MaxUint64); ; {
-			options.PageSize = int(min(left, api.MaxListRecords))
-			ctx, cancel := flags.inflow.withTimeout(cmd.Context(), flags.timeout)
-			page, err := c.ListPage(ctx, options)
-			if cancel(); err != nil {
-				return fmt.Errorf("listing: %s", plain(err))
-			}
-			for _, record := range page.Records {
+		for records := range pages {
+			for _, record := range records {
 				if flags.json {
 					err = cmp.Or(err, printMessageJSON(out, record))
 				} else {
 					printListed(out, record)
 				}
 			}
-			left, options.After = left-uint64(len(page.Records)), page.Next
-			if err = cmp.Or(err, out.Flush()); err != nil || left == 0 || page.Next == "" {
+			if err = cmp.Or(err, out.Flush()); err != nil {
 				return err
 			}
 		}
+		return errFetch
 	}
 	return cmd
+}
+
+func fetchListed(ctx context.Context, c *client.Client, flags *clientFlags, options client.ListOptions, left uint64, pages chan<- []*api.KeyedRecord) error {
+	for {
+		options.PageSize = int(min(left, api.MaxListRecords))
+		timed, cancel := flags.inflow.withTimeout(ctx, flags.timeout)
+		page, err := c.ListPage(timed, options)
+		if cancel(); err != nil {
+			return fmt.Errorf("listing: %s", plain(err))
+		}
+		select {
+		case pages <- page.Records:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if left, options.After = left-uint64(len(page.Records)), page.Next; left == 0 || page.Next == "" {
+			return nil
+		}
+	}
 }
 
 func printListed(out io.Writer, record *api.KeyedRecord) {
