@@ -38,7 +38,7 @@ The check compared every result, every parcel's total, the order of every histor
 | 1.3.0 | 1.3.0 | 1.4.0 | Right |
 | 1.3.0, upgraded node by node after step 3, and finalized | 1.3.0 | 1.3.0 | Right |
 
-Go's program was built anew for each library. Java's ran in step 2 as it had been compiled for step 1. The table was also right at ead2b29d, a draft of f519bae4.
+Go's program was built anew for each library. Java's ran in step 2 as it had been compiled for step 1. The table was also right at ead2b29d, a draft of f519bae4. The first and third rows were right again at 0549c796.
 
 **One earlier run failed, by a mistake in the test's program.** Java's 373rd plain write had no result, as the program had closed its outbox just before. Closing an outbox closes its client, in 1.3.0 too.
 The class's comment said so, and the libraries' page now does. The program now waits for its plain writes first.
