@@ -112,8 +112,9 @@ func TestCallersHearThatAStarvedNodeHasGivenWay(t *testing.T) {
 		}
 
 		// The starvation is over. Under this load the victim would go without shards for minutes, which are slow to simulate.
+		// With idle peers it need not wait out timeout.Rest.
 		s.rate /= 50
-		back := until + timeout.Rest + timeout.Probation + timeout.Return(s.shape.shards)
+		back := until + 2*timeout.Memory + timeout.Probation + timeout.Return(s.shape.shards)
 		for ; s.owned(victim) != share; s.runFor(time.Second) {
 			s.Less(s.now, back, "it gets its shards back")
 		}
