@@ -9,6 +9,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
+- [go-cannot-cancel-out-of-scope](go-cannot-cancel-out-of-scope.md)
 - [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
