@@ -105,3 +105,35 @@ The one failure is [a bug of the long log](../bugs/copy-aged-by-a-pause.md), whi
 The failed run did not print the difference. With 4 s added to the restart the test failed in the same line, and only `expiresAt` differed, by 4.3 s.
 The test now demands the exact deadline before the outage, and afterwards one that is later by no more than the time that has passed. Everything else in the export must still be equal.
 An independent review agreed that the test was wrong, and asked for that bound. The review also noted that the failed run cannot show that its events were whole, so the test now prints what differs.
+
+## The tests of the last day
+
+An independent test read every change to an existing test since 772891a8, and two older ones that nobody had checked again. One bound was too loose, and is now tighter.
+
+| Change | Verdict |
+|---|---|
+| The starved node gets its shards back within `timeout.Rest` | **Too loose.** The manual says about 10 s, unless the node was slow only under load. The story's peers are idle by then, and the shards are back after 13 s. With the rule for idle peers deleted, the story and the tests of `liveness` still passed. The bound is now 24 s, and the story fails without that rule. No story waits out a rest under load. |
+| The import's deadline may be later by the time that has passed | Sound, and stricter than the manual's 5 minutes. In ten runs the deadline did not move, and the bound was 1.0 to 2.5 s. With 4 s added to the outage it moved by 4.1 to 4.2 s in six runs, and the bound was at least 0.7 s above that. |
+| The owner's tests of floors are replaced | As strict about doubles, and they have more orders of disasters. The two deleted tests were of the deleted note. Their recoveries now change only the map, so only the test on real nodes has a recovered shard. They missed [two stories that expired a backlog](outbox-floors.md), which now have tests. |
+| The model's owner follows the new rule, and then its fix. The transcripts were made anew. | The model's checker is unchanged, and it has three more mixes. It puts no bound on unsent writes that end as `EXPIRED`. |
+| The test of floors on real nodes asks for `keptFrom` first | As strict. It has a second recovery, and still demands the sent write's position, and none for the other stream. |
+| The script of `fast-time-hides-a-sent-write` tells of a file of 1.3.0 | Its former story is now a test that passes. |
+| `TestUpgradeGoesOnWithoutADeadNode` expects another text | As strict. A request without a protocol must still get status 400 on all four paths, and the text now names both sides. The test of handshakes still offers the protocol of 1.0.0. |
+| The tests of sweeps, of `backup verify`, of buckets and of pages in JSON | As strict. Their helpers or signatures changed, and they have new cases. |
+| A hot owner that is full is no outlier | A new case. All earlier cases and stories are kept. |
+
+At a peak, dead event files now wait to share a sweep. An overdue file is still swept whatever its share of garbage.
+We ran [`erasure.py`](imports-and-outboxes/erasure.py) once on a build that always takes itself to be at a peak. All seven texts were in the nodes' files before, and none was after `erase-within` and the script's margin of 10 s. That run had no real load.
+
+### The corrections to the last check's checker
+
+The last check of the promises corrected its new checker six times. We read each against the manual and the failed records. All six stand, and none can hide a double or a wrong total.
+
+| The checker now allows | Verdict |
+|---|---|
+| A write that a recovery lists as in doubt may be at another position than its client was told. | Right. The manual says that the survivor's effect is kept. |
+| An outbox may take any time to empty, if it gives a result every 30 s. | Right. No rate is promised, and a missing result still fails. |
+| A write outside its token is settled by a cancel with `fateSuffices`. | It follows the manual, but Go's `Cancel` cannot send that. The checker also takes a cancel that is too late as settled, with no look-up. |
+| A file that is put back may send a write again that a restore undid, whichever of its answers shows that. | Right. The rule would be tighter if it asked that this answer came from such a file. |
+| Such a file may end that write as `SUPERSEDED`. | The answer is true, and the checker demands that the write is absent. The manual did not name this result. |
+| A read need not show a part that a recovery lost and `refused list` shows. | Right, and it needs both conditions. |
