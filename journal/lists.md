@@ -87,7 +87,7 @@ So the gap is narrower, and far from closed. A page with no records still costs 
 
 - Pages of 10,000 would cut the nodes' CPU to a third. The manual promises at most 1,000 whatever `limit` says, so a client would have to ask for more in a new way.
   An older node fills its page by insertion, in a time that grows with the square of the limit, so such pages should wait for a finalized upgrade.
-- The client takes 11 µs a record to decode and print, while the nodes wait. Pages in protobuf might save half of that, which is a guess.
+- The client takes 11 µs a record to decode and print. The command [now prints while the next page is made](runs/ways-in.md#two-changes), but the nodes still wait while it decodes. Pages in protobuf might save half of that, which is a guess.
 - A page still makes two reads for each shard, where about one was expected. We did not find out why.
 
 ## What went wrong

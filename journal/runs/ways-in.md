@@ -1,5 +1,117 @@
 # Every way in
 
+## 1.4.0 beside 1.3.0
+
+**We found no way in that steadily takes 1.4.0 half again as much processor time as it took 1.3.0.** Some short trials did, and repeats did not bear them out.
+Backups and writes of large events come nearest, at up to 1.3 times on the nodes. Every answer that the tools check was right.
+
+These runs compare 5efaa1182 with aca921a3. Three nodes and their clients shared four or eight cores of a machine whose load average was 70 to 220, and the two versions ran side by side unless a row says otherwise.
+So the waits are rough, and the same trial's processor time varied by up to twice from one minute to the next. Compare the two figures of a cell, and not one row with another.
+Each cell has **1.3.0 / 1.4.0**. A single figure is one run, and a range is of two to four. The nodes' time includes what they use when idle. We counted no packets.
+
+### Writes
+
+These are from `bench/ways` with no added round trip, in µs for each write. The two versions drifted apart in this run, so they did not meet the same noise.
+
+| | Nodes, event of 100 B | Client | Nodes, event of 8 KiB | Client |
+|---|--:|--:|--:|--:|
+| Go, asynchronous | 21 / 24 | 10 / 10 | 265 / 340 | 75 / 90 |
+| Java | 34–41 / 30–37 | 68–95 / 90–110 | 490 / 470 | 835 / 815 |
+| Python | 66 / 61 | 159 / 169 | 465 / 425 | 380 / 350 |
+| Python's `asyncio` | 58 / 49 | 137 / 138 | 325 / 390 | 380 / 440 |
+| TypeScript | 41–47 / 37–50 | 92–111 / 67–93 | 385 / 579 | 380 / 400 |
+| HTTP, batches of 250 | 29 / 25 | 15 / 13 | 370 / 310 | 90 / 60 |
+| gRPC, batches of 250 | 22 / 24 | 7 / 6 | 335 / 330 | 20 / 20 |
+| Go's outbox: puts | 113 / 141 | 164 / 156 | 620 / 770 | 790 / 780 |
+| Java's | 205 / 163 | 644 / 575 | 980 / 820 | 3,200 / 1,870 |
+| Python's | 240 / 181 | 362 / 373 | 790 / 650 | 1,310 / 1,210 |
+| TypeScript's | 126 / 168 | 241 / 251 | 500 / 820 | 1,020 / 1,060 |
+| Go's outbox: a backlog | 61 / 55 | 102 / 101 | 660 / 530 | 710 / 720 |
+| Java's | 118 / 92 | 319 / 247 | 630 / 780 | 1,460 / 1,400 |
+| Python's | 90 / 86 | 278 / 267 | 620 / 580 | 1,050 / 1,050 |
+| TypeScript's | 191 / 107 | 239 / 220 | 580 / 750 | 870 / 1,080 |
+
+The trials with 8 KiB last a second or two, and scatter widely. We repeated the worst three times. TypeScript's writes took the nodes 1,520–1,875 / 1,445–2,115 µs, its puts 1,730–2,770 / 1,970–3,100,
+and Go's writes 1,379–1,470 / 1,315–2,240. Those runs had eight cores for four, and we did not find out why both versions took four times as much as in the table.
+Longer runs, of `bench/http -writers 4 -batch 32 -event 8192 -ways stream`, gave 752 / 830, 446 / 502 and 541 / 695. So a large event seems to cost the nodes 10 to 30% more than it did.
+
+Lone requests are from `bench/http`, in µs of the nodes. Its first run over HTTP gave 144 / 220, and three further pairs gave 185 / 181, 254 / 252 and 181 / 192.
+
+| | The stream | HTTP | gRPC |
+|---|--:|--:|--:|
+| 256 writers, 100 B | 79 / 73 | 144–254 / 181–252 | 287 / 266 |
+| 64 writers, 8,000 B | 318 / 278 | 391 / 444 | 500 / 467 |
+
+| | 1.3.0 / 1.4.0 |
+|---|--:|
+| The standard load with follow-ups at 20,000 a second, µs of the nodes | 79–81 / 83–86 |
+| `bench/parts` with 256 clients: plain writes a second | 11,200 / 13,500 |
+| Each with a follow-up | 10,600 / 9,500 |
+| Each with a second record in `with` (run alone) | none / 5,100 |
+| **A light load's median**, in ms, at 1,000 a second on 2,000 shards, three runs in turn | 1.48, 1.39, 1.25 / 1.47, 1.32, 1.21 |
+| Its p99 | 12.8, 5.1, 2.8 / 10.7, 2.9, 4.2 |
+| `bench/idle`, % of one core | 17.6 / 18.0 |
+
+### Reads
+
+These are from the new `bench/reads`, in µs of the nodes for each record or event. Its store has 10,000 parcels, all in memory. [Cold reads](../cold-reads.md) were not timed again.
+
+| | The stream | HTTP | gRPC |
+|---|--:|--:|--:|
+| A strong read, 32 readers | 171 / 225 | 374 / 301 | 546 / 526 |
+| The same, 8 readers | 970–1,299 / 673–694 | 759–814 / 609–931 | 973–1,082 / 828–956 |
+| A stale read, 32 readers | 136 / 120 | 138 / 141 | 283 / 275 |
+| 200 records in one call, 32 readers | 20 / 18 | 15 / 17 | 11 / 14 |
+| A history of four events, 32 readers | 73 / 51 | 69 / 54 | 66 / 66 |
+| A page of 1,000 events of 100 B, 8 readers | 1.5–1.6 / 1.5–1.6 | 5.0–5.7 / 4.5–5.7 | 2.1–2.2 / 2.3–2.4 |
+| The same, newest first | none / 1.6 | none / 5.2 | none / 2.0 |
+| A page of 132 events of 4,000 B, 2 readers | 30 / 30 | 78 / 72 | 39 / 35 |
+
+A van's 200 parcels with their events took the nodes 12 to 26 ms through each library, in both versions.
+
+### A whole store
+
+[`whole-store.sh`](ways-in/whole-store.sh) fills 256 shards with parcels of ten events. The figures are seconds of processor time.
+
+| | 10,000 parcels: nodes | Command | 300,000: nodes | Command | The nodes' reads | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `export` | 0.43 / 0.43 | 0.17 / 0.19 | 1.7 / 1.9 | 0.6 / 0.6 | 5,500 / 6,900 | 2.1 / 2.4 |
+| `list --json` | 0.32 / 0.25 | 0.29 / 0.29 | 12.3 / 9.7 | 6.5 / 6.5 | 565,000 / 444,000 | 33 / 29 |
+| `changes` | 0.76 / 0.83 | 0.43 / 0.53 | 4.3 / 4.0 | 8.1 / 7.9 | 20,400 / 30,700 | 17 / 18 |
+| `backup` | 0.36 / 0.48 | 0.65 / 0.69 | 1.2 / 1.4 | 2.9 / 2.8 | 12,600 / 10,700 | 3.2 / 3.3 |
+| `export --from` that backup | 0.17 / 0.18 | 0.96 / 0.91 | 0.7 / 0.7 | 3.6 / 4.0 | 2,900 / 3,300 | 6.7 / 7.0 |
+| `restore` | 19 / 20 | 1.2 / 1.2 | 30 / 32 | 2.4 / 2.3 | 179,000 / 199,000 | 71 / 72 |
+
+With 231 MB, `bench/backup-rates` took the nodes 7.3–8.4 / 9.6–10.5 s a GB for a backup, and 52–54 / 56–57 for a restore. Each restore had the original's records.
+
+`import` is new. In `bench/import`, 10,000 rows of CSV took 0.1 s, and 300,000 took 1.0 s, with 2.4 s on the nodes. Parcels of ten events took 0.3 s for 10,000, and 2.3 s for 100,000, with 11 s on the nodes.
+
+### Two changes
+
+| Change | Before | After |
+|---|--:|--:|
+| A page of a history is written as JSON by hand. The nodes' µs for each of its 1,000 events, side by side: | 7.7, 7.1, 8.3 | 3.9, 4.6, 5.2 |
+| The same, newest first | 6.0, 8.6, 9.0 | 3.1, 3.7, 4.7 |
+| A history of four events, in turn | 74, 78, 83 | 75, 83, 72 |
+| `waybill list --json` fetches the next page while it prints. Seconds for 100,000 records in 256 shards, in turn: | 2.8, 2.9, 2.9, 3.9 | 2.1, 2.3, 2.5, 2.6 |
+| The same in 2,000 shards | 6.5, 3.5, 3.7 | 4.6, 3.4, 2.8 |
+
+Neither changes a byte of the output. With eight readers, the short history had first seemed a fifth dearer after the change, in three pairs of three. The longer runs in the table did not bear that out.
+
+### The gaps, and what stands in the way
+
+| Gap | Cause | What stands in the way |
+|---|---|---|
+| **A list is the worst.** In one run of each version, in turn and after the changes above, a million records in 2,000 shards took 95 / 59 s, and an export 6.3 / 6.7. The nodes took 119 / 98 s, against 10. | Each page of 1,000 proves and visits every shard: 6.8 / 4.1 million reads, against 28,000. The command takes 23 µs a record to decode and print, against 3. | [Larger pages](../lists.md#listing-a-whole-store) need a new request, and the protocol was frozen. |
+| A lone write costs the nodes two to three times the stream's over HTTP, and over three times by gRPC. Batches close that gap. | Go's HTTP and gRPC servers, [as measured below](#where-it-stands). | It takes other servers. |
+| A restore of 10,000 records takes 67 / 66 s. | It waits about a minute for [its fence](../backup.md) before it opens. | That wait keeps a refused write from applying later. |
+| A long history over HTTP still costs about twice the stream's. | The asked node decodes the owner's page, and encodes it as JSON. We took no profile after the change. | Nothing known. |
+| 32 readers of one feed's full pages got 503 `OVERLOADED` over HTTP from both versions, and the like by gRPC from 1.4.0. Eight did not. | A large answer is refused while the owner's link to the asked node is full. | The bound is meant. The Go library asks again, and a plain client must. |
+| A read takes the nodes 0.6 to 1.3 ms with eight readers, and far less with 32. | Probably [haste](../light-load.md): a calm node spends its idle processors on short waits. | It is the price of the median above. |
+| A backup costs the nodes 20 to 30% more than in 1.3.0, and a write of 8 KiB 10 to 30% more. Changes make half again as many reads, for the same processor time. | Not traced. [Borrowed texts](../borrowed-texts.md#what-readers-pay) are the likely cause for changes. | Tracing them takes a quiet machine. |
+
+## The first run
+
 [`bench/ways`](../../bench/ways) replaced a script, a proxy and a report for each of three languages. Its first run showed these gaps.
 
 | Gap | Cause | Change, and its gain by itself |
