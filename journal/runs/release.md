@@ -50,6 +50,10 @@ Each example ran twice, and counted its $40 once. The command line of 1.3.0 read
 
 At 4eebe202, no public name was gone or incompatible: in Go by `apidiff`, in Java by `javap`, and in Python by its signatures. TypeScript's declarations were compared only by reading.
 
+The conformance suite of 1.3.0, with its four libraries, also ran against nodes of 1986fd92. Of its 496 cases, 489 passed.
+The other seven are `another-cluster` and `restored-cluster-loses-an-address`. They fail in their last step, which expects a running client to move its write to an unrelated cluster.
+That write now stays `UNKNOWN`, by [the fix for a double](../bugs/stranger-refuses-for-good.md). The changelog lists the break, and says to restart such clients.
+
 ### Old data
 
 `TestDataAndBackupsOfOlderFormatsOpenWhole` passed its 26 cases: stopped disks, killed disks and backups of formats 2 to 9.
@@ -74,7 +78,7 @@ A review had listed three things that exist only for old programs:
 | The layout of a history's cursor | Kept, as consumers have saved such cursors. |
 | The wait for all nodes in an upgrade from before 1.3.0 | Kept, as [without it one mistaken restart can't be undone](../upgrades.md#the-one-upgrade-that-stops-all-nodes). |
 
-Not run: a running systemd, containers, Kubernetes, arm64, Android, and the conformance suite of 1.3.0 against the new nodes.
+Not run: a running systemd, containers, Kubernetes, arm64 and Android.
 
 ## An independent test of 1.2.0
 
