@@ -35,7 +35,7 @@ Each row is a newly founded cluster, with 14 s of warm-up and 30 s of the full l
 So the fall from 60 ms to 310 did not come between these two releases. We did not run the older build that had 60 ms, so the hosts are the likely cause and not a proved one.
 
 In the worst run of 1.4.0, the hottest counter's three replicas each gave their shards away within six seconds, and the p99 of four seconds was over 1 s. Under 1.3.0 the counter never moved.
-We did not compare the releases under faults on these machines, or again after the mend.
+We did not compare the releases under faults on these machines, or again after the mend. On one starved machine, [1.4.0 built the larger backlog](bugs/hot-owner-admits-too-little.md) after a hot owner's pause in six of seven pairs, for a cause that we did not find.
 
 ## Three designs
 
@@ -99,7 +99,7 @@ And one of the hot shard's replicas had judged itself slow 4 s before the cut. I
 ## What stands in the way
 
 1. **The hottest counter fills its owner.** That machine has 82,000 packets a second against the median's 51,000, and 10% idle time with no fault. It has no room to work off a backlog, and [admission then lets in too little](bugs/hot-owner-admits-too-little.md).
-   This is the first thing to mend, by relays and by a limit that tells a round's fixed cost from the cost of its calls.
+   This is the first thing to mend. A higher floor for admission did not help on one machine, and relays are the next thing to try.
 2. **One shard's backlog stops a hub server's other writes**, once it fills that client's window. So a fault of 2% of the load became the whole fleet's.
 3. **Packets.** The node uses 21% of the median machine, and the tunnel and the kernel 45%. A median write takes 27 ms, and even the best second had a p99 of 59 ms.
    Removing 9% of the packets gained nothing. [Over half](where-the-time-goes.md#computing-sending-disk-and-waiting) are clients' single calls, their replies and bare acknowledgements, and only fewer, larger nodes or another transport removes those.
