@@ -33,6 +33,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
+- [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -66,6 +67,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
+- [lowered-floor-expires-a-backlog](lowered-floor-expires-a-backlog.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
 - [member-of-a-copy-wins-a-real-vote](member-of-a-copy-wins-a-real-vote.md)
 - [missed-move-waits-for-old-peers](missed-move-waits-for-old-peers.md)
@@ -376,7 +378,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
-- [lowered-floor-expires-a-backlog](lowered-floor-expires-a-backlog.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
