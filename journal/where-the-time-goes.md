@@ -193,4 +193,4 @@ The trial at 86% also switched three other settings, and none moved the p99 by m
 2. **The hottest counter** has 2% of the writes, so its owner alone can decide the p99. That owner gets 5,500 calls a second, each in its own packets. Its followers could take a share of those calls, and forward them in packets that go anyway.
 3. **The hosts.** Writes that met no starved machine had a p99 of 50 ms. So even quiet hosts would probably miss the aim of 40 without fewer packets.
 
-[A third of the target](runs/target.md#in-format-9) has the same measurement for large machines in three regions.
+[A third of the target](runs/target.md#why-the-calm-p99-was-missed) has the same measurement for large machines in three regions.

@@ -1,58 +1,66 @@
 # reboot-without-a-region-sinks-the-rate
 
-**State.** Open. No answer was wrong. It showed before [the collector's fix](collector-keeps-an-overload-going.md), and has not been tried since.
+**State.** Open. No answer was wrong. [A patch](../runs/early-relief.patch) brings the shards home much sooner, but its gain in the rate was not clear enough for the release.
 
 **Found by** [a third of the target](../runs/target.md#in-format-9): 12 machines in three regions, with owners in two, at 133,000 aged writes a second.
 
-**How it showed.** With one of those two regions gone, the other's four nodes owned every shard and just kept up. One of them then rebooted. The rate sank to 81,000 a second, and stayed there for 50 s after the region had returned, until the run cut all power. Writes waited up to 80 s.
+**How it showed.** With one of those two regions gone, the other's four nodes owned every shard and just kept up. One of them then rebooted. The rate was 113,000 a second until the region returned.
+It then sank to 81,000, and stayed there for 50 s, until the run cut all power. Writes waited up to 80 s. That was before [the collector's fix](collector-keeps-an-overload-going.md), with `--memory 1280MiB`.
 
-**Cause, as far as we know it.** Two things met.
+**Cause.** The reboot only makes a backlog. The return then adds work to owners that have no processor to spare, and takes none away for a minute or more.
 
-- The nodes had `--memory 1280MiB`, and up to about 18,000 connections each. In the backlog three of the four collected garbage three times a second, against once in three seconds before the faults, and made only 90 to 130 rounds a second.
-- The returned region took little of the work. Its nodes logged that they were catching up, and none became ready in those 50 s, although two of them were over half idle. Their entries had to come from the four overloaded nodes.
+1. **The return adds work at once.** An owner reads the long log for the returned follower, and sends that at twice its present load (`core/replay.go`).
+2. **No shard moves before the last has caught up.** All shards take turns in one line (`core/fetch.go`), so they end together. And a shard goes only to a node that is ready as a whole (`isFit` in `shard/preference.go`).
+3. **The third region seldom helps.** It has every entry. But a node outside the owner zones gets a shard only from an owner that calls itself slow, and an owner that lost half of its processors did not do so in two runs. Its load probably excused it (`loadExplainsLag`).
 
-We took no profile, so we can't say which mattered more.
+**Test.** `bench/relief` shows it on real processes. The patch has two stories for the simulator, with four planted bugs.
 
-**To try.** Repeat the run with the collector's fix, and with the target's memory. If the returned nodes still lag, an overloaded owner should feed first the followers that could take its shards.
+## On one machine
 
-**Test.** None. [A trial in the simulator](#on-one-machine) shows the late return of shards, but not the sinking rate.
+`bench/relief` runs three nodes, of which a and b own the shards and have one core each. It pauses a for 40 s, and wakes it.
+A profile of b on a crowded machine shows no single new cost after the return. Reading the long log took 9% of its core, the collector 7%, and Raft's general path 8%. Serving the clients' sockets rose from 10% to 23%, as b fell into overload.
 
-## The likeliest cause
+We ran these on a quiet machine, old and new in turn, with four such clusters side by side. Node b alone served about 65,000 a second.
 
-**This section is reasoning from the code**, apart from the table. No profile of the real run supports it.
+| Build | Offered | Served a second in the 30 s after the return | The longest wait, s | Node a has its first shards, and all, after |
+|---|--:|--:|--:|--:|
+| Commit 8eace91f | 64,000 | 47,600, 38,300, 42,500 | 14.5, 20.7, 16.8 | over 40 s |
+| With the patch | 64,000 | 54,500, 51,100, 46,000 | 10.6, 15.0, 15.7 | 2 to 4 s, and 20 to 22 |
+| Commit 8eace91f, six runs | 76,000 | 40,500 to 46,800 | 26.9 to 30.9 | over 40 s |
+| Without the slower catch-up of 3fa6c95f | 76,000 | 46,000, 42,400, 42,500 | 27.0 to 29.4 | over 40 s |
+| With the patch | 76,000 | 51,300, 42,900, 49,500 | 25.3 to 28.1 | 3 to 4 s, and 20 to 22 |
+| With only the patch's order of replays | 76,000 | 46,700, 45,700, 49,700 | 26.7 to 29.3 | 2 to 4 s, and 20 to 22 |
+| With only its early handover | 76,000 | **32,100, 33,000, 35,200** | some were never answered | over 40 s |
 
-The reboot only made the backlog. The rate was 113,000 a second until the region returned, and sank to 81,000 after that. So the return added work, and took none away.
+**The slower catch-up is not to blame.** An overloaded owner replayed at twice its load before that commit too, and the figures without the commit are the same.
 
-1. **The return adds work at once.** Each owner had fed one follower. It now also reads the long log for the other, and sends that at twice its present load or more (`core/replay.go`). That takes processors and makes garbage, on nodes that were short of both.
-2. **The replay follows the rate that is served, and not the debt.** The region had missed about 10 million writes in 81 s. At twice 81,000 a second, it has those after about 60 s, and all later ones after about two minutes. The run gave it 50 s. The more an owner's rate sinks, the later help comes.
-3. **No shard moves before the last has caught up.** All shards take turns in one line (`core/fetch.go`), so they end together. And a shard goes only to a node that is ready as a whole (`isFit` in `shard/preference.go`). So `wouldRelieve`, which hurries shards home from an overloaded owner, has no shard to hurry.
-4. **The third region can't help.** It has every entry. But a node outside the owner zones gets a shard only from an owner that calls itself slow, and more load excuses an owner's lag (`loadExplainsLag`).
+## The patch
 
-If that is right, the cluster would have recovered by itself in one to two minutes. The collector's fix makes the first step cheaper, and leaves the other three as they are.
+An owner replays first the shards that the returned node should own, and one to its end before the next. An overloaded owner hands each over as soon as that replica has caught up, though the node is not ready yet. A node whose disk is late refuses.
+The patch passed the simulator's thorough tests and 4,000 fresh seeds. We left it out for these reasons:
 
-### On one machine
+- It gained 19% at the lower rate and 10% at the higher, and the ranges overlap. No run had worked off its backlog after 40 s, because b still served the scanners' sockets and replayed its own shards.
+- The early handover alone was worse than no change in all three runs, and we don't know why.
+- The order alone did as well as the whole patch. A paused node probably calls itself ready too soon, so this rig does not test the handover. The simulator's story, which restarts the node, needs both halves.
+- The other shards wait longer for their replay. If the long log barely covers the absence, they could need snapshots. We did not measure that.
 
-The simulator shows the late relief. We cut one of three nodes of `thinNode` off for 60 s under load, at commit cbd6d539, with one seed. The load is a share of what the other two can serve.
-A simulated owner has about a thirtieth of a real one's writes, so `leastSpare` hides the effect unless it is made as much smaller.
+## On twelve machines
 
-| Load | `leastSpare` | The node is ready, and owns shards again, after |
-|--:|--:|--:|
-| 60% | 32 KiB | 5 to 10 s |
-| 105% | 32 KiB | **35 to 40 s**, with no shard until 35 s |
-| 105% | 1 MiB, as it is | 5 to 10 s |
+These are [the runs of 1.4.0](../runs/target.md#in-140). Region a was away for 82 s, and a machine of region b rebooted meanwhile. Each ran once.
 
-The replay began slowly, as the smaller `leastSpare` also pays for its first reads. It then ran at three to four times the load, so the second step's estimate may be too long.
-The rate did not sink. The simulator charges little for a replay's reads and decoding, and has no collector.
+| | 4 GiB, with a backup and a consumer | 1280 MiB | 1280 MiB, with the patch |
+|---|--:|--:|--:|
+| Applied a second while the region was away | 132,000 | 133,000 | **71,000** |
+| The same after its return | 134,000 for 73 s | 132,000 for 55 s, and then down to **38,000** | 188,000 for 55 s |
+| The region owned its first shards after | about 40 s | about 65 s | 5 s |
+| It owned its share after | about 70 s | about 115 s | about 25 s |
+| Collections a second on an owner, after the return | 0.4 to 0.6 | 1.2 to 1.4 | 0.6 to 1.6 |
+| Writes audited | 74,893,261, none wrong | 28,579,789, none wrong | 26,453,382, with [an alarm that clocks probably raised](../runs/target.md#two-audits-raised-an-alarm) |
 
-The sinking needs real processes, and we have not tried this:
+**The return alone no longer sank the rate, but the owners stayed at their limit for over a minute.** In the second run a host began to withhold 58% of one owner's machine in that time.
+That owner kept its 500 shards, as region a was not ready and region c was not asked. Waits passed 39 s, and 20,161 writes had no answer when the load ended. The other owners fell idle, probably because the clients' places were full of writes for that one.
 
-1. Start three nodes in three zones, with `--owner-zones a,b`. Give each two cores of its own, and so little memory that its heap is cramped.
-2. Pause the node of zone a for 80 s, as `bench/catch-up` does. Offer 5% more than the node of zone b then serves, which stands in for the reboot.
-3. Wake the paused node. Record each second the applied writes, the owner's `long_log_replayed_bytes`, and the shards that each node owns. Take a profile of the owner.
+**The third run can't be compared with the second.** One owner's host withheld 34 to 44% from the start, and the cluster was behind before the cut. The load never sent 2.3 million writes, and waits reached 90 s.
+We take that for the host's doing, as no replay ran yet, but one run can't clear the patch. After the return the shards came home in a quarter of the time, and the cluster worked off its backlog at 260,000 a second.
 
-The reasoning is wrong if the rate does not fall at the return, or if shards move before the replay ends. A second run with four times the memory tells the collector's share from the replay's.
-
-### A fix to try
-
-An overloaded owner should replay one shard to its end before the next, and begin with those that the returned node should own. It should hand each over as soon as that replica has caught up, though the node is not ready yet.
-Relief would then begin in the first second, and each shard that left would free processors for the next. An owner with time to spare should still wait, as `TestANodeThatWasCutOffGetsItsShardsGraduallyOnceItHasCaughtUp` demands.
+**To try.** Explain the early handover's loss, with a rig that cuts the node off. Then let an overloaded owner whose host starves it give shards to the third region.

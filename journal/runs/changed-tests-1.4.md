@@ -68,7 +68,7 @@ A second independent check read these after the freeze. **No wrong answer, lost 
 | Tables share a sieve | Sound. All of a table's hashes are in the sieve before the table can be read. |
 | Agendas know keys by their hashes | Two keys with one hash of 64 bits could put off an unasked expiry until the next search. No answer depends on an agenda. |
 | The heap's reserve, the bound on reads of heads, and the pace of checkpoints | No lasting stop. The node admits calls again when the late checkpoint ends, and that waits for no call. The deleted case of `schedule_test.go` tested a deleted rule. |
-| Catching up is slower while processors are short (3fa6c95f) | Sound. But long rounds now also slow a replay, so [the late return of a region](../bugs/reboot-without-a-region-sinks-the-rate.md#the-likeliest-cause) can meet more nodes. |
+| Catching up is slower while processors are short (3fa6c95f) | Sound. But long rounds now also slow a replay, so [the late return of a region](../bugs/reboot-without-a-region-sinks-the-rate.md#on-one-machine) can meet more nodes. On one overloaded owner we measured no difference. |
 | The quicker scrub, the encoder's prefetches and its holes for imports | Sound. |
 | Imports may fill a quarter of the queue (`admission/allowance.go`) | Sound. A refused piece is sent again, and the shard's mark keeps it from being done twice. While clients alone fill that quarter, an import makes no progress on that node, as is meant. |
 | A silent address is asked last (db93e852) | Sound. Every address is still asked, and callers get the index of the one that answered. |

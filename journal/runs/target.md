@@ -148,3 +148,92 @@ It also lacked the target's reads, and its restore was interrupted. So we ask:
 3. Do 200,000 reads a second, beside 67,000 writes, have a p99 of 100 ms? Does each change arrive within 5 s? Does a restore reach 116 MB a second for each node, which is the target's four hours?
 
 The reasons for real machines, and for this many, are those above.
+
+### The answer: no
+
+**We found no wrong answer, and the cluster carried the rate through every fault of the full story. It missed the target's waits, its reads and its rate of restore.** The changes met their 5 s except during faults.
+A second story, with less memory, [sank after the region's return](#with-less-memory).
+
+The nodes ran commit 09873448 unchanged. The load and the checks were built with [the rig's patch](target-in-format-9.patch), and [one script](target-steps.patch) did each step. Each story and trial ran once, unless the tables show more.
+There were 12 machines of six cores for the load, and three of eight for the bucket, the consumer and the atomic writes. The consumer read in twelve parts, where it had four before.
+Traffic went through tunnels on the machines' own cores. Processors may differ between machines, and speeds between runs.
+
+**The nodes had `--memory 4GiB`, and not 1280 MiB.** The target's nodes have 64 GB for the same rate and connections, so a cramped heap is no part of the question. The price is a warmer store.
+A node's files were 5.1 to 5.8 GB, or about 1.2 times its memory with the kernel's cache, where the target asks for 20. The long log kept 1.5 GiB, the window was 60 s, and outcomes were kept for 90 s.
+
+**No machine is left out.** In the calm minute the hosts withheld 4 to 39% of the nodes' machines, with a median of 14%, and 2 to 42% of the load's, with a median of 10%.
+Three of region a's four machines lost 30% or more and gave their shards away, so five owners did the work of eight.
+
+| Seconds | | Target | Measured |
+|--:|---|--:|--:|
+| | The upgrade from 1.3.0 under 20,000 writes a second | no write stops | 12 nodes in 61 s; the longest wait was 0.9 s |
+| | Writes audited in the upgrade, and [in the story with its fill](fleet/1.4.0/target-audit.txt) | none wrong | 1,342,711 and 74,893,261, and none wrong |
+| 0 to 64 | Calm: p50 and p99 | p99 50 ms | 54 and **175 ms** |
+| 64 to 143 | The backup takes its full copy | p99 50 ms | 55 and **210 ms** |
+| 143 to 154 | Region a is cut off: the longest wait | 2 s | **7.0 s** |
+| 154 to 188 | Without the region: p99 | 100 ms | **995 ms** |
+| 188 to 227 | A machine of region b is off for 5 s: applied a second, and the longest wait | 133,000; 10 s more | 132,000; **15.7 s** |
+| 227 to 300 | The region has returned: the same | 133,000 | 134,000, but 113,000 for ten seconds; **11.1 s** |
+| 300 to 338 | The region owns shards again: p99 | 50 ms | **250 ms** |
+| 338 to 390 | All power is off for 6 s: applied a second, and the longest wait | 133,000; 10 s more | 133,000; **27 s** |
+| | Changes: the longest lag before the faults, and after the return | 5 s | 1.0 and 1.8 s |
+| | The same at the cut, the reboot and the loss of power | 5 s | **9.7, 10.6 and 19.7 s** |
+| | Changes that were doubled, skipped or out of order within a key | none | none of 52,720,472 |
+| | Atomic transfers, at 200 a second | | 79,414, with every balance right; p50 217 ms |
+| | The restore | 116 MB a second for each node | **13**: 26 GB in 166 s |
+
+The audit found the promise of 10 s broken for 2.1 million writes. About 7.7 million of the fill's writes expired before they were read back, as planned, and 179,722 others were not read back.
+The consumer began about three seconds after the warm-up did, and counted 142,889 fewer writes than the load. So this run can't show by the count that no key's first or last change was missed.
+The upgrade was finalized after its load had ended. The restored cluster had the same digests for the counters, the accounts and 443,000 parcels.
+
+**The backup had no cut until the load had ended.** Its full copy went at about 90 MB a second, and the faults came before that copy was whole. A disaster in those minutes would have found nothing to restore.
+
+**The restore** spent 74 s checking the backup, and the rest sending it. The check's last 36 pieces took over 30 s of that. The bucket's one gateway was near the limit of its tunnel when we looked, and the nodes had idle time.
+So the figure is partly the rig's, and a backup this small says little about hours. The target's rate is not shown.
+
+### Why the calm p99 was missed
+
+**We found no rate that meets 50 ms on these machines.** Two more trials followed single writes, with [that patch](follow-writes.patch) less its two settings, and with no backup or consumer. Both were audited, and kept every promise.
+
+| Writes a second | p50, ms | p99 | p99 from regions a, b and c | Withheld from the median node, and the worst |
+|--:|--:|--:|--:|--:|
+| 133,000 | 57 | 310 | 310, 305, 315 | 15%, 53% |
+| 13,300 | 43 | 135 | 115, 120, 155 | 16%, 63% |
+
+At the full rate [a typical write](fleet/1.4.0/target-phases.md) spent 73% of its 56 ms in transit, 9% waiting for company, 8% waiting for rounds, 7% computing and 2% on disk.
+The distances alone ask for 12 to 37 ms, so a write from region c to an owner in region b has 13 ms for everything else. At a tenth of the rate, the median from region c was already 53 ms.
+
+The tail was the hosts'. In 89% of the slowest 1% of writes, a node's core stood still for a third of the longest step. One owner had 70% of those writes: its host withheld 53%, and it kept up to 381 shards.
+
+| The most that a host withheld on the write's way, in that second | Share of writes at 133,000 | p50 and p99, ms | Share at 13,300 | p50 and p99 |
+|---|--:|--:|--:|--:|
+| Under 10% | 13% | 37, 75 | 8% | 31, 49 |
+| 10 to 20% | 22% | 47, 124 | 15% | 31, 54 |
+| 40% or more | 35% | 104, 326 | 54% | 55, 158 |
+
+The last column rests on 700 sampled writes, so its p99 is rough. Quiet hosts might just meet 50 ms at a tenth of the rate, and would probably miss it at the full rate.
+**What stands in the way** is the distance, and [an owner that keeps its shards while its host starves it](../bugs/reboot-without-a-region-sinks-the-rate.md#on-twelve-machines). We made no attempt at either in this run.
+
+### The reads
+
+A third of the target is 200,000 strong reads a second beside 66,700 writes, at a p99 of 100 ms. A third of the reads ask for a whole history. Both trials took 35 s, on a store that fitted in memory, and the load found no wrong answer in either.
+
+| Trial | Reads: p50 and p99 at each load machine | Writes: p50 and p99 | Withheld from the median node, and the worst |
+|---|--:|--:|--:|
+| 3 million parcels, and 12 s of warm-up | 6 to 9 s, and **20 to 22 s** | 6.7 and 21 s | 21%, 59% |
+| 1 million parcels, and 30 s of warm-up | 53 to 112 ms, and **636 to 713 ms** | 70 and 595 ms | 17%, 50% |
+
+The first trial began while region a had given nearly all its shards away, so four owners met the whole load and fell behind. We therefore ran the second, with a longer warm-up.
+It carried the rate. Its busiest owners spent about 80% of their time in rounds, and the two machines whose hosts withheld 45 and 50% had thousands of calls waiting as they took shards back.
+
+### Two audits raised an alarm
+
+The last two audits, of the second trial of reads and of the patched story below, called `fresh-reads` and `shard-order` broken. The audit allows 50 ms for each load machine's clock, and by then the clocks had drifted **131 ms** apart.
+We measured each clock against one machine's, took that offset out of the trial's trace, and audited it again with the same 50 ms. Its 100 cases were gone, and every promise was kept.
+
+The patched story's trace was already deleted, so **its 177 cases were not checked again**. The three stale reads that its report shows were 5 to 12 ms beyond the allowance, which the same drift would explain. That build is not the released one.
+
+### With less memory
+
+We played the cut, the reboot and the return twice more with `--memory 1280MiB`, 3.8 million parcels, and no backup or consumer. [The bug's page](../bugs/reboot-without-a-region-sinks-the-rate.md#on-twelve-machines) has both runs.
+In each, the host of one of the four remaining owners withheld about half of its processors for a while, and the whole cluster's rate then fell to 29% and to 53%.
