@@ -183,6 +183,7 @@ These are single runs of 10 s at commit 8eace91f, on 12 cores of a machine of 32
 | Waybill, `with`, `-rate 50000` | 5,000 | **25,515** | 10,299 | 18,222 | **498** |
 
 Waybill's four runs met a crowded host, and missed the target there. Its figures on a quiet host are in the table before this one.
+Two of the four ran again at beada64b, on another machine, with 2 s or less withheld. `-rate 50000` carried 50,049 a second for 30 s, with a median of 29 ms and a p99 of 64, which meets the target. `hot-part` with 32 clients carried 4,870, with 4.9 and 35 ms.
 
 **Waybill has no lead over a PostgreSQL that batches.** That carried 94,600 writes a second where Waybill's quiet runs carried 89,500 at the same p99, and more connections might carry more.
 Against a transaction for each write, Waybill carries 14 times as many if the busy record is the write's own, and about as many if the busy record is the part.

@@ -1,6 +1,6 @@
 # The peak: where a write's time goes at 400,000 a second
 
-The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** [The final build](#the-final-build) carried 330,000 for a minute at a p99 of 39 ms, and no quiet host has offered it more. This page has the current account of each microsecond and millisecond,
+The aim was 400,000 standard writes a second on 12 cores at a p99 of 50 ms, and then 460,000. **We missed it.** [The release](runs/speed-1.4.md) carried 350,000 for a minute at a p99 of 41 and 56 ms, and 400,000 at over half a second. This page has the current account of each microsecond and millisecond,
 six changes, and what stands in the way. It follows [The CPU of format 9](cpu-of-format-9.md) and [The rounds of a busy node](busy-rounds.md).
 
 ## The runs
@@ -44,7 +44,7 @@ These are all the runs of e4141d97, in order, on one machine of 32 cores with a 
 
 The host grew quiet before the last two runs, which had been planned from the start. At 330,000 a second [an earlier build](runs/speed-format-9.md#the-standard-load) had 51 to 56 ms, at about the same processor time. That was another machine, and the new figure is of one run.
 The first five runs show that the peak has no slack for a host that withholds 4 to 9% of the machine. On that host 1.3.0 had the shorter tail, but it also lost less time, so one pair can't rank the builds.
-So 400,000 a second, and 260 s at 300,000, still have no figure from a quiet host.
+[Later runs](runs/speed-1.4.md) have 400,000 a second, five and ten minutes, and more pairs with 1.3.0.
 
 ## Where each microsecond goes
 
