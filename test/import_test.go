@@ -81,6 +81,24 @@ func (c cluster) importPartly(lines []string, requests int64) {
 	require.ErrorContains(c.t, err, "incomplete")
 }
 
+// requireImportedDeadlines demands that so many records were each created once, with the file's very deadline.
+// A read can't show that, as any stall of the nodes puts deadlines off.
+func requireImportedDeadlines(t *testing.T, library *client.Client, prefix string, records int) {
+	t.Helper()
+	created := map[string]bool{}
+	for page, err := range library.Changes(t.Context(), client.ChangeOptions{Prefix: prefix}) {
+		require.NoError(t, err)
+		for _, change := range page.Changes {
+			if change.Kind == api.Change_RECORD {
+				require.False(t, created[change.Key], "%s was created twice", change.Key)
+				require.EqualValues(t, parcelDeadline, change.Record.GetExpiresAt(), change.Key)
+				created[change.Key] = true
+			}
+		}
+	}
+	require.Len(t, created, records)
+}
+
 func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	const events = 20_000
 	c := start(t, devcluster.Config{Shards: 1})
@@ -93,7 +111,9 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	begun := c.record(c.Node("n1"), "long")
 	length, _ := strconv.Atoi(begun.Histories["history"])
 	require.True(t, 2 < length && length < 2+events, "%+v", begun)
-	require.EqualValues(t, parcelDeadline, begun.ExpiresAt)
+	requireImportedDeadlines(t, library, "long", 1)
+	require.GreaterOrEqual(t, begun.ExpiresAt, uint64(parcelDeadline))
+	require.LessOrEqual(t, begun.ExpiresAt, uint64(parcelDeadline+time.Since(began).Microseconds()))
 	// An append would take the position of an event that is yet to come. All else may go on.
 	_, err = library.Write(t.Context(), "long", client.Append("history", "too early"))
 	require.ErrorContains(t, err, "the import of the history history is not finished")
@@ -154,6 +174,7 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 		}
 	})
 	defer stopLoad()
+	began := time.Now()
 	c.importPartly(lines, 12)
 	killed := begin(t, nil, "import", file, c.addr())
 	killed.says("not of one moment") // It has read the file, and now sends.
@@ -166,7 +187,20 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 		require.Contains(t, said, fmt.Sprintf("created %d records", len(lines)))
 		require.NotContains(t, said, "left out")
 	}
-	require.True(t, slices.Equal(slices.Sorted(slices.Values(lines)), exportedLines(t, c.addr(), "--prefix=imported/")))
+	exported := exportedLines(t, c.addr(), "--prefix=imported/")
+	stopLoad()
+	requireImportedDeadlines(t, library, "imported/", len(lines))
+	require.Len(t, exported, len(lines))
+	// If the nodes have stalled, that has put deadlines off, but by no more than the time that has passed.
+	latest := parcelDeadline + time.Since(began).Microseconds()
+	for i, want := range slices.Sorted(slices.Values(lines)) {
+		var got struct {
+			ExpiresAt int64 `json:",string"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(exported[i]), &got))
+		require.True(t, parcelDeadline <= got.ExpiresAt && got.ExpiresAt <= latest, "the deadline in %.200s", exported[i])
+		require.Equal(t, strings.Replace(want, fmt.Sprint(parcelDeadline), fmt.Sprint(got.ExpiresAt), 1), exported[i])
+	}
 }
 
 // Each write moves cash from a till to a driver, by a follow-up or by a part. So in a whole cut they add up to nothing.

@@ -106,6 +106,15 @@ The failed run did not print the difference. With 4 s added to the restart the t
 The test now demands the exact deadline before the outage, and afterwards one that is later by no more than the time that has passed. Everything else in the export must still be equal.
 An independent review agreed that the test was wrong, and asked for that bound. The review also noted that the failed run cannot show that its events were whole, so the test now prints what differs.
 
+### The same in a second test
+
+`TestAnImportOutlastsKillsUnderLoad` failed the first whole run of the release's checks, again under the race detector and again without printing the difference. Two of its nodes had logged that they were cut off.
+A copy that prints the difference then ran six times on starved cores, and once with two nodes paused for 3 s. Five of the seven failed, and two had no result within their time. In all five, only deadlines differed: they were 1 to 31 s later.
+So the first failure's cause is an inference.
+
+The export must now equal the file but for each deadline, which may be later by the time that has passed. An independent review agreed that the test was wrong, and found that bound too loose by itself.
+So both tests now also read each record's creation from the changes, and demand that it came once and with the file's very deadline.
+
 ## The tests of the last day
 
 An independent test read every change to an existing test since 772891a8, and two older ones that nobody had checked again. One bound was too loose, and is now tighter.
