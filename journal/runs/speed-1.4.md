@@ -9,11 +9,11 @@ No rate passed for PostgreSQL, so there is no ratio to it. No run had a wrong an
 | Ten minutes at that p99 | 330,000 a second | **Missed.** 270,000 passed, in one run. |
 | Bytes a write on one replica | 350 | Met in one run each: 328 over five minutes, and 312 over ten with records expiring. Neither store was old. |
 
-These are all the runs, on four virtual machines of 32 cores (AMD EPYC) that ran nothing else. Three replicas shared 12 cores and one real disk, without TLS unless a row says so.
+These are all the runs, on five virtual machines of 32 cores (AMD EPYC) that ran nothing else. Three replicas shared 12 cores and one real disk, without TLS unless a row says so.
 *Withheld* is the processor time that the host kept from the whole machine during a run, in seconds (`steal` in `/proc/stat`). Bytes are the kernel's count for one replica, in the second half of a run.
 The programs were built with `CGO_ENABLED=0 go build -pgo cmd/waybill/cpu.pgo`, but for the first version, which has no profile.
 
-The last three machines had [a patch to the load generators](stop-hopeless-trials.patch), or an earlier form of it. It ends a trial of five minutes once 2% of all its planned writes have waited over 50 ms, and a trial of ten minutes likewise in its first 110 s.
+The second to fourth machines had [a patch to the load generators](stop-hopeless-trials.patch), or an earlier form of it. It ends a trial of five minutes once 2% of all its planned writes have waited over 50 ms, and a trial of ten minutes likewise in its first 110 s.
 The figures of such a trial are of the seconds that it ran. The patch also gives a peer longer for its final check.
 
 ## In turn with 1.3.0
@@ -91,10 +91,28 @@ This machine also ran [writes to two records](../atomic-writes.md#beside-postgre
 The second machine ran `bench/trial 300000 15s --scanners 0 --hubs 8 --hub-in-flight 4096 --bad-links 0` once for each build. Both kept up.
 Version 1.3.0 had a p99 of 25 ms and took 25.6 µs a write, with 3 s withheld. The new build, 8eace91f, had 32 ms and took 26.8 µs, with 43 s withheld.
 
+## Each way in
+
+The fifth machine ran `taskset -c 8-15 go run ./bench/ways -server-cpus 0-7 -only '/30ms/100$'` once, a way at a time, on the released code. So the client was 30 ms from three nodes on eight cores, with events of 100 bytes.
+The host withheld under a second. Every answer was right, and every trial that has [a goal](ways-in.md#where-it-stands) met it.
+
+| | Go | HTTP | gRPC | Java | Python | TypeScript |
+|---|--:|--:|--:|--:|--:|--:|
+| `flood`, a second | 27,285 | 24,534 | 24,767 | 13,403 | 6,701 | 11,499 |
+| The nodes' µs for each of those | 96 | 52 | 45 | 65 | 80 | 67 |
+| `alone`, a second | 6,608 | 6,592 | 5,833 | | | |
+| `tasks`, a second | | | | | 7,575 | |
+| `paced`, p99 in ms | 35 | | | 66 | 68 | 69 |
+| `puts`, a second | 5,777 | | | 2,921 | 2,308 | 3,214 |
+| `backlog`, a second | 5,946 | | | 2,717 | 2,950 | 3,193 |
+| `van`, median in ms | 37 | | | 50 | 48 | 45 |
+
+Python is slower than in that page's run on another quiet machine, which had 9,100 for `flood` and 2,980 for `puts`. Each is a single run, and we did not look for a cause.
+
 ## What stands in the way
 
 At 400,000 a second on a quiet host, the new build keeps up with a median of 33 ms, but its p99 is over half a second. The misses at 330,000 and 370,000 have the same shape.
 In the one at 330,000, the median second had a p99 of 39 ms in the first 20 s, 43 ms in the next, and 351 ms in the third. So a backlog builds up for seconds at a time.
 These runs did not trace whether merges or the disk start it. [The peak](../the-peak.md#what-stands-in-the-way) has the account of the processors, which have about a tenth to spare.
 
-The aged load, PostgreSQL on that load, and `bench/ways` were not run again on these machines.
+The aged load was not run again on these machines, for Waybill or for PostgreSQL.
