@@ -80,6 +80,11 @@ A review had listed three things that exist only for old programs:
 
 Not run: a running systemd, containers, Kubernetes, arm64 and Android.
 
+### Runs of all the checks
+
+The first run of `.ci/run --all` failed in [a test of imports that was wrong](changed-tests-1.4.md#the-same-in-a-second-test). We stopped it after 33 minutes, with four stages still running.
+The second failed at once, because new entries had made the known issues longer than a page may be. We stopped that run too, shortened the page, and began a third.
+
 ## An independent test of 1.2.0
 
 Someone who had written none of the code followed the manual. Upgrades and installs had two cores, on a machine with a load of 70 to 150, so no time here is a measurement.
