@@ -31,7 +31,9 @@ func held(t *testing.T, node *devcluster.Node, clusterID string) (held feed.Held
 // The two nodes outside the shard stay up, and know where the next term began.
 func TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 5, Shards: 1, Window: longWindow})
+	// Followers that are stopped for longer than the cluster lease wait for the dead owner. They stand still through a
+	// write's 4 s and a restart, which can pass the least lease of 10 s on a crowded machine. This window makes it 24 s.
+	c := start(t, devcluster.Config{Nodes: 5, Shards: 1, Window: 6 * time.Minute})
 	c.collect(c.Node("n1"), "parcel")
 	clusterID := c.whereabouts().Cluster
 	var replicas, witnesses []*devcluster.Node

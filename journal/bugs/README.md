@@ -32,6 +32,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
+- [slow-list-omits-a-gone-shard](slow-list-omits-a-gone-shard.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)

@@ -115,6 +115,12 @@ So the first failure's cause is an inference.
 The export must now equal the file but for each deadline, which may be later by the time that has passed. An independent review agreed that the test was wrong, and found that bound too loose by itself.
 So both tests now also read each record's creation from the changes, and demand that it came once and with the file's very deadline.
 
+## A restart that outlasts the lease
+
+`TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten` failed once under the race detector. Its two followers stood still for about 10.5 s, which is over the cluster lease of 10 s, and so waited for their dead owner, as the manual says they may.
+The test now has a window of 6 minutes, and so a lease of 24 s. Its faults and assertions are the same. With 9 s added before the restart, the old test's followers wait and the new test passes. With 5 s added, both pass.
+An independent review agreed that the test was wrong, and that the new one is as strict. It also had the guarantees name this wait.
+
 ## The tests of the last day
 
 An independent test read every change to an existing test since 772891a8, and two older ones that nobody had checked again. One bound was too loose, and is now tighter.

@@ -84,6 +84,9 @@ Not run: a running systemd, containers, Kubernetes, arm64 and Android.
 
 The first run of `.ci/run --all` failed in [a test of imports that was wrong](changed-tests-1.4.md#the-same-in-a-second-test). We stopped it after 33 minutes, with four stages still running.
 The second failed at once, because new entries had made the known issues longer than a page may be. We stopped that run too, shortened the page, and began a third.
+The third failed two tests of real nodes under the race detector, which had both passed in the first. One [assumed a quick restart](changed-tests-1.4.md#a-restart-that-outlasts-the-lease), and the other showed [an open bug](../bugs/slow-list-omits-a-gone-shard.md). We stopped it after 17 minutes.
+
+**So no whole run of `.ci/run --all` has passed on this version, which a release needs.** It is not tagged.
 
 ## An independent test of 1.2.0
 
