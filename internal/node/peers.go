@@ -78,7 +78,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	if report.Readiness = cluster.ReadinessOf(why); why != nil {
 		report.Reason = why.Error()
 	}
-	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
+	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.EnabledFormat()
 	report.Member = n.catalog.Member()
 	report.Searching = !n.store.Checked()
 	report.NoRoomFor = n.misfits.list(n.mono())

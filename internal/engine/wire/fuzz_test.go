@@ -85,7 +85,7 @@ func FuzzPacket(f *testing.F) {
 
 // Even a packet that has nothing new shuts out a program that is too old for its cluster.
 func TestPacketOfAnotherFormatIsNotRead(t *testing.T) {
-	for _, format := range []cluster.Format{cluster.BaseFormat - 1, cluster.NewestFormat + 1} {
+	for _, format := range []cluster.Format{cluster.BaseFormat - 1, cluster.Format10 + 1} {
 		packet := pack(&liveness.Heartbeat{}, nil)
 		packet[0] = byte(format)
 		_, _, err := unpack(packet)

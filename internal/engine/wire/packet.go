@@ -191,8 +191,8 @@ type Packet struct {
 func Unpack(data []byte) (Packet, error) {
 	r := codec.NewReader(data)
 	format := cluster.Format(r.Uint())
-	if format < cluster.BaseFormat || format > cluster.NewestFormat {
-		return Packet{}, fmt.Errorf("a packet has format %d, and this node reads only %d to %d", format, cluster.BaseFormat, cluster.NewestFormat)
+	if format < cluster.BaseFormat || format > cluster.Format10 {
+		return Packet{}, fmt.Errorf("a packet has format %d, and this node reads only %d to %d", format, cluster.BaseFormat, cluster.Format10)
 	}
 	packet := Packet{Heartbeat: liveness.ReadHeartbeat(&r)}
 	h := &packet.Heartbeat

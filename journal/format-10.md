@@ -1,0 +1,13 @@
+# Format 10
+
+Fixes that need nodes to write or send something that 1.4.0 does not understand share format 10. The upgrade to it goes node by node, as that to [format 9](format-9.md) does, and the same rule holds.
+
+**Nothing of format 10 is written or sent until the map says that 10 is in use.** Code asks `Formats.Uses(cluster.Format10)`. A node must read and obey the format even while its own map says 9.
+
+The format is a draft, so it never reaches a user's disk by default. A process accepts it only if `WAYBILL_DRAFT_FORMAT=10` is in its environment, and then founds clusters in it and finalizes upgrades to it.
+[Format 9's page](format-9.md#why-a-switch-while-the-format-was-a-draft) has the options for such a switch. `NewestFormat` stays 9 until the draft is frozen, so no seed of the simulator changes its meaning. A story sets the formats in its map itself.
+
+## What format 10 adds
+
+| Addition | Where it is | Page |
+|---|---|---|
