@@ -187,9 +187,12 @@ func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch,
 		return r.did(len(s.events))
 	}
 	for rest := hull(files); rest.start.compare(rest.end) < 0; {
+		// Between its claim and its commit, nothing shows a slot to be in use.
+		r.store.writing.Lock()
 		v, step, segments := r.store.holdFirstPart(rest)
 		// Once a shard has left, merges may drop its cuts before the pointers that those hide.
 		keeps := r.store.slots.live(v).keeper()
+		r.store.writing.Unlock()
 		err := r.store.eachRow(segments, step, withEvents, func(sum *row) error {
 			if err := r.did(len(sum.value) + itemWeight); err != nil || !keeps(sum.slot, math.MaxUint64) {
 				return err
