@@ -12,6 +12,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/feed"
 )
 
 func newShardRecoverCommand() *cobra.Command {
@@ -60,6 +61,9 @@ func newShardRecoverCommand() *cobra.Command {
 		}
 		for _, loss := range losses {
 			printLoss(out, loss)
+			if err := printHoles(cmd, client, loss); err != nil {
+				return fmt.Errorf("%w\nNothing was changed", err)
+			}
 		}
 		if keepers.Lost {
 			fmt.Fprintln(out, "most keepers have lost their disks. --accept-loss chooses new ones, which by itself loses nothing")
@@ -150,6 +154,21 @@ func printLoss(w io.Writer, loss backup.Loss) {
 	default:
 		fmt.Fprintf(w, "shard %d: %s survives; writes from %s on may be missing\n", loss.Shard, loss.Survivor, archive.Describe(loss.Time))
 	}
+}
+
+func printHoles(cmd *cobra.Command, client *admin.Client, loss backup.Loss) error {
+	if !loss.HasHoles {
+		return nil
+	}
+	out, count := cmd.OutOrStdout(), uint64(0)
+	err := backup.EachHole(cmd.Context(), client, loss, func(h feed.Hole) {
+		count += h.Last - h.First + 1
+		fmt.Fprintf(out, "shard %d: lost: key %q, field %q, events %d to %d\n", loss.Shard, h.Key, h.Field, h.First, h.Last)
+	})
+	if err == nil {
+		fmt.Fprintf(out, "shard %d: every copy is damaged. The one on %s lacks those %d events, and the recovery keeps all the rest\n", loss.Shard, loss.Survivor, count)
+	}
+	return err
 }
 
 func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {

@@ -45,6 +45,9 @@ func (t *transfer) withSnapshot(id uint32, pick func(*core.Core) *shard.Replica,
 			return nil
 		}
 		summary = *replica.Summary()
+		if replica.Lost() { // Only a forced recovery picks such a one.
+			return n.store.ExportRemains(id)
+		}
 		return n.store.Export(id)
 	})
 	if snapshot == nil {

@@ -38,6 +38,7 @@ func (n *Node) Feed() http.Handler {
 	clients := new(clientWatch)
 	route("POST", feed.ImportPath, func(t *transfer) error { return t.takeImport(clients) })
 	route("GET", feed.RemainsPath, (*transfer).sendRemains)
+	route("GET", feed.HolesPath, (*transfer).sendHoles)
 	route("POST", feed.RevivePath, (*transfer).revive)
 	workers := new(desk.Desk)
 	route("POST", feed.DeskPath, func(t *transfer) error { return t.serveDesk(workers) })
@@ -143,6 +144,18 @@ func (t *transfer) Write(p []byte) (int, error) {
 // stream starts the response. The work on it yields to clients.
 func (t *transfer) stream() *feed.Writer {
 	return feed.NewWriter(&paced{ctx: t.ctx(), leisure: t.ctx(), w: t, budget: &t.node.background, clock: time.Now, since: time.Now()})
+}
+
+// pulseSeldom returns a pulse that leaves the response alone unless the work takes long. A failure can then no longer say why.
+func (t *transfer) pulseSeldom(out *feed.Writer) func() error {
+	last := time.Now()
+	return func() error {
+		if time.Since(last) < timeout.Stuck/4 {
+			return t.ctx().Err()
+		}
+		last = time.Now()
+		return errors.Join(out.Pulse(), t.control.Flush())
+	}
 }
 
 // await asks the core until it says yes, or for at most limit.

@@ -80,7 +80,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.EnabledFormat()
 	report.Member = n.catalog.Member()
-	report.Searching = !n.store.Checked()
+	report.Searching, report.Damaged = !n.store.Checked(), n.store.Damaged()
 	report.NoRoomFor = n.misfits.list(n.mono())
 	report.Space = n.space.read(n.directory.Store(), n.directory.Log())
 	report.WantsMemory = memoryWanted(n.store.Memory())

@@ -32,8 +32,26 @@ func (t *transfer) sendRemains() error {
 	if !known {
 		return errors.Join(errors.New("this node is starting, or replacing a replica"), err)
 	}
+	for i, r := range held.Replicas {
+		held.Replicas[i].LacksOnlyEvents = r.Damaged && t.node.store.LacksOnlyEvents(r.Shard)
+	}
 	out := t.stream()
 	return errors.Join(out.JSON(held), out.End())
+}
+
+func (t *transfer) sendHoles() error {
+	id, err := t.shard()
+	if err != nil {
+		return err
+	}
+	out := t.stream()
+	err = t.node.store.EachHole(id, t.pulseSeldom(out), func(key, field string, first, last uint64) error {
+		return out.JSON(feed.Hole{Key: key, Field: field, First: first, Last: last})
+	})
+	if err != nil {
+		return err
+	}
+	return out.End()
 }
 
 // revive founds a generation of a shard from this node's superseded replica. It makes a copy, so
@@ -73,6 +91,9 @@ func (t *transfer) revive() error {
 			data, tail = tail[0], tail[1:]
 			return data, nil
 		})
+		if err == nil {
+			err = t.node.store.CheckCopy(staged, t.pulseSeldom(out))
+		}
 		if err == nil {
 			err = t.found(id, func(c *core.Core, reply func(bool)) { c.Recover(summary, generation, wasAhead, staged, reply) })
 		}

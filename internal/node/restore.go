@@ -64,6 +64,8 @@ func (t *transfer) stage(id uint32) (summary shard.Summary, staged state.Staged,
 	if staged, err = n.store.Stage(id, in); err != nil {
 		return summary, nil, err
 	}
-	err = n.extend(&summary, staged, in.Message)
+	if err = n.extend(&summary, staged, in.Message); err == nil {
+		err = n.store.CheckCopy(staged, t.pulseSeldom(t.stream()))
+	}
 	return summary, staged, err
 }

@@ -24,18 +24,18 @@ func isFull(err error) bool {
 }
 
 // stage puts a peer's snapshot on the disk, if that has room.
-func (n *Node) stage(summary shard.Summary, r io.Reader) (staged state.Staged, err error) {
+func (n *Node) stage(summary *shard.Summary, r io.Reader) (staged state.Staged, err error) {
 	placements := n.catalog.Map().Placements
 	if int(summary.Shard) >= len(placements) {
 		return nil, errors.New("the snapshot is of a shard that the cluster does not have")
 	}
 	stage := n.store.StageNewcomer
-	if isNeeded(summary, n.catalog.Map().Replicas) {
+	if isNeeded(*summary, n.catalog.Map().Replicas) {
 		stage = n.store.Stage
 	}
 	err = n.misfits.try(summary.Shard, placements[summary.Shard].Revision, n.mono, func() (err error) {
 		if staged, err = stage(summary.Shard, r); err == nil {
-			staged, err = n.core.StageLog(summary, staged, r)
+			staged, err = n.completeCopy(summary, staged, r)
 		}
 		return err
 	})

@@ -198,7 +198,7 @@ func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	staged, err := n.stage(summary, r)
+	staged, err := n.stage(&summary, r)
 	if errors.Is(err, errStillNoRoom) {
 		return false, nil // The log has told of the last try.
 	} else if err != nil {

@@ -28,6 +28,8 @@ type Report struct {
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool   `json:"searching,omitempty"`
 	Member    Member `json:"member,omitempty"`
+	// Damaged has in order the shards whose copies in its store wait to be replaced.
+	Damaged []uint32 `json:"damaged,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.

@@ -175,6 +175,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	status.Problems = append(status.Problems, lostMembers(state, seen, health)...)
 	status.Keepers, status.TrustsDisks = sumUpKeepers(seen), state.Trust.On
 	status.Problems = append(status.Problems, status.keeperProblems()...)
+	status.Problems = append(status.Problems, damagedCopies(state, seen)...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if status.Waits = describeWaits(state, seen); status.Waits != "" {

@@ -63,5 +63,7 @@ func (c *consent) covers(loss Loss) bool {
 	worse := loss.founded < listed.founded || loss.Time < listed.Time
 	// A witness that has restarted since would leave writes in doubt that the operator has not been shown.
 	worse = worse || loss.Overwritten < listed.Overwritten
+	// Another survivor would lack other events than those that were listed.
+	worse = worse || loss.HasHoles && (!listed.HasHoles || loss.node != listed.node)
 	return is && !lostAgain && !worse
 }

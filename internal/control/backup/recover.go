@@ -34,6 +34,8 @@ type Loss struct {
 	Unsure []shard.UnsureWrite
 	// Overwritten counts the survivor's writes that another node knows never to have committed. They are left out.
 	Overwritten int
+	// HasHoles means that no replica is sound, and that the survivor lacks some events. EachHole lists them.
+	HasHoles bool
 
 	node       cluster.NodeID
 	generation uint64
@@ -154,6 +156,11 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 	for i, all := range remains {
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation, by: by}
 		best, lost := shard.Survivor(all, loss.generation)
+		if best < 0 {
+			all = shard.AllButEvents(all)
+			best, _ = shard.Survivor(all, loss.generation)
+			loss.HasHoles = best >= 0
+		}
 		if best >= 0 {
 			loss.reviveFrom(all, best, terms[loss.Shard], inDoubt)
 			loss.Survivor = view.Names[loss.node]

@@ -43,10 +43,10 @@ func (c *Core) Remains() (all []shard.Remains, known bool) {
 	return all, c.standing.caution != shard.Holding
 }
 
-// Survivor returns this node's replica of a shard, if a generation may be founded from it.
+// Survivor returns this node's replica of a shard, if a generation may be founded from it. The store refuses a lost one, unless that lacks only events.
 func (c *Core) Survivor(shard uint32, generation uint64) *shard.Replica {
 	r := c.slots[shard].replica
-	if r == nil || r.Lost() || !r.Superseded() || c.layout.Generation(shard) != generation {
+	if r == nil || !r.Superseded() || c.layout.Generation(shard) != generation {
 		return nil
 	}
 	return r

@@ -2,6 +2,7 @@ package core
 
 import (
 	"io"
+	"math"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -104,6 +105,11 @@ type withLog struct {
 func (w withLog) Discard() {
 	w.Staged.Discard()
 	w.log.Discard()
+}
+
+// ExportLog writes what StageLog reads. It waits for the disk, and may run on any goroutine.
+func (c *Core) ExportLog(to io.Writer, summary shard.Summary) error {
+	return c.long.Export(to, inLongLog(&summary).Whole(), math.MaxInt)
 }
 
 // StageLog reads the rest of a peer's snapshot, after the store has staged its part. It returns the

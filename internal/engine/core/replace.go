@@ -18,6 +18,8 @@ type replacement struct {
 	// log and doubt are the replica's own, if it is being replaced by a later state of itself.
 	log   *raftlog.Log
 	doubt shard.Doubt
+	// keepsLog is set if that log goes on from the snapshot.
+	keepsLog bool
 	// relapses is the node's count by then.
 	relapses uint64
 	// founds is set for the first replica of a generation.
@@ -29,6 +31,18 @@ type replacement struct {
 // how many are waiting.
 func (c *Core) ReceiveSnapshot(summary shard.Summary, data state.Staged, reply func(installed bool)) {
 	c.receiveState(replacement{summary: summary, data: data, reply: reply})
+}
+
+// LostAhead returns the summary of this node's replica, if that is lost and has applied more of the same history than a snapshot has.
+func (c *Core) LostAhead(snapshot shard.Summary) (own *shard.Summary) {
+	r := c.slots[snapshot.Shard].replica
+	if r == nil || !r.Lost() || r.Summary().Replica != snapshot.Replica || r.Summary().Applied.Index <= snapshot.Applied.Index {
+		return nil
+	}
+	if r.Withstands(snapshot.Past(), snapshot.Group.Nodes()...) {
+		return nil
+	}
+	return new(*r.Summary())
 }
 
 func (c *Core) receiveState(r replacement) {
@@ -104,6 +118,10 @@ func (c *Core) accept(r *replacement) bool {
 		return false
 	case ours && exists:
 		r.log, r.doubt, r.relapses = s.replica.Log(), s.replica.Doubt(), c.doubt.relapses
+		if r.keepsLog = s.replica.MendsWith(r.summary.Applied); r.keepsLog {
+			s.behind = true
+			break
+		}
 		if r.log.Contains(r.summary.Applied) || r.log.Hard.Commit >= r.summary.Applied.Index {
 			// The log may hold acknowledged entries beyond the snapshot, so it must stay.
 			c.decline(*r, true)
@@ -145,7 +163,11 @@ func (c *Core) replaced(r replacement) {
 	if log == nil {
 		log = raftlog.New(r.summary.Shard, uint64(r.summary.Replica), r.summary.Applied)
 	}
-	log.Restart(r.summary.Applied)
+	if r.keepsLog {
+		log.GoOnFrom(r.summary.Applied.Index)
+	} else {
+		log.Restart(r.summary.Applied)
+	}
 	c.slots[r.summary.Shard].start(r.summary, log)
 	// A generation is offered only once, so its first replica has no past that a disk in doubt could have forgotten.
 	if r.log != nil && r.relapses == c.doubt.relapses || r.founds {

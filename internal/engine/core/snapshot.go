@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"io"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -157,7 +156,7 @@ func (c *Core) sendSnapshot(w rankedWish, summary shard.Summary) {
 	sending := s.sending(w)
 	*sending++
 	r := &repair{Snapshot: c.config.Store.Export(summary.Shard), wish: w.SnapshotWish, shard: summary.Shard, index: summary.Applied.Index}
-	r.exportLog = func(to io.Writer) error { return c.long.Export(to, inLongLog(&summary).Whole(), math.MaxInt) }
+	r.exportLog = func(to io.Writer) error { return c.ExportLog(to, summary) }
 	s.repairs = append(s.repairs, r)
 	to := w.To.Node()
 	out := &stream{wish: w.SnapshotWish, bytes: &r.bytes, contactAt: c.now.Mono, patience: max(timeout.Abandon, s.patience[to])}

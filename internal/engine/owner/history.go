@@ -142,9 +142,10 @@ func (o *Owner) readPage(t *task, history sight, first, last uint64) {
 }
 
 // gapRefusal is for events that the head has, and the store has not. 1.0.0 could lose a trim from the head, or events
-// from the store. Nothing tells which, so no read passes over them: journal/bugs/upgraded-record-loses-sound-events.md.
+// from the store, and a forced recovery takes a copy that lacks events if there is no other.
+// Nothing tells which, so no read passes over them: journal/bugs/upgraded-record-loses-sound-events.md.
 func gapRefusal(first, next uint64) *api.Answer {
-	refusal := api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the events from position %d were trimmed or lost under version 1.0.0, and the history goes on at %d", first, next))
+	refusal := api.Refusal(api.Cause_TRIMMED, fmt.Sprintf("the events from position %d were lost, or trimmed under version 1.0.0, and the history goes on at %d", first, next))
 	refusal.Position = next
 	return refusal
 }

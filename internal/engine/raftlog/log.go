@@ -175,6 +175,12 @@ func (l *Log) Release(index uint64) {
 	l.tail = slices.Delete(l.tail, 0, count)
 }
 
+// GoOnFrom is for a store that has got the state up to one of the log's entries by other means than applying them.
+func (l *Log) GoOnFrom(index uint64) {
+	l.Release(index)
+	l.Hard.Commit = max(l.Hard.Commit, index)
+}
+
 // Trim forgets the applied entries that lie before a position in the shared log.
 func (l *Log) Trim(position uint64) {
 	index := l.base()

@@ -133,8 +133,7 @@ func (rec *Recovery) Take(shard uint32, replica uint64, applied EntryID) (*Log, 
 	case l.Hard.Commit > l.last.Index:
 		return nil, fmt.Errorf("%w: the log of shard %d lacks committed entries", wal.ErrDamaged, shard)
 	default:
-		l.Release(applied.Index)
-		l.Hard.Commit = max(l.Hard.Commit, applied.Index)
+		l.GoOnFrom(applied.Index)
 	}
 	return l, nil
 }

@@ -1,15 +1,22 @@
 package shard
 
 import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/wire"
 )
 
-// A bad block in the store takes part of a replica's applied state, but neither its
-// log nor its vote. So it keeps its seat, and falls silent as if its node were down.
-// Its log then stands still, the others' applied state passes it, and an ordinary
-// snapshot can take the place of both without a loss of anything that it acknowledged.
+// Damage in the store takes part of a replica's applied state, but neither its log nor its vote. So it keeps its seat,
+// stops following, and asks for a snapshot. That takes the place of its applied state, and its log stays as far as it goes on from there.
+//
+// One sound replica is enough, even if all the others are lost. They still vote, and take a new leader's first entry,
+// so the sound one can become the owner. If its log is too short for that, it sends its snapshot all the same,
+// and the receiver adds the entries that it had applied since (node/mend.go).
 
 // Lose tells a replica that has just started that its applied state is not whole.
 func (r *Replica) Lose() { r.doubt.lost = true }
@@ -17,20 +24,63 @@ func (r *Replica) Lose() { r.doubt.lost = true }
 // Lost reports whether the replica waits for a snapshot after Lose.
 func (r *Replica) Lost() bool { return !r.raft.OnFastPath() && r.doubt.lost }
 
+// askForSnapshot names no last entry, since a snapshot of any committed state will do.
 func (r *Replica) askForSnapshot() {
 	for _, node := range r.roster.peerNodes() {
-		r.roster.tell(node, wire.Message{Kind: wire.Lost, ID: uint64(r.state.Replica), Last: r.raft.Last()})
+		r.roster.tell(node, wire.Message{Kind: wire.Lost, ID: uint64(r.state.Replica)})
 	}
 }
 
-// ToldLost makes an owner send a snapshot. A replica declines one that its log has
-// the end of, so the owner of a quiet shard must first get an entry further.
+// HelpsToElect reports whether the replica is lost, and takes a message all the same.
+func (r *Replica) HelpsToElect(m *wire.RaftMessage) bool {
+	if !r.Lost() || r.doubt.active || r.doubt.distrustsDisk() {
+		return false
+	}
+	switch m.Type {
+	case pb.MsgPreVote, pb.MsgVote:
+		return true
+	case pb.MsgApp:
+		return m.LogTerm < m.Term
+	case pb.MsgHeartbeat:
+		return r.raft.Last().Term < m.Term && m.Commit <= r.raft.Last().Index
+	}
+	return false
+}
+
+// stepLost leaves the replica without a leader. It therefore never counts as ready, and proves nothing to be fresh.
+func (r *Replica) stepLost(m *wire.RaftMessage) (flush bool) {
+	if r.shuns(m) || r.awaitsComparison(m) || len(m.Entries) > 0 && !r.roster.env.takesIn(m) {
+		return false
+	}
+	r.raft.Step(m)
+	r.raft.ForgetLeader()
+	return true
+}
+
+// ToldLost has the owner send a snapshot, or any sound replica if there has long been no owner. A replica that names its last
+// entry declines a snapshot that its log has the end of, so the owner of a quiet shard must first get an entry further.
 func (r *Replica) ToldLost(id membership.ReplicaID, last raftlog.EntryID) {
 	switch m, member := r.state.Group.Member(id); {
-	case !member || !r.Owns():
+	case !member:
+	case !r.Owns():
+		if !r.doubt.silences() && !r.Superseded() && (r.Leads() || r.raft.Leader() == 0 && r.election.silence >= timeout.Leader) {
+			r.leader.repair.wishToMend(m)
+		}
 	case last.Before(r.state.Applied):
 		r.leader.repair.wishForSnapshot(m)
 	case r.raft.Last() == r.state.Applied:
 		r.leader.ownership.logTime()
 	}
+}
+
+func (r *repair) wishToMend(m membership.Member) {
+	if r.isLive(m) && !slices.Contains(r.mending, m.ID) && !slices.Contains(r.sending, m.ID) {
+		r.mending = append(r.mending, m.ID)
+		r.env.Wishes = append(r.env.Wishes, SnapshotWish{repair: r, To: m.ID, mends: true})
+	}
+}
+
+// MendsWith reports whether the replica is lost, and its log goes on from a snapshot that has all that it had applied.
+func (r *Replica) MendsWith(applied raftlog.EntryID) bool {
+	return r.Lost() && applied.Index >= r.state.Applied.Index && r.Log().Contains(applied)
 }

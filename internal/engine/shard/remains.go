@@ -30,6 +30,8 @@ type Remains struct {
 	Led raftlog.EntryID
 	// Damaged means that its store has lost a part of it.
 	Damaged bool
+	// LacksOnlyEvents means that this part is some events of its histories, and nothing else.
+	LacksOnlyEvents bool
 }
 
 // An UnsureWrite is one that a replica has logged, and does not know to have committed.
@@ -143,6 +145,15 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 		})
 	}
 	return best, !latest.Group.HasMajority(present) || !slices.ContainsFunc(all, canWin)
+}
+
+// AllButEvents is for a shard that has no sound replica. It returns those that lack only events, as if they were sound.
+func AllButEvents(all []Remains) []Remains {
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Damaged = all[i].Damaged && !all[i].LacksOnlyEvents
+	}
+	return all
 }
 
 // Surest returns the sound replica of best's generation whose log is known to have committed furthest, and how far.

@@ -22,6 +22,8 @@ type repair struct {
 	replayingTo membership.ReplicaID
 	// sending has the members that a snapshot is wished for or on its way to, and begun only the latter.
 	sending, begun []membership.ReplicaID
+	// mending is sending for the snapshots that need no leader (lost.go). It outlasts the term.
+	mending []membership.ReplicaID
 }
 
 func (r *repair) endTerm() { r.sending, r.begun, r.replayingTo = nil, nil, 0 }

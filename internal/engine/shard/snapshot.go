@@ -18,6 +18,8 @@ import (
 type SnapshotWish struct {
 	repair *repair
 	To     membership.ReplicaID
+	// mends is set if the member is lost, and the shard has no owner. Raft hears nothing of such a snapshot.
+	mends bool
 }
 
 func (r *repair) wishForSnapshots(ticksLed int) {
@@ -32,7 +34,7 @@ func (r *repair) wishForSnapshots(ticksLed int) {
 }
 
 func (r *repair) wishForSnapshot(m membership.Member) {
-	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.sending, m.ID) {
+	if m.ID != r.state.Replica && r.isLive(m) && !slices.Contains(r.sending, m.ID) && !slices.Contains(r.mending, m.ID) {
 		r.sending = append(r.sending, m.ID)
 		r.env.Wishes = append(r.env.Wishes, SnapshotWish{repair: r, To: m.ID})
 	}
@@ -63,6 +65,9 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 	m, member := r.state.Group.Member(w.To)
 	summary := *r.state
 	summary.Replica = w.To
+	if w.mends {
+		return summary, member && slices.Contains(r.mending, w.To)
+	}
 	needed := r.raft.Leads() && slices.Contains(r.sending, w.To) && member && r.mayCatchUp(m)
 	if needed {
 		r.begun = append(r.begun, w.To)
@@ -74,10 +79,14 @@ func (w SnapshotWish) Summary() (Summary, bool) {
 // failure. The replica must be flushed afterwards.
 func (w SnapshotWish) Done(index uint64) {
 	r := w.repair
+	isReceiver := func(id membership.ReplicaID) bool { return id == w.To }
+	if w.mends {
+		r.mending = slices.DeleteFunc(r.mending, isReceiver)
+		return
+	}
 	if !r.raft.Leads() {
 		return
 	}
-	isReceiver := func(id membership.ReplicaID) bool { return id == w.To }
 	r.sending, r.begun = slices.DeleteFunc(r.sending, isReceiver), slices.DeleteFunc(r.begun, isReceiver)
 	if index != 0 {
 		r.raft.SnapshotInstalled(w.To, index)

@@ -120,7 +120,6 @@ func (b *batch) addTape(frozen *tape, shards []uint32, tenancies map[uint32]tena
 
 // Replace implements state.Store. The slots that it leaves are tidied away later.
 func (s *Store) Replace(replacements []state.Replacement) error {
-	// The tidier must not look between a slot's claim and its commit, when nothing shows it to be in use.
 	return s.exclusively(func() error { return s.replace(replacements) })
 }
 

@@ -28,6 +28,8 @@ type chore struct {
 	writesBack bool
 	// taintedMeanwhile is when events were first erased since the chore began, or 0. Store.writing guards it.
 	taintedMeanwhile uint64
+	// passedOver are the slots whose pointers it has taken for dead.
+	passedOver []slot
 	// marked is the result of a marking.
 	marked map[*segment]liveEvents
 	// allowance is set by each survey while the chore runs.

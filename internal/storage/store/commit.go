@@ -1,6 +1,9 @@
 package store
 
-import "github.com/parcelwise/waybill/internal/base/durable"
+import (
+	"github.com/parcelwise/waybill/internal/base/durable"
+	"github.com/parcelwise/waybill/internal/base/invariants"
+)
 
 // An edit is what one commit changes.
 type edit struct {
@@ -52,12 +55,16 @@ func (s *Store) commit(e *edit) error {
 			added.taintedAt = s.now()
 		}
 	}
+	if invariants.Enabled {
+		s.assertNoNewHoles(next, e)
+	}
 	if err := s.logEdit(next, e); err != nil {
 		return err
 	}
 	hold(e.added)
 	s.mu.Lock()
 	s.view = next
+	s.slots.handOver(e.shards)
 	if e.dropBuffers != nil {
 		e.dropBuffers()
 	}

@@ -63,7 +63,7 @@ func (s *Store) adoptOld() (*view, error) {
 	s.slots.last = slot(notes.LastSlot)
 	v := &view{shards: map[uint32]tenancy{}, epoch: notes.Epoch, replayFrom: notes.ReplayFrom}
 	for shard, old := range notes.Shards {
-		v.shards[shard] = tenancy{slot(old.Slot), old.Lost, old.Summarized, old.KeptFrom, string(old.Summary)}
+		v.shards[shard] = tenancy{slot: slot(old.Slot), lost: old.Lost, summarized: old.Summarized, keptFrom: old.KeptFrom, summary: string(old.Summary)}
 	}
 	var e edit
 	add := func(level int, epoch uint64, c census) {

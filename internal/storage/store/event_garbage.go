@@ -187,15 +187,18 @@ func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch,
 		return r.did(len(s.events))
 	}
 	for rest := hull(files); rest.start.compare(rest.end) < 0; {
-		// Between its claim and its commit, nothing shows a slot to be in use.
-		r.store.writing.Lock()
-		v, step, segments := r.store.holdFirstPart(rest)
-		// Once a shard has left, merges may drop its cuts before the pointers that those hide.
-		keeps := r.store.slots.live(v).keeper()
-		r.store.writing.Unlock()
+		// Once a shard has left, merges may drop its cuts before the pointers that those hide. So each part needs its own look at the slots.
+		live, step, segments := r.store.holdFirstPart(rest, (*view).treeWithin)
+		keeps := live.keeper()
 		err := r.store.eachRow(segments, step, withEvents, func(sum *row) error {
-			if err := r.did(len(sum.value) + itemWeight); err != nil || !keeps(sum.slot, math.MaxUint64) {
+			if err := r.did(len(sum.value) + itemWeight); err != nil {
 				return err
+			}
+			if !keeps(sum.slot, math.MaxUint64) {
+				if n := len(r.passedOver); n == 0 || r.passedOver[n-1] != sum.slot {
+					r.passedOver = append(r.passedOver, sum.slot)
+				}
+				return nil
 			}
 			record = &sum.point
 			return sum.eachStretch(take)
@@ -209,20 +212,25 @@ func (r *rewrite) eachLivePointer(files eventFiles, visit func(*point, *stretch,
 	return nil
 }
 
-// holdFirstPart returns the start of a span, up to the end of one bottom cell, and holds the tree's segments for it.
-func (s *Store) holdFirstPart(all span) (_ *view, part span, segments []*segment) {
+// holdFirstPart returns the start of a span, up to the end of one bottom cell, and holds the segments that choose picks for it.
+func (s *Store) holdFirstPart(all span, choose func(*view, span) []*segment) (_ *liveSlots, part span, segments []*segment) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if cells := s.view.levels[bottomLevel].within(all); len(cells) > 1 {
 		all.end = cells[0].end
 	}
-	return s.view, all, hold(those(s.view.within(all), func(in *segment) bool { return in.old == nil }))
+	return s.liveLocked(), all, hold(choose(s.view, all))
+}
+
+// treeWithin leaves out an older layout, which has no pointers.
+func (v *view) treeWithin(wanted span) []*segment {
+	return those(v.within(wanted), func(in *segment) bool { return in.old == nil })
 }
 
 // mark counts the live events of the survey's event files.
 func (r *rewrite) mark() error {
 	// Some files may lack events of a lost shard. To count those could hide as many dead events of other shards.
-	sound := slices.Sorted(slices.Values(append(r.soundSlots(), r.live.staged...)))
+	sound := r.live.wholeSlots()
 	r.marked = make(map[*segment]liveEvents, len(r.files))
 	return r.eachLivePointer(r.files, func(record *point, s *stretch, file *segment) error {
 		if anyBetween(sound, record.slot, record.slot) {

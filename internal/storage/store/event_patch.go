@@ -154,7 +154,8 @@ func (p *filePatcher) end() (*segment, error) {
 	}
 	// A copy passes over damage to a lost shard, and reports any other.
 	_, isDamage := errors.AsType[*table.Damage](err)
-	if isDamage || errors.Is(err, errDangling) || errors.Is(err, table.ErrCannotPatch) {
+	_, isHole := errors.AsType[*hole](err)
+	if isDamage || isHole || errors.Is(err, table.ErrCannotPatch) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"math"
 )
 
@@ -56,19 +55,20 @@ func (r *rewrite) copyFiles(files eventFiles) (output []*segment, err error) {
 		writers[file] = r.store.newRunWriter(file.lowest, file.highest, math.MaxInt)
 		writers[file].options.Category = Sweeps
 	}
-	events, sound := r.store.newResolver(files, r.end), r.soundSlots()
+	events, whole := r.store.newResolver(files, r.end), r.view.wholeSlots()
 	defer events.close()
 	err = r.eachLivePointer(files, func(record *point, to *stretch, file *segment) error {
 		w := writers[file]
 		w.moveTo(*record)
-		err := events.resolve(record, to, func(s *stretch) error {
+		return events.resolveAround(record, to, func(s *stretch) error {
 			w.addStretch(s)
 			return cmp.Or(w.err, r.did(len(s.events)))
-		})
-		if errors.Is(err, errDangling) && !r.store.isSound(record.slot, sound) {
+		}, func(h *hole) error {
+			if r.store.isWhole(record.slot, whole) {
+				return h
+			}
 			return nil
-		}
-		return err
+		})
 	})
 	for _, file := range files {
 		var copied []*segment
@@ -82,9 +82,9 @@ func (r *rewrite) copyFiles(files eventFiles) (output []*segment, err error) {
 	return output, nil
 }
 
-// isSound reports whether a slot that was among the sound ones still is. Cursors pass over damage to any other.
-func (s *Store) isSound(slot slot, were []slot) bool {
-	return anyBetween(were, slot, slot) && anyBetween(s.current().soundSlots(), slot, slot)
+// isWhole reports whether a slot that was among the whole ones still is. Cursors may have passed over damage to any other.
+func (s *Store) isWhole(slot slot, were []slot) bool {
+	return anyBetween(were, slot, slot) && anyBetween(s.current().wholeSlots(), slot, slot)
 }
 
 // handOn gives a new event file what is known of its garbage. The caller holds s.writing.

@@ -23,8 +23,15 @@ type snapshot struct {
 }
 
 // Export implements state.Store.
-func (s *Store) Export(shard uint32) state.Snapshot {
-	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment {
+func (s *Store) Export(shard uint32) state.Snapshot { return s.exportIf(tenancy.isWhole, shard) }
+
+// ExportRemains is Export, but also takes a shard that is known to have holes, and leaves those events out.
+func (s *Store) ExportRemains(shard uint32) state.Snapshot {
+	return s.exportIf(func(t tenancy) bool { return !t.lost }, shard)
+}
+
+func (s *Store) exportIf(usable func(tenancy) bool, shard uint32) *snapshot {
+	r, err := s.pinIf(usable, shard, func(v *view, slot slot) []*segment {
 		return slices.Concat(v.ofSlot(slot), v.recordsOf(slot, 0), v.files.within(slotSpan(slot)))
 	})
 	pinned := &snapshot{reading: r, err: err}
@@ -80,6 +87,12 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		out.frame = events.appendTo(out.frame, nil)
 		return out.err
 	}
+	missing := func(h *hole) error {
+		if s.hasHoles {
+			return nil
+		}
+		return h
+	}
 	events := s.store.newResolver(s.files, slotSpan(s.slot).end)
 	defer events.close()
 	return s.store.eachRow(s.heads(), slotSpan(s.slot), withEvents, func(r *row) error {
@@ -90,7 +103,7 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		if out.frame = r.appendTo(out.frame); out.err != nil {
 			return out.err
 		}
-		return r.eachStretch(func(next *stretch) error { return events.resolve(&r.point, next, writeStretch) })
+		return r.eachStretch(func(next *stretch) error { return events.resolveAround(&r.point, next, writeStretch, missing) })
 	})
 }
 

@@ -180,7 +180,7 @@ func (s *Store) replayEdit(r *codec.Reader, v *view, described map[uint64][]byte
 	}
 	for range r.Count() {
 		shard := uint32(r.Uint())
-		v.shards[shard] = tenancy{slot(r.Uint()), r.Bool(), r.Bool(), r.Uint(), string(r.Bytes())}
+		v.shards[shard] = tenancy{slot: slot(r.Uint()), lost: r.Bool(), summarized: r.Bool(), keptFrom: r.Uint(), summary: string(r.Bytes())}
 	}
 	for range r.Count() {
 		delete(described, r.Uint())

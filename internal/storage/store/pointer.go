@@ -41,19 +41,19 @@ func (l *pointerList) next() stretch {
 	return next
 }
 
-var errDangling = errors.New("an event file lacks events that the tree points to")
-
 // follow visits the events that a pointer of a record stands for. The cursor must not have passed them.
 func (c *eventCursor) follow(record *point, to *stretch, visit func(*stretch) error) error {
 	for next := to.first; next <= to.last(); {
 		if !c.reach(record) {
-			return cmp.Or(c.err(), errDangling)
+			return cmp.Or(c.err(), error(&hole{record.slot, next, to.last()}))
 		}
 		switch order := compareNames(c.field, to.field); {
 		case order < 0 || order == 0 && c.last() < next:
 			c.next()
-		case order > 0 || c.first > next:
-			return errDangling
+		case order > 0:
+			return &hole{record.slot, next, to.last()}
+		case c.first > next:
+			return &hole{record.slot, next, min(c.first-1, to.last())}
 		default:
 			c.dropBefore(next)
 			found := c.splitOff(min(c.last(), to.last()) + 1)
@@ -93,7 +93,7 @@ func (r *resolver) resolve(record *point, s *stretch, visit func(*stretch) error
 	}
 	file := r.files.find(s.origin, *record)
 	if file == nil {
-		return errDangling
+		return &hole{record.slot, s.first, s.last()}
 	}
 	c := r.cursors[file.highest]
 	if c == nil || c.file != file {
@@ -105,6 +105,21 @@ func (r *resolver) resolve(record *point, s *stretch, visit func(*stretch) error
 		r.cursors[file.highest] = c
 	}
 	return c.follow(record, s, visit)
+}
+
+// resolveAround is resolve, and goes on behind each hole unless missing returns an error.
+func (r *resolver) resolveAround(record *point, s *stretch, visit func(*stretch) error, missing func(*hole) error) error {
+	for {
+		err := r.resolve(record, s, visit)
+		h, isHole := errors.AsType[*hole](err)
+		if !isHole {
+			return err
+		}
+		if err := missing(h); err != nil || h.last == s.last() {
+			return err
+		}
+		s = new(s.part(h.last+1, s.last()))
+	}
 }
 
 func (r *resolver) close() {
@@ -167,7 +182,7 @@ func (r *pageResolver) flush() error {
 	for _, to := range pending {
 		file := r.files.find(to.origin, *r.record)
 		if file == nil {
-			return errDangling
+			return &hole{r.record.slot, to.first, to.last()}
 		}
 		// To hold all the files that might be needed would cost more than the rare second try.
 		if !file.holdUnlessGone() {

@@ -33,14 +33,9 @@ func (s *Store) blame(err error) error {
 	if damage, ok := errors.AsType[*table.Damage](err); ok {
 		naming = s.fs.Link(s.tables.Path(damage.Number), s.fs.PathJoin(s.dir, suspectPrefix+table.Name(damage.Number)))
 	} else if damage, ok := errors.AsType[*legacy.Damage](err); ok {
-		var file vfs.File
-		if file, naming = s.fs.Create(s.fs.PathJoin(s.dir, fmt.Sprintf(suspectSlot, damage.Slot)), vfs.WriteCategoryUnspecified); naming == nil {
-			naming = errors.Join(file.Sync(), file.Close())
-		}
-	} else if errors.Is(err, errDangling) {
-		err = damaged("%s: %v", s.dir, errDangling)
-		s.failure.report(err)
-		return err
+		naming = s.createEmpty(fmt.Sprintf(suspectSlot, damage.Slot))
+	} else if h, ok := errors.AsType[*hole](err); ok {
+		naming = s.createEmpty(fmt.Sprintf(holesInSlot, h.slot))
 	} else {
 		return err
 	}
@@ -50,6 +45,15 @@ func (s *Store) blame(err error) error {
 	err = errors.Join(fmt.Errorf("%w: %s: %v", state.ErrBadBlock, s.dir, err), naming)
 	s.failure.report(err)
 	return err
+}
+
+// createEmpty leaves the sync of the folder to its caller.
+func (s *Store) createEmpty(name string) error {
+	file, err := s.fs.Create(s.fs.PathJoin(s.dir, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func mayHold(damage *table.Damage, slot slot) bool {
@@ -62,22 +66,25 @@ func (s *Store) harmless(err error) bool {
 	if !ok {
 		return false
 	}
-	// Between its claim and its commit, nothing else shows a slot to be in use.
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	inUse := append(s.view.soundSlots(), s.slots.busy()...)
+	live := s.live()
+	inUse := slices.Concat(live.view.soundSlots(), live.staged, live.pinned)
 	return !slices.ContainsFunc(inUse, func(slot slot) bool { return mayHold(damage, slot) })
 }
 
 // soundSlots returns in order those of the shards that are not lost.
-func (v *view) soundSlots() (sound []slot) {
+func (v *view) soundSlots() []slot { return v.slotsOf(func(t tenancy) bool { return !t.lost }) }
+
+// wholeSlots also leaves out those that are known to have holes.
+func (v *view) wholeSlots() []slot { return v.slotsOf(tenancy.isWhole) }
+
+func (v *view) slotsOf(counts func(tenancy) bool) (slots []slot) {
 	for _, t := range v.shards {
-		if !t.lost {
-			sound = append(sound, t.slot)
+		if counts(t) {
+			slots = append(slots, t.slot)
 		}
 	}
-	slices.Sort(sound)
-	return sound
+	slices.Sort(slots)
+	return slots
 }
 
 // salvage marks the shards that the suspects have lost, in a view that is not yet in use.

@@ -36,18 +36,21 @@ type scrubbing struct {
 	reached atomic.Uint64
 }
 
-// Checked reports whether the store has searched all the tables that it opened with, and found no damage.
+// Checked reports whether the store has searched all the tables that it opened with, has followed all their pointers, and found no damage.
 // The search of an older layout is its conversion.
 func (s *Store) Checked() bool {
 	return s.scrubbing.calm.Load() && s.old.segments.Load() == 0 && s.failure.check() == nil
 }
 
-// keepScrubbing checks every table at once and then now and again, until ctx
+// keepScrubbing checks every table and every pointer at once and then now and again, until ctx
 // ends. Most tables are seldom merged and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
 	for readers := scrubReaders; ; readers = 1 {
-		err := s.scrub(readers, func() *throttle { return newThrottle(ctx, s.paceReader, &s.scrubbing.calm) })
+		err := s.scrub(readers, func() *throttle { return newThrottle(ctx, s.paceAs(scrubReaders), &s.scrubbing.calm) })
+		if err == nil {
+			err = s.searchForHoles(readers, func() *throttle { return newThrottle(ctx, s.paceAs(1), &s.scrubbing.calm) })
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -59,27 +62,35 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 	}
 }
 
-// paceReader counts all readers together as one busy processor, since they mostly wait for the disk.
-func (s *Store) paceReader(ctx context.Context, took time.Duration) error {
-	if s.pace == nil {
-		return ctx.Err()
+// paceAs counts so many readers together as one busy processor. Those that only test checksums mostly wait for the disk.
+func (s *Store) paceAs(readers time.Duration) func(context.Context, time.Duration) error {
+	return func(ctx context.Context, took time.Duration) error {
+		if s.pace == nil {
+			return ctx.Err()
+		}
+		return s.pace(ctx, took/readers)
 	}
-	return s.pace(ctx, took/scrubReaders)
 }
 
 // scrub checks the present segments, in the order of their ids and round from where the last scrub stopped.
-// The first of the readers is the calling goroutine.
 func (s *Store) scrub(readers int, newThrottle func() *throttle) error {
 	segments, from := s.current().all(), s.scrubbing.reached.Load()+1
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.id-from, b.id-from) })
 	s.scrubbing.unchecked.Store(fileSize(segments...))
-	queue := make(chan *segment, len(segments))
-	for _, next := range segments {
+	return shareOut(segments, readers, func(queue <-chan *segment) error {
+		return (&scrubber{store: s, throttle: newThrottle()}).checkAll(queue)
+	})
+}
+
+// shareOut has some readers take from one queue. The first of them is the calling goroutine.
+func shareOut[T any](work []T, readers int, take func(<-chan T) error) error {
+	queue := make(chan T, len(work))
+	for _, next := range work {
 		queue <- next
 	}
 	close(queue)
 	read := func() error {
-		err := (&scrubber{store: s, throttle: newThrottle()}).checkAll(queue)
+		err := take(queue)
 		for range queue { // After an error, the others need not go on.
 		}
 		return err

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"math"
 )
 
 // Simulation hands a store's background work to its caller, so that a run can be replayed.
@@ -55,5 +57,34 @@ func (s *Store) runBeside(ctx context.Context) error {
 // Tidy does one piece of a simulated store's tidying, and reports whether there may be more.
 func (s *Store) Tidy() (more bool, err error) { return s.tidy(context.Background()) }
 
-// Scrub checks all of a simulated store's tables.
-func (s *Store) Scrub() error { return s.scrub(1, func() *throttle { return nil }) }
+// Scrub checks all of a simulated store's tables and pointers.
+func (s *Store) Scrub() error {
+	unthrottled := func() *throttle { return nil }
+	if err := s.scrub(1, unthrottled); err != nil {
+		return err
+	}
+	return s.searchForHoles(1, unthrottled)
+}
+
+// MakeHoles harms a simulated store for a test, and closes it. It takes those of a shard's records out of the event files that choose picks.
+func (s *Store) MakeHoles(shard uint32, choose func(key string) bool) error {
+	slot := s.view.shards[shard].slot
+	e := edit{removed: s.view.files.within(slotSpan(slot))}
+	for _, file := range e.removed {
+		w := s.newRunWriter(file.lowest, file.highest, math.MaxInt)
+		c := eventCursor{packCursor: packCursor{source: s.packsOf(file.main, nil, nil)}}
+		for c.next(); c.at.slot != noSlot; c.next() {
+			if c.at.slot != slot || !choose(string(c.at.key)) {
+				w.moveTo(c.at)
+				w.addStretch(&c.stretch)
+			}
+		}
+		rest, err := w.endUnless(c.err())
+		if err != nil {
+			return errors.Join(err, s.Close())
+		}
+		e.added = append(e.added, rest...)
+	}
+	s.view = s.view.with(&e)
+	return errors.Join(s.writeManifest(s.view), s.Close())
+}

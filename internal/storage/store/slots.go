@@ -2,17 +2,20 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 )
 
-// slots hands out slots, and knows which are held by staged snapshots. Every
-// commit saves the last one, so no slot with data is ever handed out again.
+// slots hands out slots, and holds each until a view names it or its snapshot is discarded. Every
+// commit saves the last one, so no slot with data is ever handed out again. Only live.go says which are in use.
 type slots struct {
-	mu     sync.Mutex
-	last   slot
+	// mu is taken after Store.mu.
+	mu   sync.Mutex
+	last slot
+	// staged has the slots of snapshots. A slot's value is false once it has been claimed.
 	staged map[slot]bool
+	// allocated has the slots of empty shards, until their commit.
+	allocated map[slot]bool
 	// loose are those that may have data and no shard, until the tidier has tainted their segments. Commits save them too.
 	loose []slot
 	// pinned has the slot of each open snapshot, and of each other reading by cursors. Its shard may have left since.
@@ -23,6 +26,7 @@ func (s *slots) allocate() slot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.last++
+	s.allocated[s.last] = true
 	return s.last
 }
 
@@ -32,7 +36,7 @@ func (s *slots) toSave() (last slot, loose []slot) {
 	return s.last, slices.Clone(s.loose)
 }
 
-// stage returns a new slot, which stays in use until it is claimed.
+// stage returns a new slot, for a snapshot.
 func (s *slots) stage() slot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -47,15 +51,32 @@ func (s *slots) anyStaged() bool {
 	return len(s.staged) > 0
 }
 
-// claim takes a slot from its staged snapshot, for a shard or to be vacated.
+// claim gives its caller the sole right to install or discard a staged snapshot. The slot stays in use.
 func (s *slots) claim(slot slot) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.staged[slot] {
 		return errors.New("the staged snapshot was already used or discarded")
 	}
-	delete(s.staged, slot)
+	s.staged[slot] = false
 	return nil
+}
+
+// vacate ends the use of a claimed slot.
+func (s *slots) vacate(slot slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.staged, slot)
+}
+
+// handOver lets go of the slots that shards now have. The caller holds Store.mu, under which it has published their view.
+func (s *slots) handOver(to map[uint32]tenancy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range to {
+		delete(s.staged, t.slot)
+		delete(s.allocated, t.slot)
+	}
 }
 
 // leave comes before the commit that takes a slot from its shard.
@@ -79,84 +100,12 @@ func (s *slots) unpin(slot slot) {
 	s.pinned = slices.Delete(s.pinned, at, at+1)
 }
 
-// busy returns the slots that snapshots are filling, or that cursors are reading.
-func (s *slots) busy() []slot {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.AppendSeq(slices.Clone(s.pinned), maps.Keys(s.staged))
-}
-
 // takeVacated returns in order the slots that have gone out of use since its last call. The caller holds Store.writing.
-func (s *slots) takeVacated(v *view) (vacated []slot, _ *liveSlots) {
+func (s *slots) takeVacated(live *liveSlots) (vacated []slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	live := s.liveLocked(v)
-	vacated = slices.DeleteFunc(s.loose, live.has)
-	s.loose = slices.Clone(live.staged)
+	vacated = slices.DeleteFunc(slices.Clone(s.loose), live.mayHave)
+	s.loose = slices.DeleteFunc(s.loose, func(slot slot) bool { return slot <= live.last && !anyBetween(live.staged, slot, slot) })
 	slices.Sort(vacated)
-	return vacated, live
-}
-
-// liveSlots are the slots in use at one moment.
-type liveSlots struct {
-	// keptFrom has for each the lowest seq that it must keep.
-	keptFrom map[slot]uint64
-	// staged is in order.
-	staged []slot
-	// highest is the highest keptFrom, and progress changes whenever any of them does.
-	highest, progress uint64
-}
-
-func (s *slots) live(v *view) *liveSlots {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.liveLocked(v)
-}
-
-func (s *slots) liveLocked(v *view) *liveSlots {
-	live := &liveSlots{keptFrom: make(map[slot]uint64, len(v.shards)), staged: slices.Sorted(maps.Keys(s.staged))}
-	for _, t := range v.shards {
-		live.keptFrom[t.slot] = t.keptFrom
-		live.highest, live.progress = max(live.highest, t.keptFrom), live.progress+t.keptFrom
-	}
-	for _, slot := range live.staged {
-		live.keptFrom[slot] = 0
-	}
-	return live
-}
-
-func (l *liveSlots) has(slot slot) bool {
-	_, ok := l.keptFrom[slot]
-	return ok
-}
-
-func (l *liveSlots) anyIn(s *segment) bool {
-	for slot := range l.keptFrom {
-		if s.overlaps(slotSpan(slot)) {
-			return true
-		}
-	}
-	return false
-}
-
-func (l *liveSlots) vacatedShare(s *segment) float64 {
-	return s.shareOf(func(item sample) bool { return !l.has(item.slot) })
-}
-
-// keeper returns a test of whether an item must be kept. It is quickest for items in order of slot.
-func (l *liveSlots) keeper() func(slot, uint64) bool {
-	last, keptFrom, live := noSlot, uint64(0), false
-	return func(slot slot, seq uint64) bool {
-		if slot != last {
-			last = slot
-			keptFrom, live = l.keptFrom[slot]
-		}
-		return live && seq >= keptFrom
-	}
-}
-
-// anyBetween reports whether some sorted slots have one from first to last.
-func anyBetween(sorted []slot, first, last slot) bool {
-	at, _ := slices.BinarySearch(sorted, first)
-	return at < len(sorted) && sorted[at] <= last
+	return vacated
 }

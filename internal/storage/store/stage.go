@@ -16,11 +16,14 @@ type staged struct {
 	slot  slot
 	// newcomer is set if the shard has its replicas elsewhere.
 	newcomer bool
+	// hasPointers is set once any of its events may have gone to event files.
+	hasPointers bool
 }
 
 // Discard implements state.Staged.
 func (s *staged) Discard() {
 	if s.store.slots.claim(s.slot) == nil {
+		s.store.slots.vacate(s.slot)
 		s.store.wakeTidier()
 	}
 }
@@ -109,6 +112,7 @@ func (in *intake) goStraight() error {
 	in.piece.frames = frames[:first]
 	err := in.commit()
 	in.rows = in.store.newStraightWriter(in.slot)
+	in.hasPointers = in.rows.runs != nil
 	for _, f := range frames[first:] {
 		if err == nil {
 			err = in.addStraight(f)

@@ -164,7 +164,7 @@ func newStore(config Config) *Store {
 	s.pieces.turn, s.pieces.memory = make(chan struct{}, 1), stageMemory
 	// A deadline takes about 70 bytes, and a node owns a third of its shards.
 	s.agendas.pool, s.agendas.byShard = int(stageMemory/128), map[uint32]*agenda{}
-	s.slots.staged = map[slot]bool{}
+	s.slots.staged, s.slots.allocated = map[slot]bool{}, map[slot]bool{}
 	s.old.cacheSize = config.CacheSize
 	s.wakeTidier()
 	return s
@@ -196,6 +196,7 @@ func (s *Store) open() (err error) {
 	if err := s.salvage(names); err != nil {
 		return err
 	}
+	strays = append(strays, s.noteHoles(names)...)
 	// The last edit that was read may not have been synced. It must be, before what it replaced is deleted.
 	if err := s.syncManifest(); err != nil {
 		return err
@@ -222,7 +223,7 @@ func (s *Store) load() error {
 	if s.view = v; v.epoch < s.mark.epoch {
 		return s.mark.wentBack(v.epoch)
 	}
-	live := s.slots.live(v)
+	live := s.live()
 	for _, loaded := range hold(v.all()) {
 		loaded.vacated = live.vacatedShare(loaded)
 	}

@@ -113,7 +113,8 @@ func countOf(chores []*chore, counts func(*chore) bool) (count int) {
 // survey is called under s.writing.
 func (s *Store) survey() (*survey, error) {
 	all := s.view.all()
-	vacated, live := s.slots.takeVacated(s.view)
+	live := s.live()
+	vacated := s.slots.takeVacated(live)
 	if len(vacated) > 0 {
 		s.taintMeanwhile()
 	}
@@ -158,6 +159,9 @@ func (s *Store) do(ctx context.Context, c *chore) error {
 		for _, in := range c.inputs {
 			in.busy = false
 		}
+		if err == nil {
+			err = s.checkStillDead(c)
+		}
 		switch {
 		case err == nil && c.marks():
 			return s.endMarking(c)
@@ -187,7 +191,7 @@ func (s *Store) swap(c *chore, output []*segment) error {
 			c.handOn(out)
 		}
 		if vacated {
-			out.vacated = s.slots.live(s.view).vacatedShare(out)
+			out.vacated = s.live().vacatedShare(out)
 		}
 	}
 	s.tidied.count(c)

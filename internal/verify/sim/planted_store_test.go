@@ -29,12 +29,12 @@ var plantedStoreBugs = []plantedBug{
 	},
 	{
 		name: "store-drops-records-early", breaks: TrueStore,
-		file: "storage/store/slots.go",
+		file: "storage/store/live.go",
 		old:  "live.keptFrom[t.slot] = t.keptFrom", new: "live.keptFrom[t.slot] = t.keptFrom + 500_000",
 	},
 	{
 		name: "store-tidies-a-staged-snapshot-away", breaks: TrueStore,
-		file: "storage/store/slots.go",
+		file: "storage/store/live.go",
 		old:  "live.keptFrom[slot] = 0", new: "_ = slot",
 	},
 	{

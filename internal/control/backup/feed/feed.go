@@ -32,6 +32,8 @@ const (
 	DeskPath = Prefix + "desk"
 	// RemainsPath answers with Held.
 	RemainsPath = Prefix + "remains"
+	// HolesPath answers with a Hole for each that the node's replica has, in order.
+	HolesPath = Prefix + "holes"
 	// RevivePath founds a generation from the node's own replica. Its answer is whole if that is done.
 	RevivePath = Prefix + "revive"
 	// Committed in its query is the last index that is not in doubt. Without it, all that the replica has not applied is.
@@ -67,6 +69,14 @@ type Held struct {
 	Disk    cluster.DiskID    `json:"disk,omitempty"`
 	Keepers cluster.Keepers   `json:"keepers,omitzero"`
 	Trust   cluster.DiskTrust `json:"trust,omitzero"`
+}
+
+// A Hole is some consecutive events that a damaged replica lacks.
+type Hole struct {
+	Key   string `json:"key"`
+	Field string `json:"field"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // ImageHead says which state of a shard a snapshot holds.

@@ -1,0 +1,6 @@
+//go:build invariants
+
+package invariants
+
+// Enabled is described in off.go.
+const Enabled = true

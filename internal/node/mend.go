@@ -1,0 +1,73 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/parcelwise/waybill/internal/engine/core"
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+// The only sound replica of a shard may be behind the lost ones, and then can't become the owner (shard/lost.go).
+// Its snapshot still mends them. Each adds the entries that it had applied since, which it has in its long log.
+
+// completeCopy follows the store's part of a peer's snapshot. It returns the whole for ReceiveSnapshot, or discards that part.
+func (n *Node) completeCopy(summary *shard.Summary, data state.Staged, rest io.Reader) (_ state.Staged, err error) {
+	if err := n.store.CheckCopy(data, n.failed.Err); err != nil {
+		return nil, err
+	}
+	var own *shard.Summary
+	if slices.Contains(n.store.Damaged(), summary.Shard) {
+		own, err = ask(n.failed, n, func(c *core.Core) *shard.Summary { return c.LostAhead(*summary) })
+	}
+	if own == nil && err == nil {
+		return n.core.StageLog(*summary, data, rest)
+	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, rest)
+	}
+	if err == nil {
+		err = n.store.Extend(data, n.appliedSince(*summary, own.Applied.Index))
+	}
+	if err != nil {
+		data.Discard()
+		return nil, err
+	}
+	*summary = *own
+	return n.stageOwnLog(*own, data)
+}
+
+// appliedSince returns a source of the entries of writes that follow a snapshot, up to an index.
+func (n *Node) appliedSince(snapshot shard.Summary, through uint64) func() ([]byte, error) {
+	last := longlog.Mark{Index: snapshot.Applied.Index, Term: snapshot.Applied.Term}
+	var entries []longlog.Entry
+	return func() ([]byte, error) {
+		for last.Index < through {
+			if len(entries) == 0 {
+				at := longlog.Cursor{Shard: snapshot.Shard, Generation: snapshot.Replica.Generation(), Next: last.Index + 1}
+				run := n.core.LongLog().Read([]longlog.Cursor{at}, logPieceSize)[0]
+				if entries = run.Entries; run.Status != longlog.Found || len(entries) == 0 || run.Before.Term != last.Term {
+					return nil, fmt.Errorf("the snapshot of shard %d is behind its damaged copy here, and the long log lacks entry %d", at.Shard, at.Next)
+				}
+			}
+			next := entries[0]
+			if entries, last = entries[1:], (longlog.Mark{Index: next.Index, Term: next.Term}); len(next.Writes()) > 0 {
+				return next.Writes(), nil
+			}
+		}
+		return nil, io.EOF
+	}
+}
+
+func (n *Node) stageOwnLog(own shard.Summary, data state.Staged) (state.Staged, error) {
+	reader, writer := io.Pipe()
+	var copying sync.WaitGroup
+	copying.Go(func() { writer.CloseWithError(n.core.ExportLog(writer, own)) })
+	defer copying.Wait()
+	defer reader.Close()
+	return n.core.StageLog(own, data, reader)
+}

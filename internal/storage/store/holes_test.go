@@ -1,0 +1,173 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/storage/state"
+)
+
+func noPulse() error { return nil }
+
+// spoil takes some parcels' events out of the files of the first two shards, and opens the store again.
+func (d *depot) spoil(disk *memDisk, parcels ...int) {
+	for shard := range uint32(2) {
+		require.NoError(d.t, d.MakeHoles(shard, func(key string) bool { return slices.Contains(parcels, slices.Index(d.keys, key)) }))
+		d.reopen(disk)
+	}
+}
+
+// reopen returns the shards that are reported lost.
+func (d *depot) reopen(disk *memDisk) (lost []uint32) {
+	require.NoError(d.t, d.Close())
+	var checkpoint state.Checkpoint
+	d.Store, checkpoint = mustOpen(d.t, depotConfig(disk))
+	for _, summary := range checkpoint.Summaries {
+		if summary.Lost {
+			lost = append(lost, summary.Shard)
+		}
+	}
+	return lost
+}
+
+// spoiltDepot has parcels 3 and 4 without their first two events, and with their third.
+func spoiltDepot(t *testing.T) (*depot, *memDisk) {
+	disk := newMemDisk()
+	d := openDepot(t, disk, 60)
+	t.Cleanup(func() { _ = d.Close() })
+	d.scan(0, 60)
+	d.scan(0, 60)
+	d.spoil(disk, 3, 4)
+	d.scan(0, 60)
+	return d, disk
+}
+
+func TestOneScrubFindsAllShardsWithHoles(t *testing.T) {
+	t.Parallel()
+	d, disk := spoiltDepot(t)
+	require.NoError(t, d.Close())
+	config, failed := testConfig(disk), make(chan error, 1)
+	config.sizes, config.OnFailure = depotConfig(disk).sizes, func(err error) { failed <- err }
+	d.Store, _ = mustOpen(t, config)
+	require.Eventually(t, d.scrubbing.calm.Load, time.Minute, time.Millisecond)
+	require.False(t, d.Checked())
+	err := <-failed
+	require.ErrorIs(t, err, state.ErrBadBlock)
+	require.NotErrorIs(t, err, state.ErrDamaged)
+	require.Equal(t, []uint32{0, 1}, d.reopen(disk))
+	require.Equal(t, []uint32{0, 1}, d.Damaged())
+	require.NoError(t, d.Scrub())
+}
+
+func TestAReadThatMeetsAHoleCostsOnlyItsShard(t *testing.T) {
+	t.Parallel()
+	d, disk := spoiltDepot(t)
+	_, err := d.Events(0, d.keys[3], "history", 1, 3)
+	require.ErrorIs(t, err, state.ErrBadBlock)
+	require.NotErrorIs(t, err, state.ErrDamaged)
+	require.Equal(t, []uint32{0}, d.reopen(disk))
+	_, err = export(d, 0)
+	require.Error(t, err)
+
+	// A replacement ends the loss, also for the next start.
+	require.NoError(t, copyShard(d, 2, state.Summary{Shard: 0}))
+	require.Empty(t, d.Damaged())
+	require.Empty(t, d.reopen(disk))
+	require.NotContains(t, files(t, disk), "holes-in-slot-1")
+}
+
+func TestAShardWithHolesKeepsAllTheRest(t *testing.T) {
+	t.Parallel()
+	d, disk := spoiltDepot(t)
+	require.Error(t, d.Scrub())
+	d.reopen(disk)
+	// The runs are merged, the pointers joined, and the files swept.
+	d.scan(0, 60)
+	d.erase(6)
+	d.scan(10, 60)
+	tidyFully(t, d.Store)
+	require.NotZero(t, d.Tidied().Runs)
+	require.NotZero(t, d.Tidied().Sweeps)
+
+	require.True(t, d.LacksOnlyEvents(0))
+	var missing []uint64
+	require.NoError(t, d.EachHole(0, noPulse, func(key, field string, first, last uint64) error {
+		require.Equal(t, []string{d.keys[3], "history"}, []string{key, field})
+		for ; first <= last; first++ {
+			missing = append(missing, first)
+		}
+		return nil
+	}))
+	require.Equal(t, []uint64{1, 2}, missing)
+
+	var stream bytes.Buffer
+	for shard := range uint32(2) {
+		remains := d.ExportRemains(shard)
+		_, err := remains.WriteTo(&stream)
+		require.NoError(t, err)
+		require.NoError(t, remains.Close())
+		staged, err := d.Stage(shard, &stream)
+		require.NoError(t, err)
+		d.install(shard, staged)
+	}
+	_, err := d.Events(0, d.keys[3], "history", 1, 4)
+	require.Equal(t, &state.Gap{First: 1, Next: 3}, err)
+	page, err := d.Events(0, d.keys[3], "history", 3, 4)
+	require.NoError(t, err)
+	require.Equal(t, d.texts[3][2:], []string{page[0].Event, page[1].Event})
+	d.texts[3], d.texts[4] = nil, nil
+	d.check(d.Store)
+	require.NoError(t, d.Scrub())
+}
+
+// Merges pass over a bad block of a lost shard, so it may lack heads and completion records that nothing shows.
+func TestAShardWithABadBlockHasNoRemains(t *testing.T) {
+	t.Parallel()
+	d, _ := spoiltDepot(t)
+	d.view.markLost(func(slot) bool { return true })
+	require.False(t, d.LacksOnlyEvents(0))
+	remains := d.ExportRemains(0)
+	defer remains.Close()
+	_, err := remains.WriteTo(new(bytes.Buffer))
+	require.Error(t, err)
+}
+
+func TestANewCopyWithAHoleIsDiscarded(t *testing.T) {
+	t.Parallel()
+	source := agedDepot(t)
+	d := source.emptyTwin(newMemDisk(), format9)
+	whole := d.stageFrom(source, 0)
+	require.NoError(t, d.CheckCopy(whole, noPulse))
+	before := d.view.files
+
+	harmed := d.stageFrom(source, 1)
+	d.view = d.view.with(&edit{removed: without(d.view.files, before)[:1]})
+	require.ErrorContains(t, d.CheckCopy(harmed, noPulse), "lacks events")
+	require.Len(t, d.live().staged, 1)
+	d.install(0, whole)
+}
+
+func TestASweepThatPassedOverALiveSlotIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	source, disk := agedDepot(t), newMemDisk()
+	source.erase(900)
+	d := source.emptyTwin(disk, format9)
+	d.refillFrom(source)
+	sweep, its := d.takeSweep(), d.view.shards[0]
+	// The shard is out of sight while the sweep walks the tree, and back before its commit.
+	<-d.wake
+	delete(d.view.shards, 0)
+	d.simulation.Interleave = func() error {
+		if len(sweep.passedOver) > 0 {
+			d.view.shards[0] = its
+		}
+		return nil
+	}
+	require.ErrorContains(t, d.do(t.Context(), sweep), "for dead")
+	d.reopen(disk)
+	d.check(d.Store)
+}
