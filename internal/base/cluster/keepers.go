@@ -48,6 +48,14 @@ func (l KeeperList) Half(test func(Keeper) bool) bool {
 	return 2*passed >= len(l)
 }
 
+// OutlastAReboot reports whether over half of the keepers would be up, if one more went down.
+func OutlastAReboot(up, keepers int) bool { return 2*(up-1) > keepers }
+
+// Most reports whether over half of the list pass a test. So many must hold a statement before it may be used.
+func (l KeeperList) Most(test func(Keeper) bool) bool {
+	return !l.Half(func(k Keeper) bool { return !test(k) })
+}
+
 // diskOf returns 0 for a node that is no keeper.
 func (l KeeperList) diskOf(id NodeID) DiskID {
 	if i := slices.IndexFunc(l, func(k Keeper) bool { return k.Node == id }); i >= 0 {
@@ -85,13 +93,49 @@ func (m *Map) FoundKeepers() {
 	}
 }
 
+// Voters returns the nodes that vote in a shard, or false if that is not known. A placement only says who should.
+type Voters func(shard int) (nodes []NodeID, known bool)
+
+// mayVote returns the nodes that vote in a shard or soon will. That is any node but a gone one, if the voters are not known.
+func (m *Map) mayVote(shard int, voters Voters) []NodeID {
+	nodes, known := voters(shard)
+	nodes = slices.Concat(nodes, m.Placements[shard].Nodes)
+	for _, n := range m.Nodes {
+		if !known && !n.Gone {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// wantedKeepers chooses among the nodes that stay. If those are too few for any list, a draining node counts for as long as it may vote.
+// A silent keeper stays one, and no other silent node becomes one.
+func (m *Map) wantedKeepers(reports map[NodeID]Report, voters Voters) KeeperList {
+	diskOf := func(n Node) DiskID { return cmp.Or(reports[n.ID].Disk, m.Keepers.List.diskOf(n.ID)) }
+	choose := func(nodes []Node) KeeperList {
+		return chooseKeepers(slices.DeleteFunc(nodes, func(n Node) bool { return diskOf(n) == 0 }), diskOf)
+	}
+	if wanted := choose(m.staying()); wanted != nil {
+		return wanted
+	}
+	votes := map[NodeID]bool{}
+	for shard := range m.Placements {
+		for _, id := range m.mayVote(shard, voters) {
+			votes[id] = true
+		}
+	}
+	return choose(slices.DeleteFunc(slices.Clone(m.Present(0)), func(n Node) bool { return n.Draining && !votes[n.ID] }))
+}
+
 // NextKeepers returns the keepers for the map's next revision, given the reports of the nodes that have answered.
-// It returns false if they should stay as they are.
+// It returns false if they should stay as they are. It goes only by what is safe: package survey also holds
+// a change back while the statements that it would erase are needed.
 //
 // The first edit of a change names both lists, and the second follows once enough nodes have saved the first. If those
 // fall silent in between, the old list returns, which is always safe. While a node is silent, no change is made only
 // to add a keeper: every change forgets all statements, and a silent node can't repeat its own.
-func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool) {
+func (m *Map) NextKeepers(reports map[NodeID]Report, voters Voters) (next Keepers, changed bool) {
 	k := m.Keepers
 	if !m.Formats.Uses(Format9) {
 		return k, false
@@ -101,14 +145,12 @@ func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool
 	runs := func(keeper Keeper) bool { return reports[keeper.Node].Disk == keeper.Disk }
 	allAnswer := !slices.ContainsFunc(m.Present(0), func(n Node) bool { return !answers(n.ID) })
 
-	// A silent keeper stays one, and no other silent node becomes one.
-	diskOf := func(n Node) DiskID { return cmp.Or(reports[n.ID].Disk, k.List.diskOf(n.ID)) }
-	wanted := chooseKeepers(slices.DeleteFunc(m.staying(), func(n Node) bool { return diskOf(n) == 0 }), diskOf)
+	wanted := m.wantedKeepers(reports, voters)
 	dropsOne := slices.ContainsFunc(k.List, func(keeper Keeper) bool { return !slices.Contains(wanted, keeper) })
 
 	next = Keepers{Revision: m.Revision + 1, List: k.List}
 	switch {
-	case slices.Equal(wanted, k.List), !allAnswer && !dropsOne, !wanted.Half(runs), !m.outlivesOldMaps(answers, runs):
+	case slices.Equal(wanted, k.List), !allAnswer && !dropsOne, !wanted.Half(runs), !m.outlivesOldMaps(answers, runs, voters):
 		return next, k.Changing
 	case !k.Changing || !slices.Equal(wanted, k.Next):
 		next.Changing, next.Next = true, wanted
@@ -116,7 +158,7 @@ func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool
 	default:
 		next.List = wanted
 		lags := func(n Node) bool { return answers(n.ID) && !saved(n.ID) }
-		return next, !slices.ContainsFunc(m.Present(0), lags) && m.outlivesOldMaps(saved, runs)
+		return next, !slices.ContainsFunc(m.Present(0), lags) && m.outlivesOldMaps(saved, runs, voters)
 	}
 }
 
@@ -126,27 +168,19 @@ func (m *Map) NextKeepers(reports map[NodeID]Report) (next Keepers, changed bool
 // new ones. And a disk that is put back to an older map must not be able to open a link by the old keepers. It can't
 // if every node knows, since any voter that it asks then tells it of the change. Otherwise each shard must have such
 // a voter, and the keepers that do not know must be fewer than half even with that disk.
-func (m *Map) outlivesOldMaps(knows func(NodeID) bool, runs func(Keeper) bool) bool {
+func (m *Map) outlivesOldMaps(knows func(NodeID) bool, runs func(Keeper) bool, voters Voters) bool {
 	list := m.Keepers.List
 	told := func(k Keeper) bool { return runs(k) && knows(k.Node) }
 	if !slices.ContainsFunc(m.Present(0), func(n Node) bool { return !knows(n.ID) }) {
 		return list.Half(told)
 	}
-	twoUntold := func(p Placement) bool { return len(slices.DeleteFunc(slices.Clone(p.Nodes), knows)) > 1 }
-	untold := len(slices.DeleteFunc(slices.Clone(list), told))
-	return 2*(untold+1) < len(list) && !slices.ContainsFunc(m.Placements, twoUntold)
-}
-
-// NeedsKeeper reports whether a node that runs must not be removed yet. That is so while it is about to be
-// replaced as a keeper, and while fewer than half of the keepers would run without it.
-func (m *Map) NeedsKeeper(id NodeID, reports map[NodeID]Report) bool {
-	runs := func(k Keeper) bool { return reports[k.Node].Disk == k.Disk }
-	if disk := m.Keepers.List.diskOf(id); disk == 0 || !runs(Keeper{id, disk}) {
-		return false
+	for shard := range m.Placements {
+		if len(slices.DeleteFunc(m.mayVote(shard, voters), knows)) > 1 {
+			return false
+		}
 	}
-	_, changes := m.NextKeepers(reports)
-	othersSuffice := m.Keepers.List.Half(func(k Keeper) bool { return k.Node != id && runs(k) })
-	return changes || m.Keepers.Changing || !othersSuffice
+	untold := len(slices.DeleteFunc(slices.Clone(list), told))
+	return 2*(untold+1) < len(list)
 }
 
 // KeepersAreLost reports whether over half of the keepers have been removed, or have reported another disk.

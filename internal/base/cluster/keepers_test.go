@@ -20,7 +20,7 @@ func fleet(nodes int) (*Map, map[NodeID]Report) {
 
 // editKeepers makes the balancer's edit, if it has one. No node has saved that yet.
 func editKeepers(m *Map, reports map[NodeID]Report) bool {
-	next, changed := m.NextKeepers(reports)
+	next, changed := m.NextKeepers(reports, func(shard int) ([]NodeID, bool) { return m.Placements[shard].Nodes, true })
 	if changed {
 		m.Revision, m.Keepers = m.Revision+1, next
 	}
@@ -93,12 +93,10 @@ func TestKeepersChangeBesideSilentNodesOnlyIfEachShardKnows(t *testing.T) {
 	m.Nodes[8].Draining, m.Placements = true, []Placement{{Nodes: []NodeID{1, 2, 3}}}
 	require.False(t, editKeepers(m, reports))
 	m.Placements[0].Nodes[1] = 4
-	require.True(t, m.NeedsKeeper(9, reports))
 	require.True(t, editKeepers(m, reports))
 	save(m, reports, 3, 4, 5, 6, 7, 8, 9, 10)
 	require.True(t, editKeepers(m, reports))
 	require.Equal(t, KeeperList{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}, {6, 6}, {7, 7}, {8, 8}, {10, 10}}, m.Keepers.List)
-	require.False(t, m.NeedsKeeper(9, reports))
 }
 
 func TestLostKeepersAreNotReplacedUnasked(t *testing.T) {

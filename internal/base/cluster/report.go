@@ -21,6 +21,12 @@ type Report struct {
 	Reason    string    `json:"reason,omitempty"`
 	// Waits are those of its replicas that are in doubt, and its own for an accuser.
 	Waits []Wait `json:"waits,omitempty"`
+	// Unheard are the nodes that it shares shards with, and has for some seconds been unable to make a majority with.
+	Unheard []NodeID `json:"unheard,omitempty"`
+	// Stated has, by absent peer, the shards for which it could use its own statement after a reboot, if enough keepers hold that.
+	Stated map[NodeID][]uint32 `json:"stated,omitempty"`
+	// Kept has, by author, the peers about which it holds statements as a keeper.
+	Kept map[NodeID][]NodeID `json:"kept,omitempty"`
 	// Accuser last showed a mark from which its disk has forked.
 	Accuser NodeID `json:"accuser,omitempty"`
 	// LogsDiffer means that it showed no mark, but a log of another history.

@@ -149,7 +149,7 @@ func (h *handler) remove(r *http.Request) (any, error) {
 	if !row.Draining {
 		return nil, refuse(http.StatusConflict, "%s has not been drained", name)
 	}
-	if surveyed.NeedsKeeper(row.ID, seen.Reports) {
+	if seen.NeedsKeeper(row.ID) {
 		return nil, refuse(http.StatusServiceUnavailable, "%s is still one of the keepers. "+
 			"If that lasts, too many nodes are down to replace it: start or remove those first", name)
 	}

@@ -18,10 +18,14 @@ type KeepersStatus struct {
 	Changing bool `json:"changing,omitempty"`
 	// Lost is true if most keepers have been removed or run on other disks. Only `shard recover` mends that.
 	Lost bool `json:"lost,omitempty"`
+	// Exposed counts the shards that would wait for a node that is down, if one of their machines rebooted now.
+	Exposed int `json:"exposed,omitempty"`
 }
 
-// CoverAReboot reports whether enough keepers would be left to hold the statements of one that reboots.
-func (k KeepersStatus) CoverAReboot() bool { return !k.Changing && 2*(k.Up-1) > k.Count }
+// CoverAReboot reports whether every shard has the statements that it needs, and enough keepers would be left to hold those.
+func (k KeepersStatus) CoverAReboot() bool {
+	return !k.Changing && k.Exposed == 0 && cluster.OutlastAReboot(k.Up, k.Count)
+}
 
 func sumUpKeepers(seen *survey.Survey) KeepersStatus {
 	keepers := seen.Map.Keepers
@@ -30,6 +34,9 @@ func sumUpKeepers(seen *survey.Survey) KeepersStatus {
 		if seen.Reports[k.Node].Disk == k.Disk {
 			status.Up++
 		}
+	}
+	if status.Count > 0 {
+		status.Exposed = seen.Exposed()
 	}
 	return status
 }

@@ -79,8 +79,7 @@ func (h *handler) nodes(r *http.Request) (any, error) {
 }
 
 func listNodes(state *catalog.State, seen *survey.Survey) []Node {
-	// A shard with no owner can't say whom it needs.
-	needed, allKnown := seen.Needed(), seen.Ownerless() == 0
+	needed, spare := seen.Needed(), seen.Spare()
 	unheard, waits := runUnheard(state, seen), describeWaits(state, seen)
 	var list []Node
 	for _, n := range state.Nodes {
@@ -98,7 +97,7 @@ func listNodes(state *catalog.State, seen *survey.Survey) []Node {
 		for _, shard := range report.Owned {
 			row.Load += shard.Load
 		}
-		row.Empty = allKnown && row.Shards == 0 && row.Replicas == 0 && !row.Catalog
+		row.Empty = spare[n.ID] && row.Replicas == 0 && !row.Catalog
 		list = append(list, row)
 	}
 	return list

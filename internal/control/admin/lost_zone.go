@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/balancer"
@@ -14,7 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
-// The balancer never gives up a whole zone by itself, as the network is the likelier cause. An operator who knows better removes it.
+// The balancer never gives up a zone of several nodes by itself, as the network is the likelier cause. An operator who knows better removes it.
 
 func (h *handler) lostNodes(r *http.Request) (any, error) {
 	if err := h.catalog.Check(r.Context()); err != nil { // A node that is cut off would take every zone for lost.
@@ -34,11 +36,14 @@ func lostIn(zone string, state *catalog.State, first, seen *survey.Survey) (lost
 	if err := checkZone(state, zone); err != nil {
 		return lost, err
 	}
-	view := placement.View{Replicas: state.Replicas, Capacity: balancer.Capacities(seen)}
+	view := placement.View{Replicas: state.Replicas, Capacity: map[cluster.NodeID]float64{}}
+	maps.Copy(view.Capacity, balancer.Capacities(first)) // A node of unknown size would count as room for every shard.
+	maps.Copy(view.Capacity, balancer.Capacities(seen))
 	for _, n := range state.Nodes {
-		if n.Zone == zone && !first.Answered(n.ID) && !seen.Answered(n.ID) {
+		down := !first.Answered(n.ID) && !seen.Answered(n.ID)
+		if down && n.Zone == zone {
 			lost.Nodes = append(lost.Nodes, n.Name)
-		} else if !n.Draining {
+		} else if !down && !n.Draining {
 			view.Nodes = append(view.Nodes, placement.Node{ID: n.ID, Zone: n.Zone})
 		}
 	}

@@ -176,6 +176,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	status.Keepers, status.TrustsDisks = sumUpKeepers(seen), state.Trust.On
 	status.Problems = append(status.Problems, status.keeperProblems()...)
 	status.Problems = append(status.Problems, damagedCopies(state, seen)...)
+	status.Problems = append(status.Problems, cuts(state, seen)...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)
 	if status.Waits = describeWaits(state, seen); status.Waits != "" {

@@ -130,3 +130,21 @@ func TestALostZoneIsGivenUpOnlyIfItsReplicasFitElsewhere(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{"n3"}, found.Nodes, "the others were only late once")
 }
+
+func TestNoClearanceWhileFollowersAreCutOffFromEachOther(t *testing.T) {
+	type ids = []cluster.NodeID
+	z := newZoned("abcabc", ids{1, 2, 3}, ids{1, 2, 3}, ids{4, 5, 6})
+	z.reports[1].Unheard, z.reports[2].Unheard = ids{3}, ids{2}
+	assert.Equal(t, "some nodes are up, but cut off from each other: n2 and n3", z.mayStop(StopRequest{Zone: "a"}))
+	assert.NotContains(t, z.mayStop(StopRequest{Zone: "a"}, 3), "cut off", "a node that is down is no cut")
+}
+
+func TestADeadNodeIsNoRoomForALostZone(t *testing.T) {
+	type ids = []cluster.NodeID
+	z := newZoned("abcabcd", ids{1, 2, 3}, slices.Repeat([]ids{{1, 2, 3}, {4, 5, 6}}, 10)...)
+	for i := range z.reports {
+		z.reports[i].Space.Free = 500
+	}
+	_, err := lostIn("c", z.state, z.survey(3, 6, 7), z.survey(3, 6, 7))
+	assert.ErrorContains(t, err, "room for about 48 of the 60 replicas")
+}

@@ -89,6 +89,17 @@ func newJudge(cfg Config) *judge {
 	return &judge{cfg: cfg, absent: &absences{}, relapses: map[cluster.NodeID]relapse{}}
 }
 
+// Offline returns the balancer's round without its calls, for the simulator. That makes at most one edit of a state that is not shared yet.
+// Every seat is taken to vote.
+func Offline(cfg Config) func(now time.Time, state *catalog.State, seen *survey.Survey) (edited bool) {
+	j := newJudge(cfg)
+	return func(now time.Time, state *catalog.State, seen *survey.Survey) bool {
+		d := j.decide(now, state, seen, state.Seats)
+		d.apply(state)
+		return !d.empty()
+	}
+}
+
 func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey, voters []cluster.NodeID) decision {
 	j.averageLoads(now, seen)
 	nodes := j.statuses(now, state, seen)
@@ -128,7 +139,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	d.seats = nextSeats(state, nodes, seen, voters)
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
 	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered) || state.Keepers.Changing
-	if keepers, changed := state.NextKeepers(seen.Reports); changed {
+	if keepers, changed := seen.NextKeepers(); changed {
 		d.keepers = &keepers
 	}
 	return d
@@ -170,11 +181,12 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 	usable -= len(stuck) - len(holding)
 
 	var nodes []placement.Node
+	dark := darkZones(seen, needed)
 	for _, n := range m.Nodes {
 		status := placement.Up
 		silent, overdue := j.silence(now, n.ID)
 		switch {
-		case n.Draining, overdue && mayReplace(0):
+		case n.Draining, overdue && mayReplace(0) && (needed[n.ID] == 0 || !dark[n.Zone]):
 			status = placement.Leaving
 		case slices.Contains(stuck, n.ID) && mayReplace(len(holding)):
 			status = placement.Leaving
@@ -191,12 +203,29 @@ func (j *judge) statuses(now time.Time, state *catalog.State, seen *survey.Surve
 	return nodes
 }
 
+// darkZones returns the zones in which no node answers, and several hold replicas. The network is the likelier cause,
+// and only an operator gives such a zone up. A zone's only node is replaced like any other.
+func darkZones(seen *survey.Survey, needed map[cluster.NodeID]int) map[string]bool {
+	holders, answers := map[string]int{}, map[string]bool{}
+	for _, n := range seen.Map.Nodes {
+		answers[n.Zone] = answers[n.Zone] || seen.Answered(n.ID)
+		if needed[n.ID] > 0 {
+			holders[n.Zone]++
+		}
+	}
+	dark := map[string]bool{}
+	for zone, count := range holders {
+		dark[zone] = count > 1 && !answers[zone]
+	}
+	return dark
+}
+
 // goneOrBack keeps dead nodes that stay listed from counting towards the majority that cluster time needs.
 func (j *judge) goneOrBack(now time.Time, seen *survey.Survey) map[cluster.NodeID]bool {
-	changed, needed := map[cluster.NodeID]bool{}, seen.Needed()
+	changed, needed, spare := map[cluster.NodeID]bool{}, seen.Needed(), seen.Spare()
 	for _, n := range seen.Map.Nodes {
 		silent, overdue := j.silence(now, n.ID)
-		gone := silent && needed[n.ID] == 0 && (n.Gone || n.Draining || overdue)
+		gone := silent && (n.Gone && needed[n.ID] == 0 || spare[n.ID] && (n.Draining || overdue))
 		if gone != n.Gone {
 			changed[n.ID] = gone
 		}

@@ -436,3 +436,29 @@ func TestDisksThatAreAllNearlyFullKeepWhatTheyHave(t *testing.T) {
 	w.disks = map[cluster.NodeID]int{1: 25, 2: 25, 3: 26, 4: 30, 5: 30, 6: 27}
 	require.Zero(t, w.run(time.Hour))
 }
+
+func TestSmallZoneThatGoesDarkKeepsItsReplicas(t *testing.T) {
+	w := newWorld(8)
+	w.run(time.Minute)
+	held := w.holds(3) + w.holds(6)
+	w.dead = []cluster.NodeID{3, 6}
+	w.run(time.Hour)
+	require.Equal(t, held, w.holds(3)+w.holds(6))
+
+	w.dead = []cluster.NodeID{3}
+	w.run(time.Hour)
+	require.Zero(t, w.holds(3))
+}
+
+func TestNoNodeIsListedAsGoneWhileAShardsVotersAreUnknown(t *testing.T) {
+	w := newWorld(9)
+	w.dead = []cluster.NodeID{9}
+	w.run(time.Hour)
+	require.True(t, w.Nodes[8].Gone)
+	for _, gone := range []bool{true, false} {
+		w.Nodes[8].Gone = gone
+		seen := w.survey()
+		seen.Shards[0] = survey.Shard{}
+		require.Empty(t, w.judge.decide(w.now, w.State, seen, w.Seats).gone)
+	}
+}

@@ -64,6 +64,21 @@ func (s *Survey) Searching(shard int) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool { return !s.Reports[id].Searching })
 }
 
+// Cuts returns the pairs of nodes that share shards and are ready, but do not hear each other. Each has its lower node first.
+// Their shards have all their replicas, and yet would not outlast the loss of the owner.
+func (s *Survey) Cuts() (pairs [][2]cluster.NodeID) {
+	ready := func(id cluster.NodeID) bool { return s.Reports[id].Readiness == cluster.Ready }
+	for id, report := range s.Reports {
+		for _, peer := range report.Unheard {
+			if ready(id) && ready(peer) {
+				pairs = append(pairs, [2]cluster.NodeID{min(id, peer), max(id, peer)})
+			}
+		}
+	}
+	slices.SortFunc(pairs, func(a, b [2]cluster.NodeID) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(pairs)
+}
+
 // CountSeats adds the catalog's seats, which the map does not have, to a finished survey.
 func (s *Survey) CountSeats(seats []cluster.NodeID) *Survey {
 	s.Seating = slices.DeleteFunc(slices.Clone(seats), func(id cluster.NodeID) bool {

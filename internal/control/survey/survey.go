@@ -165,7 +165,21 @@ func (s *Survey) NoRoom(shard int) (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// Needed counts, for each node, the shards that it is placed in or still part of.
+// Voters is the one source of who votes in a shard. Only an owner knows that, so it is unknown just when the shard has stopped.
+func (s *Survey) Voters(shard int) (nodes []cluster.NodeID, known bool) {
+	return s.Shards[shard].Voters, s.Shards[shard].Owner != 0
+}
+
+// Spare returns the nodes that every shard is known to do without.
+func (s *Survey) Spare() map[cluster.NodeID]bool {
+	spare, needed, allKnown := map[cluster.NodeID]bool{}, s.Needed(), s.Ownerless() == 0
+	for _, n := range s.Map.Nodes {
+		spare[n.ID] = allKnown && needed[n.ID] == 0
+	}
+	return spare
+}
+
+// Needed counts, for each node, the shards that it is placed in or known to be part of. A count of 0 does not show that it is Spare.
 func (s *Survey) Needed() map[cluster.NodeID]int {
 	needed := map[cluster.NodeID]int{}
 	for i, shard := range s.Shards {
@@ -180,8 +194,8 @@ func (s *Survey) Needed() map[cluster.NodeID]int {
 
 // Ownerless counts the shards that no node claims.
 func (s *Survey) Ownerless() (count int) {
-	for _, shard := range s.Shards {
-		if shard.Owner == 0 {
+	for shard := range s.Shards {
+		if _, known := s.Voters(shard); !known {
 			count++
 		}
 	}

@@ -41,6 +41,7 @@ func (c *Core) Report() cluster.Report {
 	}
 	report.Copies = c.snapshots.copies()
 	report.Slow, report.Waits = c.Slow(), c.waits()
+	report.Unheard, report.Stated, report.Kept = c.longUnheard(), c.stated(), c.statements.table.KeptAbout()
 	if report.Slow {
 		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk was full, answered no reads, or fell too far behind to take writes")
 	}

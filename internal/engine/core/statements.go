@@ -114,6 +114,20 @@ func (c *Core) state() {
 	}
 }
 
+// stated is cluster.Report.Stated.
+func (c *Core) stated() map[cluster.NodeID][]uint32 {
+	stated := map[cluster.NodeID][]uint32{}
+	for _, s := range c.slots {
+		if s.replica == nil {
+			continue
+		}
+		for _, node := range s.replica.StatedAbout() {
+			stated[node] = append(stated[node], s.shard)
+		}
+	}
+	return stated
+}
+
 // noteSpared has the disk remember the nodes that were spared, until they have shown their marks. The replicas no longer
 // need those, but the node's member of the catalog does. It must come before the doubt can be lifted.
 func (c *Core) noteSpared() {

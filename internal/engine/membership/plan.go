@@ -21,6 +21,8 @@ type Situation struct {
 	Zone func(cluster.NodeID) string
 	// SomeNodeIsGone reports whether the map lists a node that is not expected back.
 	SomeNodeIsGone func() bool
+	// LearnersMayLackStatements is true until they have had the time to leave theirs with the keepers.
+	LearnersMayLackStatements bool
 }
 
 // Step is what the owner should do next. The zero Step is to wait.
@@ -73,7 +75,11 @@ func (s *Situation) Plan() Step {
 	}
 	for _, m := range s.Group.Members {
 		if !m.Votes() && s.CaughtUp(m) {
-			return s.promote(m, surplus)
+			step := s.promote(m, surplus)
+			if step.Change != nil && s.LearnersMayLackStatements && s.keepsAnAbsentVoter(step.Change) {
+				return Step{} // If the new voter rebooted now, it would wait for that one, and the shard with it.
+			}
+			return step
 		}
 	}
 
@@ -112,6 +118,10 @@ func (s *Situation) leavesEarly(surplus []Member) (ReplicaID, bool) {
 		}
 	}
 	return 0, false
+}
+
+func (s *Situation) keepsAnAbsentVoter(g *Group) bool {
+	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Role == Voter && s.Disk(m.ID.Node()) != m.Disk })
 }
 
 func (s *Situation) leaveJoint() Step {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/consensus"
 	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/wire"
@@ -24,6 +25,8 @@ const (
 	lagTicks = 3
 	// maxDeparted bounds the replicas waiting to be told. Others ask again.
 	maxDeparted = 8
+	// statementTime is how long a new replica may take to find a voter absent, and to tell the keepers.
+	statementTime = 2 * timeout.Contact
 )
 
 // move is an owner's part in changing its shard's members.
@@ -38,6 +41,8 @@ type move struct {
 	briskUntil time.Duration
 	// commits has the commit index at the last few ticks, oldest first. It is 0 for those before this term.
 	commits [lagTicks]uint64
+	// learntAt is when a learner was first found to have caught up, since the last change and since all were last live.
+	learntAt time.Duration
 
 	// unannounced is set from when a change is applied until entry settledAt is.
 	// Before that, a restart may make the others forget that it committed.
@@ -88,6 +93,7 @@ func (m *move) plan() membership.Step {
 		SomeNodeIsGone: func() bool {
 			return slices.ContainsFunc(m.env.Map.Nodes, func(n cluster.Node) bool { return n.Gone })
 		},
+		LearnersMayLackStatements: len(m.env.Map.Keepers.List) > 0 && (m.learntAt == 0 || m.now()-m.learntAt < statementTime),
 	}
 	return situation.Plan()
 }
@@ -95,6 +101,15 @@ func (m *move) plan() membership.Step {
 func (m *move) tick() {
 	copy(m.commits[:], m.commits[1:])
 	m.commits[lagTicks-1] = m.raft.Log().Hard.Commit
+	for _, member := range m.state.Group.Members {
+		switch {
+		case member.Votes():
+		case !m.isLive(member):
+			m.learntAt = 0
+		case m.learntAt == 0 && m.holds(m.raft, member, m.recentCommit()):
+			m.learntAt = m.now()
+		}
+	}
 }
 
 // recentCommit returns the oldest commit index that is remembered.
@@ -139,6 +154,7 @@ func (m *move) advance(ticksLed int) {
 // applied follows up on a change that the leader has just applied.
 func (m *move) applied(before *membership.Group) {
 	m.hurry()
+	m.learntAt = 0
 	m.proposed, m.unannounced, m.settledAt = false, true, m.raft.Last().Index+1
 	for _, member := range before.Members {
 		m.noteIfDeparted(member.ID)

@@ -26,6 +26,17 @@ func (r *Replica) Position() (statement.Position, bool) {
 	}, true
 }
 
+// StatedAbout returns the nodes of the voters for which the replica could use its node's present statements after a reboot.
+func (r *Replica) StatedAbout() (nodes []cluster.NodeID) {
+	q := r.doubt.inquiry()
+	for _, m := range q.group.Members {
+		if m.Votes() && q.env.Statements.Has(m.ID.Node(), q.state.Shard, q.state.Replica) && !q.removed(m.ID.Node()) && !q.hasReadmitted() {
+			nodes = append(nodes, m.ID.Node())
+		}
+	}
+	return nodes
+}
+
 // isWhole reports whether the replica has all that it ever acknowledged, and takes part.
 func (r *Replica) isWhole() bool { return !r.InDoubt() && !r.doubt.silences() }
 

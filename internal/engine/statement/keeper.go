@@ -53,6 +53,15 @@ func (t *Table) Kept() (count int) {
 	return count
 }
 
+// KeptAbout returns, by author, the peers that those statements are about, in no order.
+func (t *Table) KeptAbout() map[cluster.NodeID][]cluster.NodeID {
+	peers := map[cluster.NodeID][]cluster.NodeID{}
+	for link := range t.kept.statements {
+		peers[link.author] = append(peers[link.author], link.peer)
+	}
+	return peers
+}
+
 func (t *Table) held(author, peer cluster.NodeID) held {
 	if h, ok := t.kept.statements[ends{author, peer}]; ok {
 		return h

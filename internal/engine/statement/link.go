@@ -125,6 +125,12 @@ func (t *Table) Covers(peer cluster.NodeID, shard uint32, replica membership.Rep
 	return t.links[peer].covered[shard].Replica == replica
 }
 
+// Has reports whether the keepers have been offered a statement about a peer that has a replica.
+func (t *Table) Has(peer cluster.NodeID, shard uint32, replica membership.ReplicaID) bool {
+	l := t.lookUp(peer)
+	return l != nil && l.stated[shard].Replica == replica
+}
+
 // State adds replicas' positions, by shard, to the statement about a Lost peer. The caller runs the result once all that the
 // node has logged is synced. Until then no keeper is told, since a crash could leave it a position that nobody has.
 func (t *Table) State(peer cluster.NodeID, added map[uint32]Position) (synced func()) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/survey"
 )
 
 // The simulated catalog chooses keepers by the balancer's own rule.
@@ -22,21 +23,23 @@ func (w *world) foundKeepers(layout *cluster.Map) {
 		layout.Revision = 1
 		layout.FoundKeepers()
 	}
-	w.every(keepersInterval, w.tendKeepers)
+	// A survey may be out of date, so no write may depend on a change being held back. Some runs hold none back.
+	hasty := w.shape.away && w.shape.faultTime%2 == 0
+	w.every(keepersInterval, func() { w.tendKeepers(hasty) })
 }
 
-// keeperReports has what the balancer needs to know of the nodes that would answer it.
-func (w *world) keeperReports() map[cluster.NodeID]cluster.Report {
-	reports := map[cluster.NodeID]cluster.Report{}
+// balancersSurvey has the reports of the nodes that would answer the balancer.
+func (w *world) balancersSurvey() *survey.Survey {
+	seen := survey.New(w.layout())
 	for _, m := range w.machines {
 		if p := m.process; p != nil && p.core != nil && m.member && p.roundWas >= p.pausedUntil {
-			reports[m.id] = cluster.Report{Disk: p.directory.Identity.Disk, Revision: p.core.Map().Revision}
+			seen.Add(p.core.Report())
 		}
 	}
-	return reports
+	return seen
 }
 
-func (w *world) tendKeepers() {
+func (w *world) tendKeepers(hasty bool) {
 	if !w.layout().Formats.Uses(cluster.Format9) {
 		return
 	}
@@ -46,19 +49,26 @@ func (w *world) tendKeepers() {
 	if slices.ContainsFunc(w.machines, spares) {
 		w.reached[StatementUsed] = 1
 	}
-	reports := w.keeperReports()
-	if next, changed := w.layout().NextKeepers(reports); changed {
+	if w.shape.balanced || len(w.machines) < cluster.FewestKeepers {
+		return
+	}
+	seen := w.balancersSurvey()
+	next, changed := seen.NextKeepers()
+	if hasty {
+		next, changed = seen.Map.NextKeepers(seen.Reports, seen.Voters)
+	}
+	if changed {
 		w.logf("the keepers are now %+v", next)
 		w.reach(KeepersChanged)
 		w.edit(func(layout *cluster.Map) { layout.Keepers = next })
-	} else if w.calm && len(reports) == len(w.layout().Nodes) && w.layout().KeepersAreLost(reports) {
+	} else if w.calm && len(seen.Reports) == len(w.layout().Nodes) && w.layout().KeepersAreLost(seen.Reports) {
 		w.edit(w.giveUpLostKeepers)
 	}
 }
 
 // giveUpLostKeepers is the part of a forced recovery that concerns the keepers. Every node runs, and no old machine does.
 func (w *world) giveUpLostKeepers(layout *cluster.Map) {
-	if layout.KeepersAreLost(w.keeperReports()) {
+	if layout.KeepersAreLost(w.balancersSurvey().Reports) {
 		w.logf("the operator gives up the keepers")
 		w.reach(KeepersGivenUp)
 		layout.Keepers = cluster.Keepers{Revision: layout.Revision}

@@ -84,6 +84,8 @@ type shape struct {
 	onlyThisFormat bool
 	// away is for MinorityAway and MinorityAwayInUpgrade.
 	away bool
+	// balanced is for a story in which the real balancer edits the map.
+	balanced bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }

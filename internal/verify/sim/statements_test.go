@@ -145,7 +145,7 @@ func TestClusterShrinksWhileANodeIsDead(t *testing.T) {
 		s.lose(c)
 		for _, m := range s.others() {
 			s.toggleDraining(m)
-			s.until("it may be removed", func() bool { return !s.layout().NeedsKeeper(m.id, s.keeperReports()) })
+			s.until("it may be removed", func() bool { return !s.balancersSurvey().NeedsKeeper(m.id) })
 			s.destroy(m)
 		}
 		a.restart(killed, 0)
@@ -230,9 +230,9 @@ func (s script) upgradeToKeepers() {
 // awaitKeepers returns when all nodes have the keepers that the catalog wants.
 func (s script) awaitKeepers() {
 	s.awaitThat("the keepers are in force", func() bool {
-		reports := s.keeperReports()
-		_, changed := s.layout().NextKeepers(reports)
-		return s.layout().Keepers.InForce() && !changed && len(reports) == len(s.machines)
+		seen := s.balancersSurvey()
+		_, changed := seen.NextKeepers()
+		return s.layout().Keepers.InForce() && !changed && len(seen.Reports) == len(s.machines)
 	})
 	s.awaitMap()
 	s.rest()

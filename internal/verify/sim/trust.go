@@ -77,12 +77,7 @@ func (w *world) repeatUntil(succeeds func() bool, then func()) {
 
 // tryToTrust is one request to turn the setting on.
 func (w *world) tryToTrust() (on bool) {
-	reports := w.keeperReports()
-	for id, report := range reports {
-		report.Readiness = cluster.ReadinessOf(w.machine(id).process.core.Ready())
-		reports[id] = report
-	}
-	next, _ := w.layout().NextTrust(reports) // A refusal leaves the setting as it is.
+	next, _ := w.layout().NextTrust(w.balancersSurvey().Reports) // A refusal leaves the setting as it is.
 	if next != w.layout().Trust {
 		w.logf("the trust in disks is now %+v", next)
 		w.edit(func(layout *cluster.Map) { layout.Trust = next })
@@ -100,7 +95,7 @@ func (w *world) distrust() uint64 {
 
 // endsTrust reports whether the command that turns the setting off would succeed now.
 func (w *world) endsTrust(revision uint64) bool {
-	reports := w.keeperReports()
+	reports := w.balancersSurvey().Reports
 	for _, n := range w.layout().Nodes {
 		if reports[n.ID].Revision < revision {
 			return false

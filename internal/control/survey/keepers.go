@@ -1,0 +1,123 @@
+package survey
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+// A change of keepers erases all statements. A node that is down can't repeat its own, and nor can one that has rebooted.
+// So the keepers stay as they are while a shard may need a statement. Nothing else waits for a change of keepers.
+
+// NextKeepers returns the keepers for the map's next revision, or false if they should stay as they are.
+func (s *Survey) NextKeepers() (next cluster.Keepers, changed bool) {
+	next, due := s.dueKeepers()
+	// Keepers that can't cover another reboot may still hold what the last one needs.
+	mayErase := !s.statementsInUse() || s.All(s.mayStateAgain)
+	return next, due && mayErase
+}
+
+// dueKeepers is NextKeepers, but for a wait until a reboot has ended.
+func (s *Survey) dueKeepers() (next cluster.Keepers, due bool) {
+	next, changed := s.Map.NextKeepers(s.Reports, s.Voters)
+	return next, changed && (!s.statementsInUse() || !s.keepersSuffice())
+}
+
+// statementsInUse reports whether a node that is down may vote in some shard. Until a shard is placed,
+// its followers may still count a voter that its owner has removed. A node that was removed is waited for by nobody.
+func (s *Survey) statementsInUse() bool {
+	allVotersAnswer := func(shard int) bool {
+		voters, known := s.Voters(shard)
+		return known && s.Placed(shard) && !slices.ContainsFunc(voters, s.down)
+	}
+	return s.Map.Keepers.InForce() && s.someNodeIsDown() && !s.All(allVotersAnswer)
+}
+
+// keepersSuffice reports whether the present keepers can cover a reboot, even once the nodes that have been drained are removed.
+func (s *Survey) keepersSuffice() bool {
+	up, spare := 0, s.Spare()
+	for _, k := range s.Map.Keepers.List {
+		if n, _ := s.Map.Node(k.Node); s.runs(k) && !(n.Draining && spare[n.ID]) {
+			up++
+		}
+	}
+	return cluster.OutlastAReboot(up, len(s.Map.Keepers.List))
+}
+
+// mayStateAgain reports whether a shard has an owner and a majority that is in no doubt, and so can make new statements.
+func (s *Survey) mayStateAgain(shard int) bool {
+	voters, known := s.Voters(shard)
+	return known && 2*s.Holders(shard) > len(voters)
+}
+
+// NeedsKeeper reports whether a node that runs must not be removed yet. That is so while it is about to be
+// replaced as a keeper, and while fewer than half of the keepers would run without it.
+func (s *Survey) NeedsKeeper(id cluster.NodeID) bool {
+	keepers := s.Map.Keepers
+	if !slices.ContainsFunc(keepers.List, func(k cluster.Keeper) bool { return k.Node == id && s.runs(k) }) {
+		return false
+	}
+	_, due := s.dueKeepers()
+	othersSuffice := keepers.List.Half(func(k cluster.Keeper) bool { return k.Node != id && s.runs(k) })
+	return due || keepers.Changing || !othersSuffice
+}
+
+// Exposed counts the shards that would wait for a node that is down, if one of their machines rebooted now.
+// It goes by the statements that the nodes report to have made and to hold.
+func (s *Survey) Exposed() (count int) {
+	if !s.someNodeIsDown() {
+		return 0
+	}
+	for shard := range s.Shards {
+		if !s.outlastsAReboot(shard) {
+			count++
+		}
+	}
+	return count
+}
+
+// outlastsAReboot is for when some node is down. A replica then needs a statement for each voter that can't answer.
+// For one that has lost its disk it would otherwise ask every node.
+func (s *Survey) outlastsAReboot(shard int) bool {
+	voters, known := s.Voters(shard)
+	var present, absent []cluster.NodeID
+	for i, disk := range s.Shards[shard].Disks {
+		if s.present(voters[i], disk) {
+			present = append(present, voters[i])
+		} else {
+			absent = append(absent, voters[i])
+		}
+	}
+	if !known || len(absent) > 0 && (len(s.Missing(shard)) > len(absent) || !s.Survives(shard)) {
+		return false
+	}
+	for _, author := range present {
+		for _, peer := range absent {
+			if !slices.Contains(s.Reports[author].Stated[peer], uint32(shard)) || !s.isKept(author, peer) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isKept reports whether enough keepers hold one node's statement about another.
+func (s *Survey) isKept(author, peer cluster.NodeID) bool {
+	keepers := s.Map.Keepers
+	knowsKeepers := func(id cluster.NodeID) bool { return s.Reports[id].Revision >= keepers.Revision }
+	return keepers.InForce() && knowsKeepers(author) && keepers.List.Most(func(k cluster.Keeper) bool {
+		return s.runs(k) && knowsKeepers(k.Node) && slices.Contains(s.Reports[k.Node].Kept[author], peer)
+	})
+}
+
+func (s *Survey) runs(k cluster.Keeper) bool { return s.present(k.Node, k.Disk) }
+
+// down reports whether a node is listed, and did not answer.
+func (s *Survey) down(id cluster.NodeID) bool {
+	_, listed := s.Map.Node(id)
+	return listed && !s.Answered(id)
+}
+
+func (s *Survey) someNodeIsDown() bool {
+	return slices.ContainsFunc(s.Map.Nodes, func(n cluster.Node) bool { return !s.Answered(n.ID) })
+}

@@ -1,0 +1,111 @@
+package survey
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+type ids = []cluster.NodeID
+
+// fleet returns a survey of one shard, which n1 owns and which is where it should be. Node N runs on disk N.
+func fleet(nodes int, voters ids, down ...cluster.NodeID) *Survey {
+	m := &cluster.Map{Revision: 1, Formats: cluster.Formats{Required: cluster.Format9, InUse: cluster.Format9}}
+	m.Shards, m.Placements = 1, []cluster.Placement{{Nodes: voters}}
+	s := New(m)
+	for id := cluster.NodeID(1); int(id) <= nodes; id++ {
+		m.Nodes = append(m.Nodes, cluster.Node{ID: id, FoundingDisk: cluster.DiskID(id)})
+		if !slices.Contains(down, id) {
+			s.Add(cluster.Report{Node: id, Disk: cluster.DiskID(id), Revision: 1})
+		}
+	}
+	m.FoundKeepers()
+	s.Shards[0] = Shard{Owner: 1, OwnedShard: cluster.OwnedShard{Voters: voters, Settled: true}}
+	for _, id := range voters {
+		s.Shards[0].Disks = append(s.Shards[0].Disks, cluster.DiskID(id))
+	}
+	return s
+}
+
+func (s *Survey) changesKeepers() bool {
+	_, changed := s.NextKeepers()
+	return changed
+}
+
+func TestKeepersStayWhileANodeThatIsDownMayVote(t *testing.T) {
+	drained := func(voters ids) *Survey {
+		s := fleet(9, voters, 9)
+		s.Map.Nodes[8].Draining = true
+		return s
+	}
+	require.True(t, drained(ids{1, 2, 3}).changesKeepers())
+	require.False(t, drained(ids{1, 2, 9}).changesKeepers())
+
+	s := drained(ids{1, 2, 3})
+	s.Shards[0].Settled = false
+	require.False(t, s.changesKeepers(), "a follower may not know yet that the node has left")
+	s.Shards[0] = Shard{}
+	require.False(t, s.changesKeepers(), "a placement does not say who votes")
+	require.False(t, s.Spare()[9])
+	s.Add(cluster.Report{Node: 9, Disk: 9, Revision: 1})
+	require.True(t, s.changesKeepers(), "a stopped shard needs no statement if every node answers")
+}
+
+func TestDrainingNodeStaysOneOfFiveKeepersWhileItVotes(t *testing.T) {
+	for voters, changes := range map[cluster.NodeID]bool{3: true, 5: false} {
+		s := fleet(5, ids{1, 2, voters})
+		s.Map.Nodes[4].Draining = true
+		require.Equal(t, changes, s.changesKeepers())
+	}
+}
+
+func TestRemovalWaitsOnlyForAChangeOfKeepersThatIsDue(t *testing.T) {
+	s := fleet(9, ids{1, 2, 3})
+	require.False(t, s.NeedsKeeper(9))
+	s.Map.Nodes[8].Draining = true
+	require.True(t, s.NeedsKeeper(9))
+	s.Map.Keepers.List = s.Map.Keepers.List[:8]
+	require.False(t, s.NeedsKeeper(9))
+
+	s = fleet(9, ids{1, 2, 3}, 3)
+	s.Map.Nodes[8].Draining = true
+	require.False(t, s.changesKeepers())
+	require.False(t, s.NeedsKeeper(9), "the others can keep the statements about n3")
+
+	s.Map.Nodes[7].Draining, s.Map.Nodes[6].Draining = true, true
+	require.True(t, s.NeedsKeeper(9), "too few would be left")
+	require.True(t, s.changesKeepers())
+	s.Shards[0].Behind = []cluster.DiskID{2}
+	require.False(t, s.changesKeepers(), "n2 may have rebooted, and could not repeat its statement")
+	require.True(t, s.NeedsKeeper(9))
+}
+
+func TestShardIsExposedUntilMostKeepersHoldEachVotersStatement(t *testing.T) {
+	s := fleet(5, ids{1, 2, 3}, 3)
+	state := func(author cluster.NodeID, keepers ...cluster.NodeID) {
+		report := s.Reports[author]
+		report.Stated = map[cluster.NodeID][]uint32{3: {0}}
+		s.Add(report)
+		for _, id := range keepers {
+			if report = s.Reports[id]; report.Kept == nil {
+				report.Kept = map[cluster.NodeID][]cluster.NodeID{}
+			}
+			report.Kept[author] = ids{3}
+			s.Add(report)
+		}
+	}
+	state(1, 2, 4, 5)
+	require.Equal(t, 1, s.Exposed())
+	state(2, 1, 4)
+	require.Equal(t, 1, s.Exposed())
+	state(2, 5)
+	require.Zero(t, s.Exposed())
+
+	s = fleet(9, ids{1, 2, 3}, 9)
+	require.Zero(t, s.Exposed())
+	s.Add(cluster.Report{Node: 3, Disk: 103, Revision: 1})
+	require.Equal(t, 1, s.Exposed(), "beside a lost disk, a replica asks every node")
+}
