@@ -106,7 +106,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	_, err := library.Write(t.Context(), "taken", client.Add("cents", 1))
 	require.NoError(t, err)
 	began := time.Now()
-	c.importPartly(lines, 4)
+	c.importPartly(lines, 5)
 
 	begun := c.record(c.Node("n1"), "long")
 	length, _ := strconv.Atoi(begun.Histories["history"])
@@ -175,7 +175,7 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 	})
 	defer stopLoad()
 	began := time.Now()
-	c.importPartly(lines, 12)
+	c.importPartly(lines, 18)
 	killed := begin(t, nil, "import", file, c.addr())
 	killed.says("not of one moment") // It has read the file, and now sends.
 	racers := []*verb{begin(t, nil, "import", file, c.addr()), begin(t, nil, "import", file, c.addr())}
@@ -233,7 +233,7 @@ func TestAnImportFinishesWhatACutHasQueued(t *testing.T) {
 	begin(t, nil, "import", fileWith(t, lines[:len(lines)-2]...), fresh.addr()).fails("it is incomplete")
 	begin(t, nil, "import", fileWith(t, lines[1:]...), fresh.addr()).fails("only the export of a cut")
 	require.Empty(t, exportedLines(t, fresh.addr()))
-	// The same cut in another order is another file, and must not add its follow-ups again.
+	// The same cut in another order must not add its follow-ups again.
 	slices.Reverse(lines[1 : len(lines)-1])
 	for _, file := range []string{fileWith(t, cut), fileWith(t, cut), fileWith(t, lines...)} {
 		require.NotContains(t, begin(t, nil, "import", file, fresh.addr()).succeeds(), "not of one moment")

@@ -32,6 +32,8 @@ func newImportCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Histories, "histories", nil, "the `columns` of CSV that have an event in each row")
 	flags.StringSliceVar(&options.Ignored, "ignore", nil, "the `columns` of CSV to leave out")
 	flags.StringVar(&options.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252, if it has no byte order mark (default UTF-8)")
+	flags.BoolVar(&options.NoTotals, "no-totals", false, "take a row of CSV for a record even if it has the sum of the rows above")
+	flags.BoolVar(&options.NoFinalNewline, "no-final-newline", false, "take the last line of CSV for whole although it has no line break")
 	flags.BoolVar(&config.DryRun, "dry-run", false, "only check the file, and say how it is understood")
 	flags.StringVar(&config.Label, "label", "", "a `text` that makes this a new import of a file that was imported before")
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the file (default the system's)")
@@ -61,6 +63,9 @@ func newImportCommand() *cobra.Command {
 }
 
 func printImported(out io.Writer, result *backup.Imported, dryRun bool) {
+	if result.Refused > 0 {
+		fmt.Fprintf(out, "%d follow-ups are refused, and must be settled by hand\n", result.Refused)
+	}
 	if dryRun {
 		fmt.Fprintf(out, "the file is good, and has %d records\n", result.Records)
 		return

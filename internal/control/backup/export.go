@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -25,7 +24,7 @@ type exporter struct {
 	events  bool
 
 	mu      sync.Mutex
-	out     *bufio.Writer
+	out     exportOutput
 	records atomic.Int64
 }
 
@@ -37,7 +36,7 @@ func Export(ctx context.Context, client *admin.Client, prefix string, events boo
 		return err
 	}
 	defer cluster.close()
-	e := &exporter{cluster: cluster, prefix: prefix, events: events, out: bufio.NewWriterSize(out, 64<<10)}
+	e := &exporter{cluster: cluster, prefix: prefix, events: events, out: exportOutput{out: out}}
 	shards := cluster.view().Settings.Shards
 	var done atomic.Int64
 	defer showProgress(say, func() string {
@@ -57,10 +56,9 @@ func Export(ctx context.Context, client *admin.Client, prefix string, events boo
 		})
 	}
 	if err := group.Wait(); err != nil {
-		_ = e.out.Flush() // It ends with a whole line, if it can.
 		return err
 	}
-	return e.out.Flush()
+	return e.out.close()
 }
 
 // resume writes a shard's records that come after the last line written.
@@ -111,6 +109,5 @@ func (e *exporter) write(line []byte) error {
 	line = escape.JSON(bytes.TrimSuffix(line, []byte("\n")))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	_, _ = e.out.Write(line) // The next reports the error.
-	return e.out.WriteByte('\n')
+	return e.out.writeLine(line)
 }

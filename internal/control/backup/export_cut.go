@@ -74,7 +74,7 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.EnabledFormat() {
 		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.EnabledFormat())
 	}
-	e := &cutExporter{exporter: exporter{prefix: config.Prefix, events: config.Events, out: bufio.NewWriterSize(out, 64<<10)}, dir: config.Scratch}
+	e := &cutExporter{exporter: exporter{prefix: config.Prefix, events: config.Events, out: exportOutput{out: out}}, dir: config.Scratch}
 	if e.followUps, err = newUnderWay(e.dir, len(plan.Images)); err != nil {
 		return err
 	}
@@ -87,7 +87,9 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 		return fmt.Sprintf("%d of %d shards, %d records", e.done.Load(), len(plan.Images), e.records.Load())
 	})()
 	if e.events {
-		fmt.Fprintf(e.out, `{"cut":{"time":"%d"}}`+"\n", plan.Time)
+		if err := e.out.writeLine(fmt.Appendf(nil, `{"cut":{"time":"%d"}}`, plan.Time)); err != nil {
+			return err
+		}
 	}
 	const mostStores = 8
 	group, reading := errgroup.WithContext(ctx)
@@ -103,9 +105,12 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 		err = e.followUps.each(e.writeQueued)
 	}
 	if err == nil && e.events {
-		fmt.Fprintf(e.out, `{"end":{"lines":"%d"}}`+"\n", e.records.Load())
+		err = e.out.writeLine(fmt.Appendf(nil, `{"end":{"lines":"%d"}}`, e.records.Load()))
 	}
-	if err = errors.Join(err, e.out.Flush()); err != nil {
+	if err == nil {
+		err = e.out.close()
+	}
+	if err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	return nil

@@ -2,16 +2,12 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
@@ -29,8 +25,9 @@ import (
 )
 
 // An import reads and checks the whole file before it changes anything, and sorts the records by shard meanwhile.
-// It then sends each shard its pieces (import_shard.go). The shards keep track of how far they have got with the file,
-// which they know by a hash of its records. So the command keeps no state, and a second run may be on another machine.
+// It then sends each shard its pieces, in the order of their keys (import_shard.go). The shards keep track of how far they have
+// got with the file, which they know by a hash of its records that does not depend on their order.
+// So the command keeps no state, and a second run may be on another machine.
 
 // ImportConfig says what to import.
 type ImportConfig struct {
@@ -40,7 +37,7 @@ type ImportConfig struct {
 	Label string
 	// Scratch is a directory with room for the file, or "" for the system's.
 	Scratch string
-	// DryRun stops once the file is checked.
+	// DryRun sends the shards nothing.
 	DryRun bool
 	Say    func(string)
 }
@@ -55,15 +52,19 @@ type Imported struct {
 	// Existed counts the records whose keys were taken, and Expired those that were past their deadlines.
 	Existed uint64 `json:"existed"`
 	Expired uint64 `json:"expired"`
+	// Refused counts a cut's follow-ups that the old cluster had refused, or that their records refuse now. A person must settle each.
+	Refused uint64 `json:"refused"`
 }
 
 type importer struct {
 	ImportConfig
 	cluster *remote
 	shards  int
-	file    uint64
-	spool   *spool
-	cut     uint64
+	// name is the file's hash. An import that 1.4.0 has begun has its marks under nameInOrder, and counts pieces in the file's order.
+	name, nameInOrder uint64
+	// spool has the pieces in the file's order, and byKey their places there in the order of their keys.
+	spool, byKey *spool
+	cut          uint64
 	// queued has what the cut has queued, by shard and key.
 	queued []map[string][]importfile.Queued
 	// pieces counts those in the spool, and sent those that their shards have done.
@@ -90,21 +91,23 @@ func Import(ctx context.Context, client *admin.Client, config ImportConfig) (*Im
 		return nil, err
 	}
 	defer im.spool.file.Close()
+	if im.byKey, err = newSpool(im.Scratch, im.shards); err != nil {
+		return nil, err
+	}
+	defer im.byKey.file.Close()
 	if err = im.read(ctx); err == nil {
 		err = im.checkShards(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nThis run has imported nothing", err)
 	}
-	if !im.DryRun {
-		if err := im.sendAll(ctx); err != nil {
-			return nil, fmt.Errorf("the import is incomplete, so run it again: %w", err)
-		}
+	if err := im.sendAll(ctx); err != nil {
+		return nil, fmt.Errorf("the import is incomplete, so run it again: %w", err)
 	}
 	return &im.result, nil
 }
 
-// read fills the spool, and works out the file's hash.
+// read fills the spool, and begins the file's name.
 func (im *importer) read(ctx context.Context) error {
 	read, sum := newMeter(), xxhash.New()
 	defer showProgress(im.Say, func() string { return fmt.Sprintf("checking the file: %v", read) })()
@@ -123,8 +126,8 @@ func (im *importer) read(ctx context.Context) error {
 		return err
 	}
 	im.cut, im.queued = contents.Cut, make([]map[string][]importfile.Queued, im.shards)
-	im.file = sum.Sum64() + contents.Cut
-	count := 0
+	im.result.Refused = uint64(contents.Refused)
+	count, ofCut := 0, contents.Cut
 	for key, queued := range contents.Queued {
 		shard := api.ShardOf(key, im.shards)
 		if im.queued[shard] == nil {
@@ -135,8 +138,9 @@ func (im *importer) read(ctx context.Context) error {
 		for _, q := range queued {
 			encoded = api.AppendMessage(encoded, q.QueuedFollowUp)
 		}
-		im.file += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
+		ofCut += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
 	}
+	im.name, im.nameInOrder = xxhash.Sum64String(im.Label)+ofCut, sum.Sum64()+ofCut
 	if im.cut != 0 {
 		im.Say(fmt.Sprintf("this is the cut of %s, with %d queued follow-ups and commits to finish", archive.Describe(im.cut), count))
 	}
@@ -146,49 +150,9 @@ func (im *importer) read(ctx context.Context) error {
 	return nil
 }
 
-// eachPiece visits a shard's, in the file's order.
-func (im *importer) eachPiece(shard uint32, visit func(importfile.Piece) error) error {
-	return im.spool.each(shard, func(message []byte) error {
-		r := codec.NewReader(message)
-		return visit(importfile.Piece{Line: int(r.Uint()), Weight: int(r.Uint()), Data: r.Take(r.Len())})
-	})
-}
-
-// checkShards refuses a file that has a key twice, or a seq from the future. It holds the keys of only a few shards at a time.
-func (im *importer) checkShards(ctx context.Context) error {
-	response, err := im.send(ctx, &api.Import{})
-	if err != nil {
-		return err
-	}
-	// Another cluster's clocks may be a little ahead. The owners then make the import wait.
-	const ahead = 10 * time.Second
-	now := response.Now + uint64(ahead.Microseconds())
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), perNode))
-	for shard := range uint32(im.shards) {
-		group.Go(func() error { return im.checkShard(ctx, shard, now) })
-	}
-	return group.Wait()
-}
-
-func (im *importer) checkShard(ctx context.Context, shard uint32, now uint64) error {
-	for _, queued := range im.queued[shard] {
-		if i := slices.IndexFunc(queued, func(q importfile.Queued) bool { return q.Seq > now }); i >= 0 {
-			return &importfile.LineError{Line: queued[i].Line, Err: fmt.Errorf("the seq %d %w", queued[i].Seq, record.ErrSeqAhead)}
-		}
-	}
-	lines, piece := map[string]int{}, new(record.Piece)
-	return im.eachPiece(shard, func(p importfile.Piece) error {
-		err := cmp.Or(piece.Decode(p.Data), piece.Check(now))
-		if earlier, seen := lines[string(piece.Key)]; piece.Begins && seen {
-			err = fmt.Errorf("line %d has the key %q too: a record takes one line of JSON, or rows of CSV that follow one another", earlier, piece.Key)
-		}
-		if err != nil {
-			return &importfile.LineError{Line: p.Line, Err: err}
-		}
-		lines[string(piece.Key)] = p.Line
-		return ctx.Err()
-	})
+func spooledPiece(message []byte) importfile.Piece {
+	r := codec.NewReader(message)
+	return importfile.Piece{Line: int(r.Uint()), Weight: int(r.Uint()), Data: r.Take(r.Len())}
 }
 
 // sendAll keeps a few shards of each node busy.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/control/backup/importfile"
 	"github.com/parcelwise/waybill/internal/model/operation"
 	"github.com/parcelwise/waybill/internal/model/record"
@@ -20,6 +21,8 @@ const importWeight, importBytes = 4 * record.MaxPieceWeight, 256 << 10
 type shardImport struct {
 	*importer
 	shard uint32
+	// file is the name of the shard's mark.
+	file uint64
 	// mark is the shard's latest, or nil until the shard has been asked. Batch has the pieces that follow the first after.
 	mark          *api.ImportMark
 	after         uint64
@@ -31,8 +34,11 @@ type shardImport struct {
 }
 
 func (im *importer) sendShard(ctx context.Context, shard uint32) error {
-	s, queued := &shardImport{importer: im, shard: shard}, im.queued[shard]
-	err := im.eachPiece(shard, func(p importfile.Piece) error {
+	s, queued := &shardImport{importer: im, shard: shard, file: im.name}, im.queued[shard]
+	if im.DryRun && len(queued) == 0 {
+		return nil
+	}
+	err := s.eachPiece(ctx, func(p importfile.Piece) error {
 		key, begins := record.KeyOfPiece(p.Data)
 		if begins {
 			if err := s.release(ctx); err != nil {
@@ -69,6 +75,28 @@ func (im *importer) sendShard(ctx context.Context, shard uint32) error {
 	return s.flush(ctx)
 }
 
+// eachPiece visits the shard's pieces in the order in which its mark counts them.
+func (s *shardImport) eachPiece(ctx context.Context, visit func(importfile.Piece) error) error {
+	if s.spool.isEmpty(s.shard) && len(s.queued[s.shard]) == 0 {
+		return nil
+	}
+	response, err := s.send(ctx, &api.Import{Shard: s.shard, File: s.nameInOrder})
+	if err != nil {
+		return err
+	} else if response.GetImported().Pieces > 0 {
+		s.file = s.nameInOrder
+		return s.spool.each(s.shard, func(message []byte) error { return visit(spooledPiece(message)) })
+	}
+	return s.byKey.each(s.shard, func(place []byte) error {
+		r := codec.NewReader(place)
+		message, err := s.spool.at(s.shard, extent{int64(r.Uint()), int64(r.Uint())})
+		if err != nil {
+			return err
+		}
+		return visit(spooledPiece(message))
+	})
+}
+
 // release applies to the held record all that is queued for it, as of the cut's time. So a follow-up is imported exactly if its record is.
 func (s *shardImport) release(ctx context.Context) error {
 	whole, queued := s.held, s.queued[s.shard]
@@ -78,6 +106,9 @@ func (s *shardImport) release(ctx context.Context) error {
 	for _, q := range queued[string(whole.Key)] {
 		if err := whole.Apply(operation.Pack(nil, q.FollowUp.Ops...), q.Client, q.Seq, s.cut); err != nil {
 			s.Say(fmt.Sprintf("line %d: the record %q refuses this, as it would have in the old cluster, so settle it by hand: %q", q.Line, whole.Key, err))
+			s.mu.Lock()
+			s.result.Refused++
+			s.mu.Unlock()
 		}
 	}
 	delete(queued, string(whole.Key))
@@ -94,6 +125,9 @@ func (s *shardImport) release(ctx context.Context) error {
 }
 
 func (s *shardImport) add(ctx context.Context, p importfile.Piece) error {
+	if s.DryRun {
+		return nil
+	}
 	s.batch, s.weight, s.bytes = append(s.batch, p), s.weight+p.Weight, s.bytes+len(p.Data)
 	if s.weight < importWeight && s.bytes < importBytes {
 		return nil

@@ -3,9 +3,11 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -59,6 +61,8 @@ func (s *spool) flush() error {
 	return nil
 }
 
+func (s *spool) isEmpty(shard uint32) bool { return len(s.extents[shard])+len(s.buffers[shard]) == 0 }
+
 func (s *spool) reader(shard uint32) io.Reader {
 	var pieces []io.Reader
 	for _, e := range s.extents[shard] {
@@ -80,4 +84,29 @@ func (s *spool) each(shard uint32, visit func([]byte) error) error {
 			return err
 		}
 	}
+}
+
+// eachAt is each for a spool to which no more is added. It also says where at finds a message again.
+func (s *spool) eachAt(shard uint32, visit func([]byte, extent) error) error {
+	// The shard's buffer counts as lying after the file.
+	left := append(slices.Clone(s.extents[shard]), extent{s.size, int64(len(s.buffers[shard]))})
+	var header [binary.MaxVarintLen64]byte
+	return s.each(shard, func(message []byte) error {
+		if left[0].size == 0 {
+			left = left[1:]
+		}
+		size := int64(len(message))
+		taken := int64(binary.PutUvarint(header[:], uint64(size))) + size
+		left[0] = extent{left[0].offset + taken, left[0].size - taken}
+		return visit(message, extent{left[0].offset - size, size})
+	})
+}
+
+func (s *spool) at(shard uint32, e extent) ([]byte, error) {
+	if e.offset >= s.size {
+		return s.buffers[shard][e.offset-s.size:][:e.size], nil
+	}
+	message := make([]byte, e.size)
+	_, err := s.file.ReadAt(message, e.offset)
+	return message, err
 }

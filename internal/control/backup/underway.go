@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -83,6 +84,7 @@ func (u *underWay) add(shard uint32, p *privateRecords) error {
 }
 
 // each visits them once all shards are added. Those from one shard to another come in the order in which they would apply.
+// The sources come in a fixed order too, so that each export of a cut gives an import the same records.
 func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 	for target := range u.shards {
 		done := map[uint64]uint64{}
@@ -95,19 +97,28 @@ func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 		if err != nil {
 			return err
 		}
+		bySource := map[uint64][][]byte{}
 		err = u.spool.each(u.shards+target, func(slot []byte) error {
 			r := codec.NewReader(slot)
-			if source, number := r.Uint(), r.Uint(); number <= done[source] {
-				return r.Err()
+			if source, number := r.Uint(), r.Uint(); number > done[source] {
+				bySource[source] = append(bySource[source], r.Bytes())
 			}
-			queued := new(api.QueuedFollowUp)
-			if err := queued.UnmarshalVT(r.Bytes()); err != nil || queued.FollowUp == nil {
-				return err // One without operations only releases a lock.
-			}
-			return visit(queued)
+			return r.Err()
 		})
 		if err != nil {
 			return err
+		}
+		for _, source := range slices.Sorted(maps.Keys(bySource)) {
+			for _, encoded := range bySource[source] {
+				queued := new(api.QueuedFollowUp)
+				err := queued.UnmarshalVT(encoded)
+				if err == nil && queued.FollowUp != nil { // One without operations only releases a lock.
+					err = visit(queued)
+				}
+				if err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

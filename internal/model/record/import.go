@@ -58,6 +58,16 @@ func (h *PieceHistory) Awaited(head []byte) (had int, awaited bool) {
 	return 0, false
 }
 
+// Unfinished returns the name and the digest of each of a head's histories that an import has yet to finish.
+func Unfinished(head []byte) (histories []PieceHistory) {
+	for _, f := range readFields(slices.Clip(head)) {
+		if f.kind == history && f.notes.importing != 0 {
+			histories = append(histories, PieceHistory{Field: f.name, Digest: f.notes.importing})
+		}
+	}
+	return histories
+}
+
 // Import is Evaluate for the next event of a history that is being imported. It also returns the operation, for LogChange.
 func (e *Evaluator) Import(head []byte, h *PieceHistory, text []byte, now *entry.Times, lineage uint64) (_ *Effect, ops []byte) {
 	e.importLength, e.importOps = h.Length, operation.PackAppend(e.importOps[:0], h.Field, text)
@@ -72,7 +82,7 @@ func (e *Evaluator) Import(head []byte, h *PieceHistory, text []byte, now *entry
 // is left with no field if the record is gone, and as it was if a condition fails. It goes on sharing the bytes of ops.
 func (p *Piece) Apply(ops []byte, client string, seq, now uint64) error {
 	head := p.appendHead(nil, 0, func(h *PieceHistory) field {
-		return field{kind: history, name: h.Field, number: int64(h.Length), notes: notes{trimmed: h.First - 1}}
+		return field{kind: history, name: h.Field, number: int64(h.end()), notes: notes{trimmed: h.First - 1, importing: h.Digest}}
 	})
 	effect, err := new(Evaluator).Evaluate(head, ops, &entry.Times{Time: now}, 0)
 	if err != nil {
@@ -98,7 +108,9 @@ func (p *Piece) Apply(ops []byte, client string, seq, now uint64) error {
 			after.States = append(after.States, PieceState{f.name, f.state})
 		case history:
 			h := *p.History(f.name)
-			h.Length = uint64(f.number)
+			if h.Digest = f.notes.importing; h.Digest == 0 {
+				h.Length = uint64(f.number)
+			}
 			after.Histories = append(after.Histories, h)
 		}
 	}

@@ -228,7 +228,7 @@ func (p *Piece) Split(most int, visit func(*Piece)) {
 	for i := range first.Histories {
 		h := &first.Histories[i]
 		if count := p.eventsWithin(h, &room); count < len(h.Events) {
-			h.Digest, h.Events = h.digest(), h.Events[:count]
+			h.Digest, h.Events = cmp.Or(h.Digest, h.digest()), h.Events[:count]
 		}
 	}
 	visit(&first)
@@ -264,9 +264,17 @@ func (h *PieceHistory) digest() uint64 {
 func (p *Piece) Join(next *Piece) {
 	for _, more := range next.Histories {
 		h := p.History(more.Field)
-		h.Events, h.Digest = append(h.Events, more.Events...), 0
+		h.Events = append(h.Events, more.Events...)
+	}
+	for i := range p.Histories {
+		if h := &p.Histories[i]; h.end() == h.Length {
+			h.Digest = 0
+		}
 	}
 }
+
+// end is the position of the last event that the piece has.
+func (h *PieceHistory) end() uint64 { return h.First + uint64(len(h.Events)) - 1 }
 
 // History returns the named history, and adds an empty one if need be.
 func (p *Piece) History(field []byte) *PieceHistory {

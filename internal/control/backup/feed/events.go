@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -18,12 +19,21 @@ const fragmentSize = 64 << 10
 
 // AddEvents gives send a record's line with its events, as POST /v1/records has them, and a line break.
 // A long line comes in several fragments. Every history has a page, which is empty if all its events are trimmed.
+// The line also has the digest of each history that an import has yet to finish.
 func AddEvents(line, head []byte, events state.EventWalk, send func(fragment []byte) error) error {
 	lacking := record.Read(head).Histories
 	if len(lacking) == 0 {
 		return send(append(line, '\n'))
 	}
-	line = append(line[:len(line)-1], `,"events":{`...)
+	line = line[:len(line)-1]
+	if unfinished := record.Unfinished(head); len(unfinished) > 0 {
+		line = append(line, `,"unfinished":{`...)
+		for _, h := range unfinished {
+			line = fmt.Appendf(quote(line, string(h.Field)), `:{"digest":"%d"},`, h.Digest)
+		}
+		line[len(line)-1] = '}'
+	}
+	line = append(line, `,"events":{`...)
 	// Field is the history whose page is open, and end closes that page if another follows.
 	var field, end string
 	err := events(func(of string, e *api.Event) (err error) {

@@ -37,8 +37,11 @@ type column struct {
 	role role
 	// guessedOn is the line whose value decided the role, or 0.
 	guessedOn int
-	// sum is that of a counter in the rows so far.
-	sum int64
+	// sum is that of a counter in the rows so far, of which summands had a value other than 0.
+	sum      int64
+	summands int
+	// givenFor is the key of the last record that had a deadline, which may be "never".
+	givenFor string
 }
 
 func (s *sheet) takeHeader(cells []string, key string) error {
@@ -100,10 +103,6 @@ func (c *column) take(p *record.Piece, line int, cell string) error {
 		if err != nil {
 			return fmt.Errorf("%q is a counter, and %.40q is not a whole number of 64 bits: save it without separators, in a unit such as cents", c.name, value)
 		}
-		if total == c.sum && total != 0 && totalLabel.Match(p.Key) {
-			return fmt.Errorf("%q has the sum of the rows above, so this row is a spreadsheet's total and no record: delete it", c.name)
-		}
-		c.sum += total
 		return setOnce(c, &p.Counters, record.PieceCounter{Field: field, Total: total}, func(other record.PieceCounter) (bool, bool) {
 			return string(other.Field) == c.name, other.Total == total
 		})
@@ -120,15 +119,12 @@ func (c *column) take(p *record.Piece, line int, cell string) error {
 		return nil
 	}
 	at, err := parseDeadline(value)
-	if err == nil && p.ExpiresAt != 0 && p.ExpiresAt != at {
+	if err == nil && c.givenFor == string(p.Key) && p.ExpiresAt != at {
 		return c.differs()
 	}
-	p.ExpiresAt = at
+	p.ExpiresAt, c.givenFor = at, string(p.Key)
 	return err
 }
-
-// totalLabel matches what stands in the keys' column of a row that sums up the others.
-var totalLabel = regexp.MustCompile(`(?i)(totals?|sum|summe|gesamt):?$`)
 
 // setOnce adds a field to a list, unless an earlier row of the record has done so.
 func setOnce[F any](c *column, list *[]F, field F, compare func(F) (sameName, sameValue bool)) error {
@@ -171,7 +167,8 @@ func (c *column) guess(line int, value string) error {
 
 // parseDeadline takes RFC 3339, and the forms in which PostgreSQL prints a timestamptz. A time without a zone could be a day off.
 func parseDeadline(value string) (uint64, error) {
-	if value == "infinity" {
+	// East of UTC, PostgreSQL prints the last second of the year 9999 as one of the year 10000.
+	if value == "infinity" || strings.HasPrefix(value, "10000-01-01") {
 		return 0, nil
 	}
 	for _, zone := range []string{"Z07:00", "Z07"} {

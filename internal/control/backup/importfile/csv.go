@@ -23,29 +23,39 @@ const mostTitleRows = 20
 // delimiters are in the order in which they are tried.
 const delimiters = ",;\t|"
 
-func newCSVReader(in io.Reader, delimiter rune) *csv.Reader {
+// newCSVReader drops the spaces before each cell if the file is spaced, which lets a quote follow them.
+func newCSVReader(in io.Reader, delimiter rune, spaced bool) *csv.Reader {
 	r := csv.NewReader(in)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
-	// Excel and psql never put a space before a quote, but people do. With tabs, this would swallow empty cells.
-	r.TrimLeadingSpace = delimiter != '\t'
+	r.TrimLeadingSpace = spaced && delimiter != '\t' // With tabs, this would swallow empty cells.
 	return r
 }
 
-// findHeader returns the first line that has the keys' column, with the delimiter that shows it. Start is the text's beginning.
-func findHeader(start []byte, key string) (line, offset int, delimiter rune, found bool) {
+// A header is the first line that has the keys' column.
+type header struct {
+	line, offset int
+	cells        []string
+	delimiter    rune
+	// spaced is set if spaces follow the delimiters. People type files so, and Excel and psql never save them so.
+	spaced bool
+}
+
+// findHeader looks in the text's beginning. It returns nil if that has none.
+func findHeader(start []byte, key string) *header {
+	line, offset := 0, 0
 	for text := range bytes.Lines(start) {
 		if line++; line > mostTitleRows {
 			break
 		}
 		for _, delimiter := range delimiters {
-			cells, _ := newCSVReader(bytes.NewReader(start[offset:]), delimiter).Read() // A title need not be CSV.
+			cells, _ := newCSVReader(bytes.NewReader(start[offset:]), delimiter, true).Read() // A title need not be CSV.
 			if len(bytes.TrimSpace(text)) > 0 && len(cells) > 1 && slices.ContainsFunc(cells, named(key)) {
-				return line, offset, delimiter, true
+				return &header{line, offset, cells, delimiter, bytes.Count(text, []byte(string(delimiter)+" ")) >= len(cells)-1}
 			}
 		}
 		offset += len(text)
 	}
-	return 0, 0, 0, false
+	return nil
 }
 
 // named matches a header's cell with a name that the user has typed.
@@ -66,6 +76,9 @@ type sheet struct {
 	whole  record.Piece
 	line   int
 	pieces []Piece
+	// rows counts the rows of records since the last header. The latest had the key above, and is on lastRow.
+	rows, lastRow int
+	above         string
 }
 
 // endsWithReturn matches a text whose first line ends with CR alone, as spreadsheets for the Macintosh save it. Its cells may still have LF.
@@ -89,38 +102,43 @@ func readCSV(ctx context.Context, in io.Reader, start []byte, options *Options, 
 		start, in = bytes.ReplaceAll(start, []byte("\r"), []byte("\n")), returnsAsLineFeeds{in}
 	}
 	key := cmp.Or(options.Key, "key")
-	header, offset, delimiter, found := findHeader(start, key)
-	if !found {
+	h := findHeader(start, key)
+	if h == nil {
 		first, _, _ := bytes.Cut(bytes.TrimSpace(start), []byte("\n"))
 		return nil, &LineError{1, fmt.Errorf("the file needs a header with the column %q and others, and begins with %.80q: name the keys' column with --key", key, bytes.TrimSpace(first))}
 	}
-	if _, err := io.CopyN(io.Discard, in, int64(offset)); err != nil {
+	if err := checkTitle(start[:h.offset], h.delimiter, h.cells); err != nil {
 		return nil, err
 	}
-	s, r := &sheet{Options: options, visit: visit}, newCSVReader(in, delimiter)
+	if _, err := io.CopyN(io.Discard, in, int64(h.offset)); err != nil {
+		return nil, err
+	}
+	text, line := &lastByte{Reader: in}, 0
+	s, r := &sheet{Options: options, visit: visit}, newCSVReader(text, h.delimiter, h.spaced)
 	for {
 		cells, err := r.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, &LineError{header - 1 + bad.StartLine, bad.Err}
+			return nil, &LineError{h.line - 1 + bad.StartLine, bad.Err}
 		} else if err == io.EOF {
 			break
 		} else if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		line, _ := r.FieldPos(0)
-		if err := s.takeRow(header-1+line, cells, key); err != nil {
+		line, _ = r.FieldPos(0)
+		line += h.line - 1
+		if err := s.takeRow(line, cells, key); err != nil {
 			return nil, err
 		}
 	}
+	if text.last != '\n' && text.last != '\r' && (line == s.lastRow || line == h.line) && !options.NoFinalNewline {
+		return nil, &LineError{line, errNoFinalNewline}
+	}
 	contents := &Contents{Notes: []string{s.describe()}}
-	if header > 1 {
-		contents.Notes = append(contents.Notes, fmt.Sprintf("the header is on line %d, and the lines above it are left out", header))
+	if h.line > 1 {
+		contents.Notes = append(contents.Notes, fmt.Sprintf("the header is on line %d, and the lines above it are left out", h.line))
 	}
 	return contents, s.endRecord()
 }
-
-// footer matches what PostgreSQL may print after the last row.
-var footer = regexp.MustCompile(`^(\\\.|\(\d+ rows?\))$`)
 
 func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 	switch {
@@ -132,20 +150,27 @@ func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 		err = errors.New("the row has a NUL character, so the file may be damaged")
 	case s.columns == nil:
 		err = s.takeHeader(cells, key)
-	case isEmptyOrRule(cells), len(cells) == 1 && footer.MatchString(cells[0]):
+	case !slices.ContainsFunc(cells, isFilled), s.rows == 0 && isRule(cells):
+	case isRule(cells):
+		err = errors.New("the row has only dashes, and is not under the header: delete it")
+	case len(cells) == 1 && footer.MatchString(cells[0]):
+		err = s.checkFooter(cells[0])
 	case len(cells) < len(s.columns) || slices.ContainsFunc(cells[len(s.columns):], isFilled):
 		err = fmt.Errorf("the row has %d cells, and the header has %d", len(cells), len(s.columns))
 	case named(key)(cells[s.key]) && slices.EqualFunc(s.columns, cells[:len(s.columns)], func(c column, cell string) bool { return named(c.name)(cell) }):
-		// Files that were joined repeat their header.
-	case s.isOtherHeader(cells):
-		err = errors.New("this is a second header, with the columns in another order: import each file by itself")
+		s.rows = 0 // Files that were joined repeat their header.
+	case s.mayBeHeader(cells):
+		err = errors.New("this is a second header, which differs from the first: import each file by itself. If it is a record, rename the columns")
 	default:
-		if err := s.moveTo(line, strings.TrimSpace(cells[s.key])); err != nil {
+		rowKey := strings.TrimSpace(cells[s.key])
+		if err := s.moveTo(line, rowKey); err != nil {
 			return err
 		}
 		for i := 0; i < len(s.columns) && err == nil; i++ {
 			err = s.columns[i].take(&s.whole, line, cells[i])
 		}
+		err = cmp.Or(err, s.checkTotal(rowKey, s.above, cells))
+		s.rows, s.lastRow, s.above = s.rows+1, line, rowKey
 	}
 	if err != nil {
 		return &LineError{line, err}
@@ -154,16 +179,6 @@ func (s *sheet) takeRow(line int, cells []string, key string) (err error) {
 }
 
 func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
-
-// isEmptyOrRule reports whether a row has nothing but dashes, which SQL Server's sqlcmd prints under the header.
-func isEmptyOrRule(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return isFilled(strings.Trim(strings.TrimSpace(cell), "-")) })
-}
-
-// isOtherHeader reports whether a row has the name of every column.
-func (s *sheet) isOtherHeader(cells []string) bool {
-	return !slices.ContainsFunc(s.columns, func(c column) bool { return !slices.ContainsFunc(cells, named(c.name)) })
-}
 
 // rounded matches a long number that a spreadsheet has shortened.
 var rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)

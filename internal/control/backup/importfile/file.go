@@ -29,6 +29,8 @@ type Options struct {
 	Key, Prefix string
 	// These name columns. Any other is a counter if it has whole numbers, and a state if it has no numbers.
 	Counters, States, Histories, Ignored []string
+	// NoTotals says that no row sums up the others, and NoFinalNewline that the last line is whole although it has no line break.
+	NoTotals, NoFinalNewline bool
 	// decoded is set if the file is not in UTF-8. A decoder puts U+FFFD in the place of bad bytes, and reports no error.
 	decoded bool
 }
@@ -51,6 +53,8 @@ type Contents struct {
 	Cut uint64
 	// Queued has each key's, in the order in which they apply.
 	Queued map[string][]Queued
+	// Refused counts the follow-ups that the old cluster had listed as refused.
+	Refused int
 	// Notes say how the file was understood, and what it has that can't be imported.
 	Notes []string
 }
@@ -93,7 +97,7 @@ func Read(ctx context.Context, file io.Reader, options Options, visit func(Piece
 	}
 	switch text := bytes.TrimSpace(start); {
 	case len(text) == 0 && err == io.EOF:
-		return &Contents{Notes: []string{"the file is empty"}}, nil
+		return nil, errors.New("the file is empty. If it comes from an export, that has failed or has found no record")
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.IndexByte(start[:min(len(start), 16)], 0) >= 0, bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return nil, &LineError{1, errors.New("this is no text: unpack it, save the sheet as CSV, or name its --encoding")}
 	case bytes.HasPrefix(text, []byte("[")) && bytes.HasPrefix(bytes.TrimSpace(text[1:]), []byte("{")):

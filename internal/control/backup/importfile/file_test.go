@@ -51,7 +51,7 @@ func TestCSVAsItIsReallySaved(t *testing.T) {
 		"Excel":             "\ufeff" + strings.ReplaceAll(table, "\n", "\r\n"),
 		"Macintosh":         strings.ReplaceAll(table, "\n", "\r"),
 		"Unicode text":      wide,
-		"semicolons":        "sep=;\nKey;city;cents\n1Z9;Köln;4000\n1Z8;Bath, UK;-5\n1Z7;;0",
+		"semicolons":        "sep=;\nKey;city;cents\n1Z9;Köln;4000\n1Z8;Bath, UK;-5\n1Z7;;0\n",
 		"a title":           "\"Parcels\" of May,,\n,,\n\n" + table + ",,\n",
 		"empty columns":     ",key,city,cents,,\n,1Z9,Köln,4000,,\n,1Z8,\"Bath, UK\",-5,,\n,1Z7,,0,,\n",
 		"spaces":            "key, city, cents\n1Z9 , Köln  , 4000\n1Z8, \"Bath, UK\", -5\n1Z7, , 0\n",
@@ -75,6 +75,25 @@ func TestRowsOfOneKeyMakeAHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, `parcel/9 zip="01234" scan[1..2] "in\nhub "/import/0 "out"/import/0 until 1803918600500000`+"\nparcel/8 zip=\"55555\"\n", got)
 	require.Equal(t, []string{"id is the key, zip is a state, scan is a history, row is left out, expires_at is the deadline"}, contents.Notes)
+}
+
+func TestRowsThatOnlyLookDoubtfulAreRecords(t *testing.T) {
+	for _, c := range []struct {
+		text, want string
+		Options
+	}{
+		{text: "key,n\np1,1\np2,2\np3,3\n", want: "p1 n=1\np2 n=2\np3 n=3\n"},
+		{text: "key,n,s\nBonn,1,x\nJena,2,y\nUlm,3,z\n", want: "Bonn n=1 s=\"x\"\nJena n=2 s=\"y\"\nUlm n=3 s=\"z\"\n"},
+		{"key,n\nBonn,1\nJena,2\nUlm,3\n", "Bonn n=1\nJena n=2\nUlm n=3\n", Options{NoTotals: true}},
+		{"key,n\na,40", "a n=40\n", Options{NoFinalNewline: true}},
+		{text: "key,n\na,40\n(1 row)", want: "a n=40\n"},
+		{text: "key,n,expires_at\na,1,10000-01-01 00:59:59+01\n", want: "a n=1\n"},
+		{"key,h\na,  stop 1\n", `a h[1..1] "  stop 1"/import/0` + "\n", Options{Histories: []string{"h"}}},
+	} {
+		got, _, err := read(t, c.text, c.Options)
+		require.NoError(t, err, c.text)
+		require.Equal(t, c.want, got)
+	}
 }
 
 func TestJSONKeepsPositionsAndIds(t *testing.T) {
@@ -154,6 +173,19 @@ func TestAnErrorNamesItsLine(t *testing.T) {
 		{"key,n,expires_at\na,1,01/02/2028\n", "line 2: expires_at has \"01/02/2028\", and needs a time with its zone"},
 		{"key,n\na,1\nb,2\nTotal,3\n", `line 4: "n" has the sum of the rows above`},
 		{"key,city\na,Bath\nb,Yo\x00\x00", "line 3: the row has a NUL character"},
+		{"key,n\n1,1000\n2,3000\nErgebnis,4000\n", `line 4: "n" has the sum of the rows above`},
+		{"key,n\nBonn,1000\nJena,3000\nΣύνολο,4000\n", `line 4: "n" has the sum of the rows above`},
+		{"key,n\nA1,1\nA2,3\nA2 Ergebnis,4\nB1,7\n", `line 4: "n" has the sum of the rows above`},
+		{"key,cents\na,1250\nb,40", "line 3: the last line has no line break"},
+		{"key,cen", "line 1: the last line has no line break"},
+		{"key,n\na,1\nb,2\n(5 rows)\n", "line 4: the footer counts 5 rows, and the file has 2"},
+		{"key,s\na,x\n-,-\n", "line 3: the row has only dashes"},
+		{"a,out,Bonn\nkey,state,city\nb,in,Jena\n", "line 1: this line is above the header, and looks like a row"},
+		{"key,state,city\n1,out,Bonn\nkey,status,depot\n2,in,D7\n", "line 3: this is a second header"},
+		{"key,state,city\n1,out,Bonn\nparcel,state,city\n2,in,D7\n", "line 3: this is a second header"},
+		{"key,state\n1,out\n\ufeffparcel,depot\n2,D7\n", "line 3: this is a second header"},
+		{"key,n,expires_at\na,1,infinity\na,1,2030-01-01 00:00:00Z\n", "line 3: the row above has the same key"},
+		{" \n", "the file is empty"},
 		{"PK\x03\x04", "line 1: this is no text"},
 	} {
 		_, _, err := read(t, bad[0], Options{})

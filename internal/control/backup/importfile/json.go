@@ -31,6 +31,8 @@ type line struct {
 	Histories map[string]number[uint64] `json:"histories"`
 	ExpiresAt number[uint64]            `json:"expiresAt,case:ignore"`
 	Events    map[string]page           `json:"events"`
+	// Unfinished has the digest of each history that an import into the old cluster had not finished.
+	Unfinished map[string]digest `json:"unfinished"`
 
 	Cut *struct {
 		Time number[uint64] `json:"time"`
@@ -49,6 +51,10 @@ type page struct {
 		Client   string         `json:"client"`
 		Seq      number[uint64] `json:"seq"`
 	} `json:"events"`
+}
+
+type digest struct {
+	Digest uint64 `json:"digest,string"`
 }
 
 // A number may be in quotes, as in protobuf's JSON.
@@ -71,6 +77,7 @@ type chunk struct {
 	pieces  []Piece
 	others  []otherLine
 	records int
+	notes   []string
 	err     error
 }
 
@@ -142,6 +149,9 @@ func (c *chunk) parse(now uint64) {
 			c.err = &LineError{number, err}
 			return
 		}
+		for _, field := range slices.Sorted(maps.Keys(l.Unfinished)) {
+			c.notes = append(c.notes, fmt.Sprintf("line %d: an earlier import has not finished the history %q of %q: run that import again on this cluster", number, field, l.Key))
+		}
 		c.pieces, c.records = Split(c.pieces, number, &whole), c.records+1
 	}
 }
@@ -155,7 +165,7 @@ func explain(err error) error {
 		return fmt.Errorf("%q has the wrong value: %w", wrong.JSONPointer, cmp.Or(wrong.Err, errors.New("it is of another type")))
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("the line ends too early: the file is cut short, or a record takes several lines")
+		return errors.New("the line ends too early: the file is cut short, its export has failed, or a record takes several lines")
 	} else if err != nil {
 		return fmt.Errorf("it is not JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
 	}
@@ -205,6 +215,9 @@ func (l *line) history(field string) (record.PieceHistory, error) {
 		h.Events[i] = record.PieceEvent{Client: codec.View(cmp.Or(e.Client, Client)), Seq: e.Seq.value, Text: codec.View(e.Event)}
 	}
 	h.Length = cmp.Or(length, h.First+count-1)
+	if h.Digest = l.Unfinished[field].Digest; h.Digest != 0 {
+		h.Length++ // The whole length is unknown, and any greater one keeps the history open for the import that knows it.
+	}
 	return h, nil
 }
 
@@ -228,7 +241,7 @@ func (f *jsonFile) take(c *chunk, visit func(Piece) error) error {
 		}
 		f.last = other.number
 	}
-	f.lines += c.records - counted
+	f.lines, f.Notes = f.lines+c.records-counted, append(f.Notes, c.notes...)
 	for _, p := range c.pieces {
 		if f.ended && p.Line > f.last {
 			return &LineError{p.Line, errAfterEnd}
@@ -262,7 +275,7 @@ func (f *jsonFile) takeOther(l otherLine) error {
 		f.ended = true
 		return nil
 	case l.Refused != nil:
-		f.lines++
+		f.lines, f.Refused = f.lines+1, f.Refused+1
 		f.Notes = append(f.Notes, fmt.Sprintf("line %d: the old cluster listed this as refused, so it is not imported: settle it by hand", l.number))
 		return nil
 	}
