@@ -1,6 +1,6 @@
 # s3-settings-are-ignored
 
-**State.** Fixed in part. A profile still gives only credentials.
+**State.** Fixed.
 
 **Found by** a search for settings that are silently ignored.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The library for S3 takes only a host, and differs from Amazon's tools in these details.
 
-**Fix.** A path and half of a key pair are refused at once. `AWS_CA_BUNDLE` names the authorities to trust.
+**Fix.** A path and half of a key pair are refused at once. `AWS_CA_BUNDLE` names the authorities to trust, also for the request that fetches a role.
 
-**Left.** Of a profile, only the credentials are read: not its `endpoint_url`, `region` or `role_arn`. If a profile gives no credentials, the machine's role is still tried.
+A profile gives its region. One that names an endpoint, a role or a single sign-on is refused, unless variables override that. To follow its endpoint was rejected, as that would move a running backup to another place in silence.
 
-**Test.** `TestSettingsThatWouldBeIgnoredAreRefused` and `TestAPrivateAuthorityIsTrustedAsAmazonsToolsDo` in `internal/control/backup/bucket`.
+**Test.** `TestAProfileThatLeadsElsewhereIsRefused`, `TestAPrivateAuthorityIsTrustedForTheRoleToo`, `TestSettingsThatWouldBeIgnoredAreRefused` and `TestAPrivateAuthorityIsTrustedAsAmazonsToolsDo` in `internal/control/backup/bucket`.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
 	// The container image has no certificate authorities of its own.
 	_ "golang.org/x/crypto/x509roots/fallback"
 )
@@ -38,14 +39,20 @@ type s3 struct {
 // openS3 takes its settings from the environment, under the names that AWS's own tools use.
 func openS3(location string) (Bucket, error) {
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(location, "s3://"), "/")
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	given := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	address := cmp.Or(given, "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must be like https://HOST:PORT, without a path", address)
 	}
 	// The library would send unsigned requests, or go on to the machine's role.
-	if (cmp.Or(os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_ACCESS_KEY")) == "") != (cmp.Or(os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SECRET_KEY")) == "") {
+	hasKeys := cmp.Or(os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_ACCESS_KEY")) != ""
+	if hasKeys != (cmp.Or(os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SECRET_KEY")) != "") {
 		return nil, errors.New("set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
+	}
+	region, err := checkProfile(given != "", hasKeys)
+	if err != nil {
+		return nil, err
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
@@ -65,12 +72,12 @@ func openS3(location string) (Bucket, error) {
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Transport:  transport,
 		Secure:     endpoint.Scheme == "https",
-		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Region:     cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), region),
 		MaxRetries: attempts,
 		Creds: credentials.New(&signer{sources: []credentials.Provider{
 			&credentials.EnvAWS{},
 			&credentials.FileAWSCredentials{},
-			&credentials.IAM{Client: &http.Client{Timeout: roleTime}},
+			&credentials.IAM{Client: &http.Client{Transport: transport, Timeout: roleTime}},
 		}}),
 	})
 	if err != nil {
