@@ -7,15 +7,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/parcelwise/waybill/internal/control/sink"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 )
 
@@ -111,13 +114,31 @@ func TestARefusedTopicIsNamedWithTheBrokersReason(t *testing.T) {
 func TestNewTopicsOutliveABroker(t *testing.T) {
 	t.Parallel()
 	for count, replicas := range map[int]int16{1: 1, 2: 2, 5: 3} {
-		brokers, d, _ := startKafkaWith(t, kfake.NumBrokers(count))
+		brokers, d, other := startKafkaWith(t, kfake.NumBrokers(count))
+		var asked atomic.Int32
 		refuseTopics(brokers, func(topic kmsg.CreateTopicsRequestTopic) string {
-			if topic.ReplicationFactor != replicas {
-				return fmt.Sprintf("asked for %d replicas on %d brokers", topic.ReplicationFactor, count)
-			}
+			asked.CompareAndSwap(0, max(int32(topic.ReplicationFactor), 0))
 			return ""
 		})
 		d.mustOpen(t, "", 1, 1)
+		require.EqualValues(t, 3, asked.Load(), "a broker that is restarting is not listed, so their number must not decide")
+		topics, err := kadm.NewClient(other).ListTopics(t.Context(), "parcels", "parcels-cursors")
+		require.NoError(t, err)
+		require.Len(t, topics, 2)
+		for _, topic := range topics {
+			require.EqualValues(t, replicas, topic.Partitions.NumReplicas())
+		}
+		d.mustOpen(t, "", 1, 1) // This start checks the topics' settings.
 	}
+}
+
+func TestATopicThatOneBrokerMayAcknowledgeIsRefused(t *testing.T) {
+	t.Parallel()
+	_, d, other := startKafkaWith(t, kfake.NumBrokers(3))
+	d.mustOpen(t, "", 1, 1)
+	_, err := kadm.NewClient(other).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "min.insync.replicas", Value: new("1")}}, "parcels")
+	require.NoError(t, err)
+	_, err = d.open(t, "", 1, 1)
+	require.ErrorIs(t, err, sink.ErrUnfit)
+	require.ErrorContains(t, err, "min.insync.replicas")
 }

@@ -149,6 +149,9 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 			k.isNew = k.isNew || topic == k.topic
 			return err
 		}
+		if topics, err = admin.ListTopics(ctx, topic); err != nil {
+			return err
+		}
 	}
 	described, err := admin.DescribeTopicConfigs(ctx, topic)
 	if err != nil {
@@ -171,16 +174,23 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 	if topic == k.cursors && (settings["cleanup.policy"] != "compact" || len(topics[topic].Partitions) > 1) {
 		return fmt.Errorf("%w: %s must have one partition, and the cleanup.policy compact", ErrUnfit, topic)
 	}
-	return nil
-}
-
-// createTopic asks for three replicas, or one on each of fewer brokers. Apache Kafka's default is a single replica, and a
-// broker that then lost its disk would lose changes while their cursor lived on at another.
-func (k *kafka) createTopic(ctx context.Context, admin *kadm.Client, topic string) error {
 	brokers, err := admin.ListBrokers(ctx)
 	if err != nil {
 		return err
 	}
+	// A lone leader may otherwise acknowledge a page. If it then lost its disk, the changes would be gone while their cursor lived on at another broker.
+	replicas := topics[topic].Partitions.NumReplicas()
+	if inSync, _ := strconv.Atoi(settings[inSyncSetting]); max(len(brokers), replicas) > 1 && (inSync < leastInSync || replicas == 1) {
+		return fmt.Errorf("%w: give %s at least %d replicas, and set its %s to that, as the loss of one broker could otherwise lose changes", ErrUnfit, topic, leastInSync, inSyncSetting)
+	}
+	return nil
+}
+
+const inSyncSetting, leastInSync = "min.insync.replicas", 2
+
+// createTopic asks for three replicas or the brokers' higher default, and for fewer only if that is refused.
+// The list of brokers would not do, as it lacks any that are restarting.
+func (k *kafka) createTopic(ctx context.Context, admin *kadm.Client, topic string) error {
 	const brokersChoice = -1
 	partitions := int32(brokersChoice)
 	settings := map[string]*string{"max.message.bytes": new(strconv.Itoa(maxMessageSize)), "cleanup.policy": new("delete")}
@@ -189,10 +199,23 @@ func (k *kafka) createTopic(ctx context.Context, admin *kadm.Client, topic strin
 		// Some hosted services allow no smaller segment than this.
 		partitions, settings["cleanup.policy"], settings["segment.bytes"] = 1, new("compact"), new(strconv.Itoa(50<<20))
 	}
-	if created, err := admin.CreateTopic(ctx, partitions, int16(min(3, len(brokers))), settings, topic); err != nil {
-		return fmt.Errorf("creating the topic %s: %w %s", topic, err, created.ErrMessage)
+	// A service that refuses its own defaults tells nothing of them.
+	trial, err := admin.ValidateCreateTopics(ctx, partitions, brokersChoice, settings, topic)
+	if err != nil {
+		return err
 	}
-	return nil
+	defaults := trial[topic]
+	setting := defaults.Configs[inSyncSetting]
+	inSync, _ := strconv.Atoi(setting.MaybeValue())
+	for replicas := max(3, defaults.ReplicationFactor); ; replicas-- {
+		settings[inSyncSetting] = new(strconv.Itoa(min(max(inSync, leastInSync), int(replicas))))
+		created, err := admin.CreateTopic(ctx, partitions, replicas, settings, topic)
+		if err == nil {
+			return nil
+		} else if replicas == 1 || !errors.Is(err, kerr.InvalidReplicationFactor) {
+			return fmt.Errorf("creating the topic %s: %w %s", topic, err, created.ErrMessage)
+		}
+	}
 }
 
 // findCursor leaves a share without one to begin only once no other that overlaps it has a cursor, or can still commit one, and only if the topic has none of its changes.
