@@ -225,6 +225,7 @@ func TestTheVerbGoesOnFromItsFileUntilARecovery(t *testing.T) {
 
 	recoverFromN1(c)
 	changes().fails("REWOUND")
+	changes("--accept-loss", "--from", time.Now().UTC().Format(time.RFC3339)).fails("A time can start only a consumer without a cursor")
 	c.collect(n1, parcel)
 	output := changes("--accept-loss", "--from", "records").succeeds()
 	require.Contains(t, output, "accepted a loss in these shards: [0 1]")

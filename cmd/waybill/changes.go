@@ -112,6 +112,8 @@ func (c *changesCommand) run(ctx context.Context) error {
 		switch {
 		case err == nil || ctx.Err() != nil && c.options.Follow:
 			return nil
+		case errors.Is(err, client.ErrLostPlace) && c.resumesWithTime():
+			return fmt.Errorf("%s\nA time can start only a consumer without a cursor. Drop the cursor, or give --accept-loss with --from oldest, now or records", lostPlace(err))
 		case errors.Is(err, client.ErrLostPlace):
 			return fmt.Errorf("%s\nTo go on all the same, add --accept-loss. With --from records, the shards concerned then give their records again", lostPlace(err))
 		case !errors.As(err, new(sinkError)) || errors.Is(err, sink.ErrUnfit) || c.lastPut.IsZero() && !errors.Is(err, sink.ErrOvertaken),
@@ -123,6 +125,11 @@ func (c *changesCommand) run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// resumesWithTime reports whether --from can't say where lost shards go on, as a request has either a cursor or a time.
+func (c *changesCommand) resumesWithTime() bool {
+	return c.options.Cursor != "" && !c.options.Since.IsZero()
 }
 
 // madeUpName is one that the token may give its consumer.
@@ -160,6 +167,7 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 	}
 	defer out.Close()
 	c.options.Cursor, c.lastPut = out.Cursor(), cmp.Or(c.lastPut, time.Now())
+	c.options.AcceptLoss = c.options.AcceptLoss && !c.resumesWithTime()
 
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)

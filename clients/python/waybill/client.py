@@ -210,6 +210,7 @@ class Client:
         if isinstance(start, datetime):
             if start.utcoffset() is None:
                 raise ValueError("start must have a time zone")
+            accept_loss = accept_loss and not cursor  # A request has a cursor or a time, so the time can't say where lost shards go on.
             cursor, start = cursor or start.astimezone(timezone.utc).isoformat(), "oldest"
         texts = {"cursor": text(cursor or ""), "from": text(start).upper(), "prefix": text(prefix), "name": text(name)}
         if sum(map(len, texts.values())) > _MAX_CURSOR:

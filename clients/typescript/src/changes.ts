@@ -21,7 +21,7 @@ export interface ChangeOptions {
   parts?: number;
   /** Has the nodes' metrics show the lag. */
   name?: string;
-  /** Goes on as `from` says where it would be refused as TRIMMED or REWOUND, until it has first caught up. */
+  /** Goes on as `from` says where it would be refused as TRIMMED or REWOUND, until it has first caught up. With a cursor, `from` can't be a time for that. */
   acceptLoss?: boolean;
   /** About half the size of a page, which must arrive within 30 s. The default is 1 MiB. */
   maxBytes?: number;
@@ -78,7 +78,7 @@ export async function* changePages(transport: Transport, options: ChangeOptions)
   }
   const start = from instanceof Date ? { cursor: cursor || from.toISOString(), from: "OLDEST" } : { cursor, from: text(from).toUpperCase() };
   const request: Body = {
-    ...start, prefix, name, acceptLoss, part: count(options.part), parts: count(options.parts),
+    ...start, prefix, name, acceptLoss: acceptLoss && !(cursor && from instanceof Date), part: count(options.part), parts: count(options.parts),
   };
   const wanted = count(options.maxBytes) || defaultSize;
   let size = wanted;

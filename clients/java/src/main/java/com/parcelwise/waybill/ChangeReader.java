@@ -25,10 +25,12 @@ public final class ChangeReader {
     private From from = From.OLDEST;
     private long part, parts, maxBytes = DEFAULT_SIZE, size = DEFAULT_SIZE, waitMillis, until;
     private boolean follows, acceptsLoss, ended;
+    private final boolean resumes;
 
     ChangeReader(Transport transport, String cursor) {
         this.transport = transport;
         this.cursor = cursor == null ? "" : Checks.text(cursor);
+        resumes = !this.cursor.isEmpty();
     }
 
     /** Says where to start without a cursor. */
@@ -128,10 +130,12 @@ public final class ChangeReader {
     }
 
     private String request() {
+        // A request has a cursor or a time, so the time can't say where lost shards go on.
+        boolean accepts = acceptsLoss && (!resumes || since.isEmpty());
         String request = "{\"cursor\":" + JSONObject.quote(cursor.isEmpty() ? since : cursor)
                 + ",\"prefix\":" + JSONObject.quote(prefix) + ",\"name\":" + JSONObject.quote(name)
                 + ",\"from\":\"" + from + "\",\"part\":" + part + ",\"parts\":" + parts + ",\"maxBytes\":" + size
-                + ",\"waitMillis\":" + waitMillis + ",\"until\":\"" + until + "\",\"acceptLoss\":" + acceptsLoss + "}";
+                + ",\"waitMillis\":" + waitMillis + ",\"until\":\"" + until + "\",\"acceptLoss\":" + accepts + "}";
         if (request.length() > MAX_REQUEST) {
             throw new IllegalArgumentException("the cursor, the prefix or the name is far too long");
         }
