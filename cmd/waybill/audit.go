@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -52,7 +51,7 @@ func newAuditCommand() *cobra.Command {
 			}
 			if asJSON {
 				report.Print(cmd.ErrOrStderr())
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+				err = printLineOfJSON(cmd.OutOrStdout(), report)
 			} else {
 				report.Print(cmd.OutOrStdout())
 			}

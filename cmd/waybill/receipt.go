@@ -234,7 +234,7 @@ func printAnswerJSON(out io.Writer, id client.ID, answer *api.Answer) error {
 		return err
 	}
 	fields["id"] = id
-	return json.NewEncoder(out).Encode(fields)
+	return printLineOfJSON(out, fields)
 }
 
 // printMessageJSON prints message on one line. The encoder removes the spaces that protojson varies.
@@ -243,7 +243,13 @@ func printMessageJSON(out io.Writer, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	if encoded, err = json.Marshal(json.RawMessage(encoded)); err != nil {
+	return printLineOfJSON(out, json.RawMessage(encoded))
+}
+
+// printLineOfJSON escapes what could steer a terminal.
+func printLineOfJSON(out io.Writer, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "%s\n", escape.JSON(encoded))

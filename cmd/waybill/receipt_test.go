@@ -33,3 +33,10 @@ func TestAShellReadsTheAdviceAsItWasMeant(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerInJSONCannotSteerATerminal(t *testing.T) {
+	var out strings.Builder
+	require.NoError(t, printAnswerJSON(&out, client.ID{Client: "a\u009b"}, &api.Answer{FailedKey: "b\u202e"}))
+	require.False(t, strings.ContainsAny(out.String(), "\u009b\u202e"), "%q", out.String())
+	require.Contains(t, out.String(), `b\u202e`)
+}

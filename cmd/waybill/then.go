@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,14 +13,12 @@ const followUpForms = "'add KEY FIELD AMOUNT', 'append KEY FIELD EVENT', 'set KE
 	"'trim KEY FIELD BEFORE', 'delete KEY FIELD' or 'expire KEY TTL'"
 
 func (f *writeFlags) registerThen(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.then, "then", nil, "a follow-up, which applies exactly once if this write does: "+followUpForms)
+	cmd.Flags().StringArrayVar(&f.then, "then", nil, "a follow-up, which applies exactly once if this write does: "+followUpForms+quoting)
 }
 
 func parseFollowUps(texts []string) (then []client.FollowUp, _ error) {
 	for _, text := range texts {
-		// The last word is all that is left, as it is.
-		words := strings.SplitN(text, " ", 4)
-		op, err := parseFollowUpOp(words)
+		words, op, err := parseForm(text, parseFollowUpOp)
 		if err != nil {
 			return nil, fmt.Errorf("in --then %q: %w", text, err)
 		}
@@ -33,6 +30,15 @@ func parseFollowUps(texts []string) (then []client.FollowUp, _ error) {
 	return then, nil
 }
 
+const quoting = ". Put quotation marks around a key, a field or a state that has spaces"
+
+func parseForm(text string, parseOp func([]string) (client.Op, error)) (words []string, op client.Op, err error) {
+	if words, err = splitForm(text); err == nil {
+		op, err = parseOp(words)
+	}
+	return words, op, err
+}
+
 // parseFollowUpOp returns nil if the words have none of the forms.
 func parseFollowUpOp(words []string) (client.Op, error) {
 	if len(words) == 3 && words[0] == "delete" {
@@ -41,7 +47,7 @@ func parseFollowUpOp(words []string) (client.Op, error) {
 	if len(words) == 3 && words[0] == "expire" {
 		return parseTTL(words[2])
 	}
-	if len(words) < 4 {
+	if len(words) != 4 {
 		return nil, nil
 	}
 	switch field, value := words[2], words[3]; words[0] {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,15 +15,14 @@ const partForms = "'add KEY FIELD AMOUNT [min N] [max N]', 'move KEY FIELD FROM 
 
 func (f *writeFlags) registerWith(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.with, "with", nil,
-		"a change to another record, which applies together with this write or not at all: "+partForms+
+		"a change to another record, which applies together with this write or not at all: "+partForms+quoting+
 			`. A state that was never set is "". An upgraded cluster takes this once the upgrade is finalized`)
 }
 
 // parseParts puts the operations on one key into one part.
 func parseParts(texts []string) (with []client.Part, _ error) {
 	for _, text := range texts {
-		words := strings.SplitN(text, " ", 4)
-		op, err := parsePartOp(words)
+		words, op, err := parseForm(text, parsePartOp)
 		if err != nil {
 			return nil, fmt.Errorf("in --with %q: %w", text, err)
 		}
@@ -48,21 +46,14 @@ func parsePartOp(words []string) (client.Op, error) {
 		}
 		return parseFollowUpOp(words)
 	}
-	field, values := words[2], strings.Split(words[3], " ")
+	field, values := words[2], words[3:]
 	switch {
 	case words[0] == "move" && len(values) == 2:
-		return client.Move(field, unquoteEmpty(values[0]), unquoteEmpty(values[1])), nil
+		return client.Move(field, values[0], values[1]), nil
 	case words[0] == "add":
 		return parseBoundedAdd(field, values)
 	}
 	return parseFollowUpOp(words)
-}
-
-func unquoteEmpty(state string) string {
-	if state == `""` || state == "''" {
-		return ""
-	}
-	return state
 }
 
 // parseBoundedAdd takes the amount, and then pairs of a bound's name and its value.
