@@ -20,6 +20,6 @@ A deadline in the year 9999, which many databases use for "never", was refused a
 The same test found that `import` and `export --events` tried nodes of 1.3.0 for two minutes, and then blamed the port. They now say at once that the nodes need an upgrade, which `test/upgrade_rolling_test.go` checks.
 
 **What is left.** A decoder does not say which U+FFFD it has made, so a CSV file that is not in UTF-8 can't have that character. Lines of JSON in UTF-16 are not checked for it.
-A CSV file that is cut short within its last cell can't be told from a whole one.
+[More such files](csv-still-imports-wrong-rows.md) were found later.
 
 **Test.** Rows of `TestCSVAsItIsReallySaved`, `TestAnErrorNamesItsLine` and `TestRowsOfOneKeyMakeAHistory` in `control/backup/importfile`.
