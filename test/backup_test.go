@@ -90,10 +90,11 @@ func (v *verb) succeeds() string {
 	return v.String()
 }
 
-func (v *verb) fails(saying string) {
+func (v *verb) fails(saying string) string {
 	v.t.Helper()
 	require.Error(v.t, v.cmd.Wait(), "%v", v.cmd.Args)
 	require.Contains(v.t, v.String(), saying)
+	return v.String()
 }
 
 func (v *verb) says(text string) {

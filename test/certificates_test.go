@@ -153,9 +153,11 @@ func TestASilentNodeMayBeUsingItsCertificate(t *testing.T) {
 	c.verb(n1, "certs", "revoke", file).fails("n3 does not answer")
 	c.Node("n2").Kill()
 	c.verb(n1, "certs", "revoke", file).fails("reaches no other")
-	require.NotRegexp(t, `Z +revoked`, c.verb(n1, "certs", "list").succeeds())
+	listed := c.verb(n1, "certs", "list").fails("no answer from n2, n3")
+	require.NotRegexp(t, `Z +revoked`, listed)
+	require.Regexp(t, `n3 .*Z +may be in use`, listed)
 	c.verb(n1, "certs", "revoke", file, "--in-use").fails("only this node")
-	require.Regexp(t, `Z +revoked`, c.verb(n1, "certs", "list").succeeds())
+	require.Regexp(t, `Z +revoked`, c.verb(n1, "certs", "list").fails("no answer from n2, n3"))
 }
 
 func TestARemovalThatEndedHalfwayIsRunAgain(t *testing.T) {
@@ -164,7 +166,7 @@ func TestARemovalThatEndedHalfwayIsRunAgain(t *testing.T) {
 	n1, left := c.Node("n1"), c.renew("n4")
 	require.Eventually(t, func() bool { return c.opens(n1, 1, left) }, patience, 20*time.Millisecond)
 	c.Node("n3").Kill()
-	require.Contains(t, c.verb(n1, "node", "remove", "n4").succeeds(), "may work on n3")
+	require.Contains(t, c.verb(n1, "node", "remove", "n4").fails("the removal is done, but n3 did not answer"), "may work on n3")
 	c.requireShutOut(left, n1)
 	c.verb(n1, "node", "remove", "n4").fails("no node named")
 }

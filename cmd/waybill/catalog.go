@@ -79,15 +79,18 @@ func newCatalogDecideCommand() *cobra.Command {
 		if !known {
 			return usageError(cmd, fmt.Errorf("%q is neither real nor rehearsal", args[0]))
 		}
-		nodes, err := client.Decide(cmd.Context(), admin.Decision{Real: args[0] == "real"})
+		decided, err := client.Decide(cmd.Context(), admin.Decision{Real: args[0] == "real"})
 		if err != nil {
 			return err
 		}
-		if len(nodes) == 0 {
+		if len(decided.Nodes) == 0 {
 			fmt.Fprintln(cmd.OutOrStdout(), "the catalog takes edits again, and those of the copy are undone")
 			return nil
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(nodes, ", "), then)
+		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(decided.Nodes, ", "), then)
+		if len(decided.Silent) > 0 {
+			return fmt.Errorf("the decision did not reach %s. If `waybill status` says that a node still waits, run this command on it", strings.Join(decided.Silent, ", "))
+		}
 		return nil
 	}
 	return cmd

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,18 +16,39 @@ import (
 
 func newCertsListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the certificates that nodes have shown, and those that are revoked"}
-	return showAs(cmd, (*admin.Client).Certificates, func(out io.Writer, list []admin.Certificate) {
-		fmt.Fprintln(out, "NODE\tSERIAL\tEXPIRES\tSTATE")
+	var silent []string
+	show := showAs(cmd, func(client *admin.Client, ctx context.Context) ([]admin.Certificate, error) {
+		list, err := client.Certificates(ctx)
 		for _, c := range list {
-			state := "not revoked"
-			if c.Revoked {
-				state = "revoked"
-			} else if c.InUse {
-				state = "in use"
+			if c.Silent {
+				silent = append(silent, c.Node)
 			}
-			fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Node, c.Serial, c.Expires.UTC().Format(time.RFC3339), state)
 		}
-	})
+		return slices.DeleteFunc(list, func(c admin.Certificate) bool { return c.Serial == "" }), err
+	}, printCertificates).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := show(cmd, args); err != nil || len(silent) == 0 {
+			return err
+		}
+		return fmt.Errorf("no answer from %s, so the list may lack certificates, and can't say which are in use there", strings.Join(slices.Compact(silent), ", "))
+	}
+	return cmd
+}
+
+func printCertificates(out io.Writer, list []admin.Certificate) {
+	fmt.Fprintln(out, "NODE\tSERIAL\tEXPIRES\tSTATE")
+	for _, c := range list {
+		state := "not revoked"
+		switch {
+		case c.Revoked:
+			state = "revoked"
+		case c.InUse:
+			state = "in use"
+		case c.Silent:
+			state = "may be in use"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Node, c.Serial, c.Expires.UTC().Format(time.RFC3339), state)
+	}
 }
 
 func newCertsRevokeCommand() *cobra.Command {

@@ -28,16 +28,16 @@ func newRefusedCommand() *cobra.Command {
 		Long: "List shows each follow-up that its record could not take, with the id of its write.\n" +
 			"With --json it shows their operations too. It also shows the follow-ups that a forced recovery has lost, or left in doubt.",
 	}
-	var lost []int
+	var incomplete error
 	show := showAs(list, func(client *admin.Client, ctx context.Context) (rows []refusedRow, err error) {
-		rows, lost, err = listRefused(ctx, client)
+		rows, incomplete, err = listRefused(ctx, client)
 		return rows, err
 	}, printRefused).RunE
 	list.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := show(cmd, args); err != nil || len(lost) == 0 {
+		if err := show(cmd, args); err != nil {
 			return err
 		}
-		return fmt.Errorf("the list leaves out shards %v, which have no owner: start their nodes, or see `waybill shard recover`", lost)
+		return incomplete
 	}
 	return noun("refused", "List and clear follow-ups that could not apply", list, newRefusedClearCommand())
 }
@@ -76,21 +76,29 @@ func findOwnerless(ctx context.Context, client *admin.Client) (lost []int, count
 	return lost, len(shards), nil
 }
 
-// findGone returns those of the ownerless shards that have no replica left. That takes every node's word, so while one is down it finds none.
-func findGone(ctx context.Context, client *admin.Client, ownerless []int) (gone []int) {
+// findGone returns those of the ownerless shards that have no replica left. That takes every node's word, so it fails while one is down.
+func findGone(ctx context.Context, client *admin.Client, ownerless []int) (gone []int, _ error) {
 	if len(ownerless) == 0 {
-		return nil
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout.Longest)
+	// A node that is known to be down is not waited for. Those that are up get all the time that they need.
+	looking, cancel := context.WithTimeout(ctx, 2*timeout.Longest)
 	defer cancel()
+	nodes, err := client.Nodes(looking)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(nodes, func(n admin.Node) bool { return !n.Up }); i >= 0 {
+		return nil, fmt.Errorf("%s does not answer", nodes[i].Name)
+	}
 	asker := *client
-	losses, _ := backup.Losses(ctx, &asker, backup.Keep) // The list fails anyway, and points to the verb that tells why.
+	losses, err := backup.Losses(ctx, &asker, backup.Keep)
 	for _, loss := range losses {
 		if loss.Survivor == "" {
 			gone = append(gone, int(loss.Shard))
 		}
 	}
-	return gone
+	return gone, err
 }
 
 // askOwned asks all shards but the lost. If others turn out to have no owner meanwhile, it gives up and names them.
@@ -111,12 +119,13 @@ func askOwned(ctx context.Context, client *admin.Client, count int, lost []int) 
 	return lists, more, err
 }
 
-// listRefused leaves out the shards that have no owner.
-func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, lost []int, _ error) {
+// listRefused leaves out the shards that have no owner, and then says in incomplete what may be missing.
+func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, incomplete, _ error) {
 	more, count, err := findOwnerless(ctx, client)
 	if err != nil {
 		return nil, nil, err
 	}
+	var lost []int
 	var lists [][]*api.RefusedFollowUp
 	for again := true; again; again = len(more) > 0 {
 		lost = slices.Sorted(slices.Values(append(lost, more...)))
@@ -125,7 +134,14 @@ func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, 
 	if err != nil {
 		return nil, nil, err
 	}
-	orphans, err := client.Orphans(ctx, count, findGone(ctx, client, lost), lost)
+	if len(lost) > 0 {
+		incomplete = fmt.Errorf("the list leaves out shards %v, which have no owner: start their nodes, or see `waybill shard recover`", lost)
+	}
+	gone, err := findGone(ctx, client, lost)
+	if err != nil {
+		incomplete = fmt.Errorf("%w\nIt may also lack follow-ups whose writes are lost with those shards: %w", incomplete, err)
+	}
+	orphans, err := client.Orphans(ctx, count, gone, lost)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -135,7 +151,7 @@ func listRefused(ctx context.Context, client *admin.Client) (rows []refusedRow, 
 			rows = append(rows, refusedRow{shard, refused})
 		}
 	}
-	return rows, lost, nil
+	return rows, incomplete, nil
 }
 
 func printRefused(w io.Writer, rows []refusedRow) {

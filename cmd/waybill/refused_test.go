@@ -32,9 +32,9 @@ func TestTheRefusedListPassesOverAShardThatDiesAfterItsLook(t *testing.T) {
 		_ = json.NewEncoder(w).Encode([]admin.Shard{shard})
 	}))
 	defer node.Close()
-	_, lost, err := listRefused(t.Context(), &admin.Client{Addr: node.URL})
+	_, incomplete, err := listRefused(t.Context(), &admin.Client{Addr: node.URL})
 	require.NoError(t, err)
-	require.Equal(t, []int{0}, lost)
+	require.ErrorContains(t, incomplete, "leaves out shards [0],")
 }
 
 // inMemory answers requests without a socket, so that a test can run in virtual time.
@@ -66,9 +66,10 @@ func TestTheRefusedListGivesADeadShardSecondsOnly(t *testing.T) {
 		}}
 		transport.RegisterProtocol("http", node)
 		began := time.Now()
-		_, lost, err := listRefused(t.Context(), &admin.Client{Addr: "127.0.0.1:1", HTTP: &http.Client{Transport: transport}})
+		_, incomplete, err := listRefused(t.Context(), &admin.Client{Addr: "127.0.0.1:1", HTTP: &http.Client{Transport: transport}})
 		require.NoError(t, err)
-		require.Equal(t, []int{1}, lost)
+		require.ErrorContains(t, incomplete, "leaves out shards [1],")
+		require.ErrorContains(t, incomplete, "may also lack follow-ups")
 		require.GreaterOrEqual(t, time.Since(began), timeout.Longest, "it must leave time for a failover")
 		require.Less(t, time.Since(began), 15*time.Second)
 	})

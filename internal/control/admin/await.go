@@ -178,9 +178,10 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 	} else if err != nil {
 		return err
 	}
+	var silent []string
 	for _, name := range c.askedLast(ctx, names) {
 		err := c.await(ctx, func() (string, bool, error) {
-			err := c.forget(ctx, name)
+			err := c.forget(ctx, name, &silent)
 			if statusOf(err) == http.StatusNotFound { // An earlier try may have got through, and its answer been lost.
 				err = nil
 			}
@@ -190,16 +191,17 @@ func (c *Client) Remove(ctx context.Context, names ...string) error {
 			return err
 		}
 	}
-	return nil
+	return checkNoneSilent(silent, names)
 }
 
-// forget takes a drained node out of the map, and revokes its certificates.
-func (c *Client) forget(ctx context.Context, name string) error {
+// forget takes a drained node out of the map, and revokes its certificates. It adds the nodes that did not say which they know to silent.
+func (c *Client) forget(ctx context.Context, name string, silent *[]string) error {
 	var answer Removed
 	err := c.call(ctx, "DELETE", "nodes/"+url.PathEscape(name), nil, &answer)
 	if caveat := answer.caveat(name); caveat != "" && c.Warn != nil {
 		c.Warn(caveat)
 	}
+	*silent = append(*silent, answer.Silent...)
 	return err
 }
 
@@ -212,9 +214,12 @@ func (c *Client) resumeRemoval(ctx context.Context, names []string, refusal erro
 	if err != nil || gone < 0 {
 		return refusal
 	}
-	err = c.await(ctx, func() (string, bool, error) { return "", true, c.forget(ctx, names[gone]) })
-	if err != nil && statusOf(err) != http.StatusNotFound || len(names) == 1 {
+	var silent []string
+	err = c.await(ctx, func() (string, bool, error) { return "", true, c.forget(ctx, names[gone], &silent) })
+	if err != nil && statusOf(err) != http.StatusNotFound {
 		return err
+	} else if len(names) == 1 {
+		return errors.Join(err, checkNoneSilent(silent, names))
 	}
 	// A node that is wholly removed looks like a misspelt one. So it holds up no other, and still fails the call.
 	if rest := c.Remove(ctx, slices.Delete(slices.Clone(names), gone, gone+1)...); rest != nil || err == nil {

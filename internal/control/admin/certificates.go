@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"regexp"
@@ -21,6 +22,8 @@ type Certificate struct {
 	// InUse says that its node has answered, and has this one now.
 	InUse   bool `json:"in_use"`
 	Revoked bool `json:"revoked"`
+	// Silent says that its node has not answered, and so may be using it. Such a node has a row without a serial if none of its certificates is known.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // RevokeCertificateRequest needs Node and Expires only for a certificate that no node has seen.
@@ -37,6 +40,8 @@ type Removed struct {
 	Edited
 	// Missed lists the nodes that did not confirm the revocation.
 	Missed []string `json:"missed,omitempty"`
+	// Silent lists the nodes that did not say which certificates they know. One that only they know is not revoked.
+	Silent []string `json:"silent,omitempty"`
 	// NothingRevoked says that the node has shown no certificate, as when it has been dead since 1.1.0.
 	NothingRevoked bool `json:"nothing_revoked,omitempty"`
 }
@@ -52,6 +57,16 @@ func (r Removed) caveat(name string) string {
 	return ""
 }
 
+// checkNoneSilent fails if a node that stays in the cluster may know a certificate of a removed one that the others do not.
+func checkNoneSilent(silent, removed []string) error {
+	silent = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(silent))), func(name string) bool { return slices.Contains(removed, name) })
+	if len(silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the removal is done, but %s did not answer, and a certificate that was seen only there STILL WORKS: "+
+		"once all nodes answer, see `waybill certs list`", strings.Join(silent, ", "))
+}
+
 var (
 	errNoCertificates = refuse(http.StatusConflict, "this cluster runs without TLS, and so without certificates")
 	serialPattern     = regexp.MustCompile(`^[1-9a-f][0-9a-f]{0,63}$`)
@@ -62,9 +77,15 @@ func (h *handler) listCertificates(r *http.Request) (any, error) {
 		return nil, errNoCertificates
 	}
 	var list []Certificate
-	inUse, _ := h.certificates.Gather(r.Context())
+	inUse, silent := h.certificates.Gather(r.Context())
 	for serial, c := range h.certificates.Credentials.Known() {
-		list = append(list, Certificate{Serial: serial, Node: c.Node, Expires: c.Expires, InUse: inUse[serial], Revoked: c.Standing != pki.Good})
+		list = append(list, Certificate{Serial: serial, Node: c.Node, Expires: c.Expires, InUse: inUse[serial], Revoked: c.Standing != pki.Good,
+			Silent: slices.Contains(silent, c.Node)})
+	}
+	for _, name := range silent {
+		if !slices.ContainsFunc(list, func(c Certificate) bool { return c.Node == name }) {
+			list = append(list, Certificate{Node: name, Silent: true})
+		}
 	}
 	slices.SortFunc(list, func(a, b Certificate) int {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), a.Expires.Compare(b.Expires), cmp.Compare(a.Serial, b.Serial))
@@ -120,7 +141,7 @@ func (h *handler) removeAndRevoke(r *http.Request) (any, error) {
 	if h.certificates == nil {
 		return h.remove(r)
 	}
-	h.certificates.Gather(r.Context())
+	_, silent := h.certificates.Gather(r.Context())
 	node, _ := h.catalog.State().NodeNamed(r.PathValue("name"))
 	node.Name = r.PathValue("name")
 	_, err := h.remove(r)
@@ -132,8 +153,8 @@ func (h *handler) removeAndRevoke(r *http.Request) (any, error) {
 		err = nil // There was something left to do.
 	}
 	missed, failure := h.certificates.RevokeNode(context.WithoutCancel(r.Context()), node)
-	missed = slices.DeleteFunc(missed, func(name string) bool { return name == node.Name })
-	return Removed{Edited{h.catalog.State().Revision}, missed, len(known) == 0}, cmp.Or(failure, err)
+	itself := func(name string) bool { return name == node.Name }
+	return Removed{Edited{h.catalog.State().Revision}, slices.DeleteFunc(missed, itself), slices.DeleteFunc(silent, itself), len(known) == 0}, cmp.Or(failure, err)
 }
 
 // Certificates lists the nodes' certificates, present and past.

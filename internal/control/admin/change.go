@@ -203,6 +203,8 @@ type Decision struct {
 // Decided names the nodes that were waiting for one. It names none if a closed catalog was.
 type Decided struct {
 	Nodes []string `json:"nodes"`
+	// Silent names the nodes that the decision did not reach.
+	Silent []string `json:"silent,omitempty"`
 }
 
 func (h *handler) decide(r *http.Request) (any, error) {
@@ -217,12 +219,12 @@ func (h *handler) decide(r *http.Request) (any, error) {
 			return Decided{}, nil
 		}
 	}
-	nodes := h.catalog.Decide(r.Context(), req.Real)
+	nodes, silent := h.catalog.Decide(r.Context(), req.Real)
 	if why := h.catalog.Disputed(); why != nil && len(nodes) == 0 {
 		return nil, refuse(http.StatusConflict, "%v", why)
 	}
 	if len(nodes) == 0 {
 		return nil, refuse(http.StatusConflict, "this node waits for no decision: give --addr of one that does")
 	}
-	return Decided{Nodes: nodes}, nil
+	return Decided{nodes, silent}, nil
 }

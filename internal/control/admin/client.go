@@ -61,10 +61,10 @@ func (c *Client) Undrain(ctx context.Context, names ...string) error {
 }
 
 // Decide ends a dispute over a rival map, and returns the nodes that it had stopped.
-func (c *Client) Decide(ctx context.Context, decision Decision) ([]string, error) {
+func (c *Client) Decide(ctx context.Context, decision Decision) (Decided, error) {
 	var decided Decided
 	err := c.call(ctx, "POST", "catalog/decide", decision, &decided)
-	return decided.Nodes, err
+	return decided, err
 }
 
 // SuspendCatalog takes the catalog down for d, as a drill. Zero brings it back.

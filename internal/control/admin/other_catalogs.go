@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog"
@@ -15,12 +14,11 @@ func (h *handler) otherCatalogs(ctx context.Context, state *catalog.State, seen 
 	differ := slices.DeleteFunc(slices.Clone(state.Nodes), func(n cluster.Node) bool {
 		return !seen.Answered(n.ID) || seen.Reports[n.ID].Revision == state.Revision
 	})
-	var names []string
-	for _, n := range h.catalog.OnOtherCatalogs(ctx, differ) {
-		names = append(names, n.Name)
+	switch others, silent := h.catalog.OnOtherCatalogs(ctx, differ); {
+	case len(others) > 0:
+		return "the map of " + catalog.NamesOf(others) + " is from another catalog: run `waybill catalog rebuild` on a node whose catalog is up, and is the one to keep"
+	case len(silent) > 0:
+		return "the map of " + catalog.NamesOf(silent) + " has another revision, and may be from another catalog: ask again"
 	}
-	if len(names) == 0 {
-		return ""
-	}
-	return "the map of " + strings.Join(names, ",") + " is from another catalog: run `waybill catalog rebuild` on a node whose catalog is up, and is the one to keep"
+	return ""
 }

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 )
 
@@ -92,34 +92,34 @@ func (c *Catalog) serveDecide(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(c.settle(r.FormValue("keep")))
 }
 
-// Decide tells all nodes of the map whether the one that this node disputes is real. It returns the names of those that were waiting for that.
-func (c *Catalog) Decide(ctx context.Context, isReal bool) []string {
+// Decide tells all nodes of the map whether the one that this node disputes is real.
+// It returns the names of those that were waiting for that, and of those that may be waiting and did not answer.
+func (c *Catalog) Decide(ctx context.Context, isReal bool) (waited, silent []string) {
 	s := c.State()
 	kept := s.LineageName().String()
 	if c.Disputed() != errDisputed {
-		return nil
+		return nil, nil
 	} else if isReal {
 		kept = c.dispute.Load().Rival.LineageName().String()
 	}
-	waited := make([]bool, len(s.Nodes))
-	var calls errgroup.Group
-	calls.SetLimit(64)
-	for i, n := range s.Nodes {
+	told, unreached := askNodes(s.Nodes, func(n cluster.Node) (waited bool, err error) {
 		if n.Name != c.cfg.Name {
-			calls.Go(func() error {
-				return c.callJSON(ctx, http.MethodPost, n.ClientAddr, "/catalog/decide?keep="+kept, &waited[i])
-			})
+			err = c.callJSON(ctx, http.MethodPost, n.ClientAddr, "/catalog/decide?keep="+kept, &waited)
 		}
-	}
-	_ = calls.Wait() // One that misses it waits on, and says so.
-	var names []string
-	for i, n := range s.Nodes {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return false, nil // A node that does not run waits for nothing.
+		}
+		return waited, err
+	})
+	for _, n := range s.Nodes {
 		// This node comes last, as the word may stop it.
-		if waited[i] || n.Name == c.cfg.Name && c.settle(kept) {
-			names = append(names, n.Name)
+		if slices.Contains(told, n) || n.Name == c.cfg.Name && c.settle(kept) {
+			waited = append(waited, n.Name)
+		} else if slices.Contains(unreached, n) {
+			silent = append(silent, n.Name)
 		}
 	}
-	return names
+	return waited, silent
 }
 
 // GivenUp is for a catalog's folder before New. If an operator has decided for the rival there, the caller must

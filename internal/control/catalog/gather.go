@@ -24,27 +24,30 @@ import (
 // tellFor is how long a node that answers is told again, until it follows.
 const tellFor = 15 * time.Second
 
-// filterNodes returns the nodes for which keep holds, in their order. It tests them side by side.
-func filterNodes(nodes []cluster.Node, keep func(cluster.Node) bool) (kept []cluster.Node) {
-	keeps := make([]bool, len(nodes))
+// askNodes puts a question to nodes side by side. It returns those for which the answer is yes, and those that gave none, in their order.
+func askNodes(nodes []cluster.Node, ask func(cluster.Node) (bool, error)) (yes, silent []cluster.Node) {
+	answers, errs := make([]bool, len(nodes)), make([]error, len(nodes))
 	var calls errgroup.Group
 	calls.SetLimit(64)
 	for i, n := range nodes {
 		calls.Go(func() error {
-			keeps[i] = keep(n)
+			answers[i], errs[i] = ask(n)
 			return nil
 		})
 	}
 	_ = calls.Wait() // None fails.
 	for i, n := range nodes {
-		if keeps[i] {
-			kept = append(kept, n)
+		if errs[i] != nil {
+			silent = append(silent, n)
+		} else if answers[i] {
+			yes = append(yes, n)
 		}
 	}
-	return kept
+	return yes, silent
 }
 
-func namesOf(nodes []cluster.Node) string {
+// NamesOf joins the names of nodes for a message.
+func NamesOf(nodes []cluster.Node) string {
 	names := make([]string, len(nodes))
 	for i, n := range nodes {
 		names[i] = n.Name
@@ -52,12 +55,12 @@ func namesOf(nodes []cluster.Node) string {
 	return strings.Join(names, ",")
 }
 
-// OnOtherCatalogs returns those of some nodes that answer, and have another catalog's map of this cluster.
-func (c *Catalog) OnOtherCatalogs(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+// OnOtherCatalogs returns those of some nodes that have another catalog's map of this cluster, and those that did not say.
+func (c *Catalog) OnOtherCatalogs(ctx context.Context, nodes []cluster.Node) (others, silent []cluster.Node) {
 	s := c.State()
-	return filterNodes(nodes, func(n cluster.Node) bool {
+	return askNodes(nodes, func(n cluster.Node) (bool, error) {
 		h, err := c.greet(ctx, n.ClientAddr)
-		return err == nil && h.Name == n.Name && h.Cluster == s.ID && h.Charter != s.Charter.ID
+		return h.Name == n.Name && h.Cluster == s.ID && h.Charter != s.Charter.ID, err
 	})
 }
 
@@ -67,26 +70,31 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 	var mu sync.Mutex
 	var rivals []*State
 	var ahead []string
-	strays := filterNodes(c.OnOtherCatalogs(ctx, ours.Nodes), func(n cluster.Node) bool {
+	others, away := c.OnOtherCatalogs(ctx, ours.Nodes)
+	strays, unread := askNodes(others, func(n cluster.Node) (bool, error) {
 		// The disk is not vetted, as nothing but numbers is taken from its map.
 		theirs, _, err := c.download(ctx, n.ClientAddr, nil, 0)
 		if err != nil || theirs.ID != ours.ID || !theirs.isKinOf(ours) {
-			return false
+			return false, err
 		}
 		if mu.Lock(); !ours.includes(theirs) {
 			rivals, ahead = append(rivals, theirs), append(ahead, n.Name)
 		}
 		mu.Unlock()
-		return true
+		return true, nil
 	})
 	slices.Sort(ahead)
-	switch cutOff := c.OnOtherCatalogs(ctx, ours.missingNodes(rivals)); {
+	switch cutOff, _ := c.OnOtherCatalogs(ctx, ours.missingNodes(rivals)); { // To stop such a node is how an operator gives it up.
+	case len(unread) > 0:
+		return fmt.Errorf("the catalog works, but the other catalog's map could not be read from %s: run this command again", NamesOf(unread))
+	case len(strays) == 0 && len(away) > 0:
+		return fmt.Errorf("the catalog works, and needs no rebuilding, but %s did not answer, and may follow another", NamesOf(away))
 	case len(strays) == 0:
 		return errors.New("the catalog works, and needs no rebuilding")
 	case len(cutOff) > 0:
 		return fmt.Errorf("the catalog works, but its map lacks %s, and the shards there would be cut off. "+
 			"Run this command on the other catalog. If those nodes hold no shard, or are copies, you may stop them instead",
-			namesOf(cutOff))
+			NamesOf(cutOff))
 	case len(rivals) > 0 && !acceptLoss:
 		return fmt.Errorf("the catalog works, but lacks edits that another catalog gave to %s. To keep that catalog, run this command there. "+
 			"To keep this one and lose those edits, give --accept-loss", strings.Join(ahead, ","))
@@ -96,7 +104,7 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 		}
 	}
 	if left := c.tell(ctx, strays); len(left) > 0 {
-		return fmt.Errorf("the catalog works, but %s did not move to it: the log there says why", namesOf(left))
+		return fmt.Errorf("the catalog works, but %s did not move to it: the log there says why", NamesOf(left))
 	}
 	return nil
 }
@@ -130,22 +138,25 @@ func (s *State) supersede(rivals []*State) error {
 	return nil
 }
 
-// tell has nodes follow this node's catalog, and returns those that answer and still do not.
+// tell has nodes follow this node's catalog, and returns those that still do not, or that it could not reach.
 func (c *Catalog) tell(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+	var unreached []cluster.Node
 	for began := time.Now(); len(nodes) > 0 && time.Since(began) < tellFor; {
-		told := filterNodes(nodes, func(n cluster.Node) bool {
-			return c.callJSON(ctx, http.MethodPost, n.ClientAddr, "/catalog/rebuilt", new(struct{})) == nil
+		told, silent := askNodes(nodes, func(n cluster.Node) (bool, error) {
+			return true, c.callJSON(ctx, http.MethodPost, n.ClientAddr, "/catalog/rebuilt", new(struct{}))
 		})
+		nodes, unreached = told, append(unreached, silent...)
 		if sleep.For(ctx, recheckEvery) != nil {
 			break
 		}
 		charter := c.State().Charter.ID
-		nodes = filterNodes(told, func(n cluster.Node) bool {
+		behind, silent := askNodes(told, func(n cluster.Node) (bool, error) {
 			h, err := c.greet(ctx, n.ClientAddr)
-			return err != nil || h.Charter != charter
+			return h.Charter != charter, err
 		})
+		nodes = append(behind, silent...)
 	}
-	return nodes
+	return append(nodes, unreached...)
 }
 
 // announceRebuilds tells all nodes of a catalog that began here, once it works.

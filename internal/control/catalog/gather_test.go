@@ -24,7 +24,8 @@ func TestNodeThatMissedARebuildWaitsForTheCommand(t *testing.T) {
 
 	eventually(t, func(c *assert.CollectT) {
 		require.ErrorContains(c, n2.consider(t.Context(), n1.State()), "no operator has told it")
-		require.Equal(c, "n2", namesOf(n1.OnOtherCatalogs(t.Context(), n1.State().Nodes)))
+		others, _ := n1.OnOtherCatalogs(t.Context(), n1.State().Nodes)
+		require.Equal(c, "n2", NamesOf(others))
 	})
 	eventually(t, func(c *assert.CollectT) {
 		err := n1.gather(t.Context(), false)
@@ -94,4 +95,15 @@ func TestEditFailsIfItsNodeHasMovedMeanwhile(t *testing.T) {
 		_, err := c.edit(t.Context(), known, nil, func(*State) error { return nil })
 		require.ErrorContains(collect, err, "has moved to another one")
 	})
+}
+
+func TestNodesThatDoNotAnswerAreNamed(t *testing.T) {
+	t.Parallel()
+	nodes := found(t, 3)
+	n1 := nodes[0]
+	stop(nodes[2])
+	_, silent := n1.OnOtherCatalogs(t.Context(), n1.State().Nodes)
+	require.Equal(t, "n3", NamesOf(silent))
+	require.Equal(t, "n3", NamesOf(n1.tell(t.Context(), silent)))
+	require.ErrorContains(t, n1.gather(t.Context(), false), "n3 did not answer")
 }

@@ -277,7 +277,8 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 					require.Equal(t, charter, n.State().Charter.ID)
 				}
 
-				require.Equal(t, []string{"n1", "n2"}, old[0].Decide(t.Context(), isReal))
+				waited, _ := old[0].Decide(t.Context(), isReal)
+				require.Equal(t, []string{"n1", "n2"}, waited)
 				stop(old...)
 				for _, n := range old {
 					require.Equal(t, isReal, n.setAsideIfGivenUp())
@@ -291,7 +292,8 @@ func TestALoneDisksRecoveryIsNeitherTakenNorIgnored(t *testing.T) {
 					require.NoError(t, n.Disputed())
 					require.Equal(t, charter, n.State().Charter.ID)
 				}
-				require.Empty(t, old[0].Decide(t.Context(), !isReal))
+				waited, _ = old[0].Decide(t.Context(), !isReal)
+				require.Empty(t, waited)
 			})
 		}
 	}

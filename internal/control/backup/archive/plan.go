@@ -41,7 +41,7 @@ func (s Series) Plan(ctx context.Context, cuts []Cut, time uint64) (*Plan, error
 	p := &Plan{Series: s, Time: time, Name: cuts[first].Name}
 	chain := chain{series: s, cuts: cuts}
 	newest, err := chain.get(ctx, cuts[len(cuts)-1].Name)
-	if err != nil && first == len(cuts)-1 {
+	if err != nil && (first == len(cuts)-1 || !errors.Is(err, ErrBroken)) {
 		return nil, err
 	} else if err != nil {
 		newest = &Manifest{} // An earlier time is how to get round a damaged end.
