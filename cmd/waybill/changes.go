@@ -31,6 +31,8 @@ type changesCommand struct {
 	warnings rate.Sometimes
 	// lastPut is when the destination last worked, if it ever has, or was given more time.
 	lastPut time.Time
+	// first is the page that fixed a start at the present. A later request would get a later start, and skip the changes between.
+	first *api.ChangePage
 }
 
 func newChangesCommand() *cobra.Command {
@@ -167,6 +169,12 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 	}
 	defer out.Close()
 	c.options.Cursor, c.lastPut = out.Cursor(), cmp.Or(c.lastPut, time.Now())
+	if c.options.Cursor == "" && c.first != nil {
+		if err := c.put(ctx, out, c.first); err != nil {
+			return sinkError{err}
+		}
+		c.options.Cursor = c.first.Cursor
+	}
 	c.options.AcceptLoss = c.options.AcceptLoss && !c.resumesWithTime()
 
 	ctx, giveUp := context.WithCancelCause(ctx)
@@ -181,6 +189,9 @@ func (c *changesCommand) copy(ctx context.Context, cluster *client.Client) error
 	for page, err := range cluster.Changes(ctx, c.options) {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
+		}
+		if c.first == nil && c.options.Cursor == "" && c.options.From == client.FromNow {
+			c.first = page
 		}
 		// New writes to other shards bring the end no nearer.
 		progress := len(page.Stuck) == 0 || page.Through > through || page.More && len(page.Changes) > 0
