@@ -126,6 +126,8 @@ func (c *Catalog) checkSettings(s cluster.Settings) error {
 	return nil
 }
 
+var errOtherSettings = errors.New("the founders differ in their settings")
+
 // checkFounder makes sure that another founder was given the same flags.
 func (c *Catalog) checkFounder(f Founder, h hello) error {
 	if h.Name != f.Name {
@@ -135,7 +137,7 @@ func (c *Catalog) checkFounder(f Founder, h hello) error {
 		return fmt.Errorf("%s and %s were given different --founders: the lists must be the same, in the same order", f.Name, c.cfg.Name)
 	}
 	if !h.Used && h.Settings != c.cfg.Settings {
-		return refusal{fmt.Errorf("%s has %s, but %s was given %s", f.Name, flags(h.Settings), c.cfg.Name, flags(c.cfg.Settings))}
+		return refusal{fmt.Errorf("%w: %s has %s, but %s was given %s", errOtherSettings, f.Name, flags(h.Settings), c.cfg.Name, flags(c.cfg.Settings))}
 	}
 	return nil
 }

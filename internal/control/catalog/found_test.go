@@ -311,3 +311,18 @@ func TestProgramThatIsTooOldDoesNotJoin(t *testing.T) {
 	require.NoError(t, founder.Check(t.Context()))
 	require.Len(t, founder.Map().Nodes, 1)
 }
+
+func TestOtherSettingsStopNoEmptyNodeOfAnOldCluster(t *testing.T) {
+	t.Parallel()
+	nodes := newFounders(t, 3)
+	nodes[2].cfg.Settings.Shards = 7
+	nodes[0].launch()
+	nodes[2].launch()
+	// The second founder is away, and may have a map.
+	eventually(t, func(c *assert.CollectT) {
+		_, err := nodes[2].askFlags(t.Context())
+		require.ErrorContains(c, err, "another may have the map")
+		require.NotErrorAs(c, err, new(refusal))
+	})
+	require.Empty(t, nodes[2].started)
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -189,11 +190,20 @@ func (c *Catalog) askFlags(ctx context.Context) (*State, error) {
 		return nil, err
 	}
 	if !h.Used {
-		if err := c.checkFounder(first, h); err != nil {
+		// Other settings count only for a new cluster. A founder that does not answer may have this one's map.
+		err := c.checkFounder(first, h)
+		if errors.Is(err, errOtherSettings) && !c.allFoundersUnused(ctx) {
+			return nil, errors.New("the first founder is empty, and another may have the map")
+		} else if err != nil {
 			return nil, refusal{err}
 		}
 	}
 	return c.fetch(ctx, first.Addr, nil, time.Second)
+}
+
+func (c *Catalog) allFoundersUnused(ctx context.Context) bool {
+	roll, err := c.callRoll(ctx, http.MethodGet)
+	return err == nil && !slices.ContainsFunc(roll, func(h hello) bool { return h.Used })
 }
 
 // askCaller returns the map of a node that called this one, if that map has
