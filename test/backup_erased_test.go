@@ -36,6 +36,21 @@ func latestImages(t *testing.T, dir string) (all []byte) {
 	return all
 }
 
+func TestABackupJustAfterAnErasureLacksTheRecord(t *testing.T) {
+	c, key, text := start(t, devcluster.Config{Nodes: 1, Shards: 2}), rand.Text(), rand.Text()
+	hub := c.library("hub")
+	// Each round takes far less than the time between two checkpoints, and the second finds the record in the store's files.
+	for round, op := range []client.Op{client.Append("history", text), client.Delete("history")} {
+		_, err := hub.Write(t.Context(), key, op)
+		require.NoError(t, err)
+		dir := t.TempDir()
+		begin(t, nil, "backup", "--to", dir, c.addr()).succeeds()
+		images := latestImages(t, dir)
+		require.Equal(t, round == 0, bytes.Contains(images, []byte(key)))
+		require.Equal(t, round == 0, bytes.Contains(images, []byte(text)))
+	}
+}
+
 func TestNewImagesLackAnErasedRecordsTextAndKeepItsOutcomes(t *testing.T) {
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 2, Window: 15 * time.Second})
 	dial := func(c cluster) *client.Client {

@@ -61,6 +61,9 @@ func (t *transfer) sendImage() error {
 	if err != nil {
 		return err
 	}
+	if err := t.awaitErasures(); err != nil {
+		return err
+	}
 	if t.query(feed.Fresh) != "" {
 		if err := t.passBarrier(id); err != nil {
 			return err
@@ -91,6 +94,21 @@ func (t *transfer) sendImage() error {
 		}
 		return out.End()
 	})
+}
+
+// awaitErasures keeps out of an image the records that were erased before its backup began. Only a checkpoint takes them out of the store's files.
+func (t *transfer) awaitErasures() error {
+	if t.query(feed.Began) == "" {
+		return nil
+	}
+	ago, err := time.ParseDuration(t.query(feed.Began))
+	if err != nil {
+		return &admin.Error{Status: http.StatusBadRequest, Message: err.Error()}
+	}
+	// A node that makes no checkpoint, as on a full disk, must still give its images. So the wait ends, and for all of them at once.
+	began := time.Now().Add(-ago)
+	_, err = t.await(timeout.Stuck/2-ago, func(c *core.Core) bool { return c.SavedWithin(time.Since(began)) })
+	return err
 }
 
 // censorSize is for each image that is being sent.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -107,6 +108,9 @@ func (t *taker) tryImage(ctx context.Context, shard uint32, owner cluster.NodeID
 		return nil // An offer was adopted meanwhile, or the leader has gone.
 	}
 	req := request{node: owner, method: "GET", path: feed.ImagePath, query: shardQuery(shard), patience: timeout.Stuck}
+	if !t.Follow {
+		req.query.Set(feed.Began, time.Since(t.began).String())
+	}
 	if t.makesOffers() {
 		req.query.Set(feed.Fresh, "true")
 	}

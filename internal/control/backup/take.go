@@ -63,6 +63,7 @@ type taker struct {
 	series  archive.Series
 	meter   *meter
 	crew    *crew
+	began   time.Time
 	// mark is the leader's, and recap and seenOffers are for the cuts.
 	mark       string
 	recap      archive.Recap
@@ -179,7 +180,7 @@ func newTaker(config Config, source *remote) (*taker, error) {
 		return nil, errors.New("the cluster is still starting")
 	}
 	t := &taker{
-		Config: config, cluster: source, meter: newMeter(), stamp: view.Now,
+		Config: config, cluster: source, meter: newMeter(), began: time.Now(), stamp: view.Now,
 		limiters: map[cluster.NodeID]*rate.Limiter{},
 		series:   archive.Series{Bucket: config.To, Cluster: view.Cluster, Key: config.Key},
 		next:     archive.Manifest{Cluster: view.Cluster},

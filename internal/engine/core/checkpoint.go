@@ -31,6 +31,19 @@ type storeJobs struct {
 	at             time.Duration
 	entriesApplied uint64
 	restatedSize   uint64
+
+	// savedAt is when the last checkpoint that has ended began. SavedWithin wants one that begins at wantedAt or later.
+	savedAt, wantedAt time.Duration
+}
+
+// SavedWithin reports whether the store's files have all that was applied a span ago. If not, a checkpoint begins soon.
+func (c *Core) SavedWithin(span time.Duration) bool {
+	jobs, since := &c.storeJobs, max(c.now.Mono-span, 1)
+	if jobs.savedAt >= since || !jobs.running && c.config.Store.Buffered() == 0 {
+		return true
+	}
+	jobs.wantedAt = max(jobs.wantedAt, since)
+	return false
 }
 
 func (c *Core) startStoreJob() {
@@ -58,7 +71,7 @@ func (c *Core) checkpointDue() bool {
 	if !c.standing.room.holdsCheckpoint(buffered) {
 		return false
 	}
-	if max(buffered, logged) >= size || c.standing.room.wantsCheckpoint(buffered, logged) {
+	if max(buffered, logged) >= size || jobs.at < jobs.wantedAt || c.standing.room.wantsCheckpoint(buffered, logged) {
 		return true
 	}
 	return c.now.Mono-jobs.at >= checkpointInterval && (c.entriesApplied() != jobs.entriesApplied || c.log.Renewing())
@@ -95,7 +108,12 @@ func (c *Core) checkpoint() {
 	jobs.running, jobs.at, jobs.entriesApplied = true, c.now.Mono, c.entriesApplied()
 	jobs.restatedSize = c.log.End() - jobs.restatedAt
 	c.afterSync(func() {
-		c.host.Go(finish, func() { c.standing.room.checkpointEnded(); c.tellDropped(); c.truncateLog() })
+		c.host.Go(finish, func() {
+			jobs.savedAt = jobs.at
+			c.standing.room.checkpointEnded()
+			c.tellDropped()
+			c.truncateLog()
+		})
 	})
 }
 

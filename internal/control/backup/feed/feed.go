@@ -18,6 +18,8 @@ const (
 	ImagePath = Prefix + "image"
 	// Fresh in its query has the shard log the time first. So the image has all that was committed, and ends with an entry that no other history has.
 	Fresh = "fresh"
+	// Began in its query says how long ago the backup began. The image then lacks what was erased before that.
+	Began = "began"
 	// LogPath takes Cursors. It answers with a LogHead, and a message of Runs.
 	LogPath = Prefix + "log"
 	// LoadPath takes a summary as a message, its snapshot, and each later entry as a message.
