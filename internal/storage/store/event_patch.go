@@ -27,6 +27,17 @@ func (s *sizes) patchShare() int {
 	return 8
 }
 
+// patchMemory returns what a sweep's patches may take, beside those that have yet to be written back. A file that needs more is copied.
+func (v *survey) patchMemory() int {
+	left := v.sizes.patches
+	for _, file := range v.files {
+		if file.patch != nil {
+			left -= file.patch.PatchMemory()
+		}
+	}
+	return left
+}
+
 // worthPatching reports whether an event file has so little garbage that a sweep should not copy all the rest.
 func (s *segment) worthPatching(sizes *sizes) bool {
 	return s.patch == nil && s.vacated < enoughVacated && float64(sizes.patchShare())*(float64(s.mainSize)-s.liveSize()) < float64(s.mainSize)
@@ -57,9 +68,9 @@ type filePatcher struct {
 	events                 int
 }
 
-func (s *Store) newFilePatcher(file *segment) *filePatcher {
+func (s *Store) newFilePatcher(file *segment, memory *int) *filePatcher {
 	p := &filePatcher{store: s, file: file, size: file.size, items: file.items}
-	p.patcher = file.main.Patch(int(file.main.Size) / s.sizes.patchShare())
+	p.patcher = file.main.Patch(int(file.main.Size)/s.sizes.patchShare(), memory)
 	p.cursor.source = patcherPacks{p}
 	return p
 }

@@ -183,3 +183,24 @@ func TestAPatchedFileOnARealDisk(t *testing.T) {
 	require.EqualValues(t, 1, d.Tidied().Patches)
 	require.Zero(t, foundOf(secrets, searchable(t, vfs.Default, d.Store)))
 }
+
+func TestPatchesStayWithinTheirMemory(t *testing.T) {
+	t.Parallel()
+	const memory = 32 << 10
+	for erased, patches := range map[int]uint64{1: 1, 150: 0} {
+		disk := newMemDisk()
+		d := settledDepot(t, disk, 3000)
+		d.sizes.patches = memory
+		var secrets []string
+		for parcel := range erased {
+			secrets = append(secrets, d.erase(parcel)...)
+		}
+		d.save()
+		require.True(t, d.view.files[0].worthPatching(d.sizes))
+		tidyFully(t, d.Store)
+		require.Equal(t, patches, d.Tidied().Patches, "after %d erasures", erased)
+		require.Zero(t, foundOf(secrets, searchable(t, disk, d.Store)))
+		d.check(d.Store)
+		require.NoError(t, d.Close())
+	}
+}

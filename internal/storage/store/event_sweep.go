@@ -22,8 +22,9 @@ func (r *rewrite) sweep() ([]*segment, error) {
 // patchFiles also returns the inputs that it has not patched.
 func (r *rewrite) patchFiles() (patched []*segment, rest eventFiles, err error) {
 	tried, patchers := those(r.inputs, func(file *segment) bool { return r.patches[file] }), map[*segment]*filePatcher{}
+	memory := r.patchMemory()
 	for _, file := range tried {
-		patchers[file] = r.store.newFilePatcher(file)
+		patchers[file] = r.store.newFilePatcher(file, &memory)
 		defer patchers[file].patcher.Close()
 	}
 	err = r.eachLivePointer(tried, func(record *point, to *stretch, file *segment) error {

@@ -32,7 +32,7 @@ const (
 // tinySizes make a few writes fill several packs, tables and pieces.
 var tinySizes = sizes{
 	pack: 100, widePack: 150, segment: 1 << 10, minSegment: 500, lately: 1 << 10, stagePiece: 2 << 10,
-	frame: 500, glance: 1 << 10, decoded: 3, spread: 3, fanIn: 4, runFanIn: 4,
+	frame: 500, glance: 1 << 10, decoded: 3, spread: 3, fanIn: 4, runFanIn: 4, patches: 1 << 20,
 }
 
 // manyEvents fill several tiny packs.

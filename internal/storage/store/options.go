@@ -18,6 +18,8 @@ type sizes struct {
 	frame int
 	// glance is the work that a merge does between two looks at the clock and the disk.
 	glance int
+	// patches bounds the memory of all patches of event files together.
+	patches int
 
 	// decoded is how many of a slot's writes a checkpoint decodes only once.
 	decoded int
@@ -42,6 +44,7 @@ var defaultSizes = sizes{
 	stagePiece:  4 << 20,
 	frame:       64 << 10,
 	glance:      32 << 10,
+	patches:     defaultStageMemory / 2,
 	decoded:     2 << 10,
 	spread:      spread,
 	fanIn:       fanIn,
@@ -53,6 +56,7 @@ var defaultSizes = sizes{
 func sizesFor(stageMemory int64) *sizes {
 	fitted := defaultSizes
 	fitted.segment = min(int(stageMemory/2), 2*defaultSizes.segment)
+	fitted.patches = int(stageMemory / 2)
 	// Each input of a wide merge takes about this much memory.
 	const cursorSize = 64 << 10
 	fitted.widestMerge = min(int(stageMemory/cursorSize), fitted.widestMerge)

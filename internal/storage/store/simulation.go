@@ -28,6 +28,7 @@ func (sim *Simulation) sizes() *sizes {
 		stagePiece:  8 * sim.Pack,
 		frame:       2 * sim.Pack,
 		glance:      8 * sim.Pack,
+		patches:     defaultSizes.patches,
 		decoded:     sim.Pack / 32,
 		spread:      max(sim.FanIn/2, 2),
 		fanIn:       sim.FanIn,

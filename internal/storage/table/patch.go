@@ -27,11 +27,15 @@ var ErrCannotPatch = errors.New("the table must be written anew")
 // pages are some of a file's, by their offsets.
 type pages map[int64][]byte
 
+var emptyPage [page]byte
+
 // A Patcher walks all packs of a table. Keep or Replace must follow each call of Next that returns true.
 type Patcher struct {
 	cursor *Cursor
 	// left is how many more bytes of packs may be replaced.
-	left    int
+	left int
+	// memory is how many more bytes the changed pages may take.
+	memory  *int
 	changed pages
 	info    Info
 	index   indexBuilder
@@ -41,8 +45,9 @@ type Patcher struct {
 }
 
 // Patch starts a patch that replaces at most limit bytes of packs, in a table that has no filter and no patch. Close must follow.
-func (t *Table) Patch(limit int) *Patcher {
-	p := &Patcher{cursor: t.Cursor(nil, nil), left: limit, changed: pages{}}
+// Its pages are held in memory until they are written back. It takes their size from memory, which several patches may share.
+func (t *Table) Patch(limit int, memory *int) *Patcher {
+	p := &Patcher{cursor: t.Cursor(nil, nil), left: limit, memory: memory, changed: pages{}}
 	p.info = Info{Number: t.Number, Packs: t.Packs, indexAt: t.indexAt}
 	if c := p.cursor; c.begin() {
 		c.walk = c.walk.index.walkFrom(0)
@@ -92,12 +97,21 @@ func (p *Patcher) Replace(first, last, pack []byte) {
 		stored = codec.AppendBytes(stored, s2.EncodeBest(nil, pack))
 	}
 	if p.left -= at.size; p.left < 0 || len(stored)+sumSize > at.size {
-		p.err = ErrCannotPatch
+		p.giveUp()
 		return
 	}
 	stored = append(stored, make([]byte, at.size-sumSize-len(stored))...)
 	p.overwrite(seal(stored, 0, p.info.Number, at.offset), at.offset)
 }
+
+// giveUp leaves its memory to the other patches.
+func (p *Patcher) giveUp() {
+	*p.memory += len(p.changed) * page
+	p.changed, p.err = nil, ErrCannotPatch
+}
+
+// PatchMemory returns what a patch takes while its table is read.
+func (t *Table) PatchMemory() int { return t.Packs * page }
 
 func (p *Patcher) addToIndex(first, last []byte) {
 	var low []byte
@@ -124,7 +138,11 @@ func (p *Patcher) overwrite(data []byte, offset int64) {
 	for len(data) > 0 && p.err == nil {
 		start := offset &^ (page - 1)
 		if p.changed[start] == nil {
-			p.changed[start] = make([]byte, page)
+			if *p.memory < page {
+				p.giveUp()
+				return
+			}
+			p.changed[start], *p.memory = make([]byte, page), *p.memory-page
 			if size := min(page, t.Size-start); size > 0 {
 				p.err = t.blameAll("a page", t.readAt(p.changed[start][:size], start))
 			}
@@ -180,7 +198,12 @@ func (t *Table) loadPatch() (pages, error) {
 	loaded, c := pages{}, t.patch.Cursor(nil, nil)
 	defer c.Close()
 	for c.Next() {
-		loaded[int64(binary.BigEndian.Uint64(c.Last()))] = bytes.Clone(c.Pack())
+		// Most pages of a large patch are empty.
+		data := emptyPage[:]
+		if !bytes.Equal(c.Pack(), data) {
+			data = bytes.Clone(c.Pack())
+		}
+		loaded[int64(binary.BigEndian.Uint64(c.Last()))] = data
 	}
 	if damage, ok := errors.AsType[*Damage](c.Err()); ok {
 		return nil, damage.Cause
