@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +16,10 @@ func isLastUse(file *os.File) bool {
 	// The kernel gives this lease only to a file's sole user.
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 	return err == nil
+}
+
+// hasOtherNames reports whether a file has another hard link, so that to delete this one would free nothing.
+func hasOtherNames(info os.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && info.Mode().IsRegular() && stat.Nlink > 1
 }

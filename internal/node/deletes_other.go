@@ -5,3 +5,5 @@ package node
 import "os"
 
 func isLastUse(*os.File) bool { return false }
+
+func hasOtherNames(os.FileInfo) bool { return false }

@@ -25,11 +25,12 @@ const (
 func (n *Node) longLogConfig() (longlog.Config, error) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	config := longlog.Config{
-		FS:       n.disk,
-		Dir:      n.directory.LongLog(),
-		Usage:    func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(n.config.Dir) },
-		Mono:     n.mono,
-		Compress: n.diskIsShort,
+		FS:            n.disk,
+		Dir:           n.directory.LongLog(),
+		Usage:         func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(n.config.Dir) },
+		HasOtherNames: hasOtherNames,
+		Mono:          n.mono,
+		Compress:      n.diskIsShort,
 		OnDamage: func(path string, err error) {
 			warnings.Do(func() {
 				n.config.Logger.Warn("part of the long log can't be read, and must come from other replicas", "file", path, "error", err)
@@ -113,9 +114,7 @@ func (n *Node) checkCursors(cursors []longlog.Cursor) error {
 func (n *Node) reportLongLog(report *cluster.Report) {
 	stats := n.core.LongLog().Stats()
 	report.LongLog = cluster.LongLog{Bytes: stats.Bytes, Reach: uint64(stats.Age.Seconds())}
-	if report.Space != (cluster.Space{}) {
-		report.Space.Stored += stats.Bytes
-	}
+	report.Space = n.space.read(n.directory.Store(), n.directory.Log(), stats.Bytes)
 }
 
 func (n *Node) collectLongLog(m metricSink, of *core.Stats) {

@@ -82,7 +82,6 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.Member = n.catalog.Member()
 	report.Searching, report.Damaged = !n.store.Checked(), n.store.Damaged()
 	report.NoRoomFor = n.misfits.list(n.mono())
-	report.Space = n.space.read(n.directory.Store(), n.directory.Log())
 	report.WantsMemory = memoryWanted(n.store.Memory())
 	n.reportLongLog(&report)
 	n.host.copies.describe(&report)

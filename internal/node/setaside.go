@@ -78,10 +78,12 @@ func isFilling(disk vfs.DiskUsage, setAside uint64) bool {
 }
 
 // sizeOf leaves out what it cannot read.
-func sizeOf(folders []string) (size uint64) {
+func sizeOf(folders []string) uint64 { return sizeIf(folders, func(fs.FileInfo) bool { return true }) }
+
+func sizeIf(folders []string, counts func(fs.FileInfo) bool) (size uint64) {
 	for _, root := range folders {
 		_ = filepath.Walk(root, func(_ string, info fs.FileInfo, err error) error {
-			if err == nil {
+			if err == nil && counts(info) {
 				size += uint64(info.Size())
 			}
 			return nil

@@ -15,26 +15,32 @@ import (
 
 // spaceGauge measures the store, the shared log and the free disk, in the background: a report must not wait for a disk that has stalled.
 type spaceGauge struct {
-	mu        sync.Mutex
-	space     cluster.Space
+	mu    sync.Mutex
+	space cluster.Space
+	// lent is the size of the store's files that the long log has too.
+	lent      uint64
 	at        time.Time
 	measuring bool
 }
 
-// read returns the last measurement, or zeros, and begins another if that is old.
-func (g *spaceGauge) read(store, log string) cluster.Space {
+// read returns the last measurement, or zeros, and begins another if that is old. It takes the size of the long log.
+func (g *spaceGauge) read(store, log string, longLog uint64) cluster.Space {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.measuring && time.Since(g.at) > timeout.Longest {
 		g.measuring = true
 		go func() {
-			space := measureSpace(store, log)
+			space, lent := measureSpace(store, log), sizeIf([]string{store + "/"}, hasOtherNames)
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			g.space, g.at, g.measuring = space, time.Now(), false
+			g.space, g.lent, g.at, g.measuring = space, lent, time.Now(), false
 		}()
 	}
-	return g.space
+	space := g.space
+	if space != (cluster.Space{}) {
+		space.Stored += longLog - min(g.lent, longLog)
+	}
+	return space
 }
 
 func measureSpace(store, log string) cluster.Space {

@@ -29,4 +29,5 @@
 //  3. Age is counted by a clock that only Advance moves. So no wrong wall clock deletes anything,
 //     and the time that a node is stopped does not count. A copy carries its entries' ages.
 //  4. The log gives way. Its oldest volumes go when it is over its size, or the disk is nearly full.
+//     For the disk it keeps those that would free little, since the store still has their texts (room.go).
 package longlog

@@ -1,6 +1,7 @@
 package longlog
 
 import (
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ type Config struct {
 	MaxBytes uint64
 	// Usage, if set, measures the disk.
 	Usage func() (vfs.DiskUsage, error)
+	// HasOtherNames, if set, reports whether a file has another hard link.
+	HasOtherNames func(fs.FileInfo) bool
 	// Mono, if set, reads the monotonic clock.
 	Mono func() time.Duration
 	// Compress, if set, says whether the next volume is worth the processor time for that. It spares the disk two fifths.

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// The log leaves a tenth of the disk free, within these bounds. That is twice what the store does, so the log gives way first.
-	reserveShare           = 10
-	minReserve, maxReserve = 32 << 20, 4 << 30
 	// An idle log saves its clock this many times in the time that it keeps, or has been open if that is less. A restart loses what was not saved.
 	clockSaves = 64
 	// A reader of the oldest entries starts so far ahead of the trimming, but by no more than this share of the log.
@@ -41,39 +38,38 @@ func (l *Log) trim() error {
 	return l.save(nil)
 }
 
-// spare returns how much of the disk is free beyond the reserve, which may be less than nothing. A disk that can't tell counts as endless.
-func (l *Log) spare() int64 {
-	if l.config.Usage != nil {
-		if disk, err := l.config.Usage(); err == nil && disk.TotalBytes > 0 {
-			return int64(disk.AvailBytes) - int64(min(max(disk.TotalBytes/reserveShare, minReserve), maxReserve))
-		}
-	}
-	return math.MaxInt64 / 2
-}
-
 // makeRoom deletes volumes, oldest first, until none is too old and so many more bytes fit.
 func (l *Log) makeRoom(wanted uint64) (fits bool, err error) {
 	defer l.measure()
-	all := l.allSeries()
-	room := min(l.spare(), int64(min(l.config.MaxBytes, math.MaxInt64/2))-l.size.Load()) - int64(wanted)
+	all, disk := l.allSeries(), l.roomFor(wanted)
+	allowed := int64(min(l.config.MaxBytes, math.MaxInt64/2)) - l.size.Load() - int64(wanted)
 	var shortened []*series
+	kept := false
 	for len(all) > 0 {
 		s := slices.MinFunc(all, byAge)
-		if room >= 0 && l.now()-s.made < time.Duration(l.keep.Load()) {
-			break
+		if allowed >= 0 && l.now()-s.made < time.Duration(l.keep.Load()) {
+			if disk.spare >= 0 {
+				break
+			}
+			if !disk.isWorthDropping(s) {
+				all, kept = slices.DeleteFunc(all, func(other *series) bool { return other == s }), true
+				continue
+			}
 		}
-		if room < 0 {
+		if allowed < 0 || disk.spare < 0 {
 			made := s.made
 			l.crowdedOut.Store(&made)
 		}
-		start := s.start
+		start, shared := s.start, l.sharedBy(volumeID{s.id, s.first})
 		if err := l.dropFirst(s); err != nil {
 			return false, err
 		}
-		room, shortened = room+int64(s.start-start), append(shortened, s)
+		size := int64(s.start - start)
+		allowed, disk.spare, shortened = allowed+size, disk.spare+max(size-shared, 0), append(shortened, s)
 		all = slices.DeleteFunc(all, (*series).empty)
 	}
-	return room >= 0, l.syncDeletions(shortened)
+	// Volumes that are kept need their successor, or the log would have a gap.
+	return allowed >= 0 && (disk.spare >= 0 || kept), l.syncDeletions(shortened)
 }
 
 // syncDeletions must come before the manifest forgets volumes of some series. A crash might otherwise bring those back for ever.
@@ -110,8 +106,8 @@ func (l *Log) lastingFrom() time.Duration {
 // GiveWay frees the disk's reserve from a log that is not open. A node whose disk is full would never get as far as Trim.
 func GiveWay(config Config) error {
 	l := &Log{config: config}
-	room := l.spare()
-	if room >= 0 {
+	disk := l.roomFor(0)
+	if disk.spare >= 0 {
 		return nil
 	}
 	m, err := l.readManifest()
@@ -126,19 +122,20 @@ func GiveWay(config Config) error {
 			all = append(all, p.series)
 		}
 	}
-	room += l.removeUnlisted(all)
-	if all = slices.DeleteFunc(all, (*series).empty); room >= 0 || len(all) == 0 {
+	disk.spare += l.removeUnlisted(all)
+	if all = slices.DeleteFunc(all, (*series).empty); disk.spare >= 0 || len(all) == 0 {
 		return nil
 	}
 	shortened := slices.Clone(all)
-	for ; room < 0 && len(all) > 0; all = slices.DeleteFunc(all, (*series).empty) {
+	for ; disk.spare < 0 && len(all) > 0; all = slices.DeleteFunc(all, (*series).empty) {
 		s := slices.MinFunc(all, byAge)
-		// After a failure, the manifest may list volumes that are already gone.
-		for _, path := range l.filesOf(volumeID{s.id, s.first}) {
-			if info, err := config.FS.Stat(path); err == nil {
-				room += info.Size()
-			}
+		if !disk.isWorthDropping(s) {
+			all = slices.DeleteFunc(all, func(other *series) bool { return other == s })
+			continue
 		}
+		// After a failure, the manifest may list volumes that are already gone.
+		_, freed := l.weigh(volumeID{s.id, s.first})
+		disk.spare += freed
 		if err := l.dropFirst(s); err != nil {
 			return err
 		}
@@ -149,7 +146,7 @@ func GiveWay(config Config) error {
 	return l.writeManifest(&m)
 }
 
-// removeUnlisted deletes volumes that Open would, and returns their size. It leaves any error for Open to meet.
+// removeUnlisted deletes volumes that Open would, and returns what that has freed. It leaves any error for Open to meet.
 func (l *Log) removeUnlisted(listed []*series) (freed int64) {
 	next := map[uint64]uint64{}
 	for _, s := range listed {
@@ -162,8 +159,8 @@ func (l *Log) removeUnlisted(listed []*series) (freed int64) {
 				continue
 			}
 			for _, path := range l.filesOf(id) {
-				if info, err := l.config.FS.Stat(path); err == nil && l.freeName(path) == nil {
-					freed += info.Size()
+				if _, own := l.weighFile(path); l.freeName(path) == nil {
+					freed += own
 				}
 			}
 		}
