@@ -23,8 +23,8 @@ func Delayed(files vfs.FS, seed uint64, longest time.Duration) vfs.FS {
 		switch syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData; {
 		case syncs && draw < 32:
 			time.Sleep(delay)
-		case draw == 0:
-			time.Sleep(delay / 16)
+		case draw < 4:
+			time.Sleep(delay / 2)
 		case draw < 16:
 			runtime.Gosched()
 		}

@@ -2,22 +2,28 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/invariants"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 var busySteps = flag.Int("steps", 150/thinning, "how many steps each shard takes in TestEverythingAtOnce")
+
+var delaySeed = flag.Uint64("seed", 0, "the seed of the tests on a slow disk")
 
 // busyStore is a store and its model, under no more locks than state.Store asks for.
 type busyStore struct {
@@ -35,16 +41,37 @@ type busyStore struct {
 // tidying overlap, which TestAgreesWithMemory does one by one. Crashes fall among them.
 func TestEverythingAtOnce(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
-	b := &busyStore{disk: newMemDisk(), model: state.NewMemory(), formats: formatsOf(t)}
+	everythingAtOnce(t, rand.Uint64(), formatsOf(t), 0)
+}
+
+// A job can look in the midst of a commit only if that takes time. Trims give the sweeps work as shards arrive.
+func TestEverythingAtOnceOnASlowDisk(t *testing.T) {
+	t.Parallel()
+	for range effort.Of(4, 24) {
+		seed := cmp.Or(*delaySeed, rand.Uint64())
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			everythingAtOnce(t, seed, format9, 3*time.Millisecond)
+		})
+	}
+}
+
+func everythingAtOnce(t *testing.T, seed uint64, formats cluster.Formats, longestSync time.Duration) {
+	b := &busyStore{disk: newMemDisk(), model: state.NewMemory(), formats: formats}
 	config := testConfig(b.disk)
+	if longestSync > 0 {
+		config.FS = invariants.Delayed(b.disk, seed, longestSync)
+	}
 	config.FilterMemory = 256
 	config.Compress = func() bool { return rand.IntN(2) == 0 }
 	b.store, _ = mustOpen(t, config)
 	defer b.store.Close()
+	if longestSync > 0 {
+		b.store.PurgeWithin(0, 0)
+	}
 	for shard := range b.writers {
 		b.writers[shard] = newWriter(seed + uint64(shard))
-		b.writers[shard].expiring = true
+		b.writers[shard].expiring, b.writers[shard].dropping = true, longestSync > 0
 	}
 
 	var shards, checkpoints errgroup.Group
@@ -58,6 +85,7 @@ func TestEverythingAtOnce(t *testing.T) {
 	require.NoError(t, checkpoints.Wait(), "seed %d", seed)
 	require.NoError(t, err, "seed %d", seed)
 	require.NoError(t, b.store.failure.check(), "seed %d", seed)
+	require.NoError(t, b.store.Scrub(), "seed %d", seed)
 }
 
 func (b *busyStore) runShard(shard uint32) error {

@@ -20,9 +20,10 @@ type hole struct {
 	first, last uint64
 }
 
-func (h *hole) Error() string {
-	return fmt.Sprintf("an event file lacks events that the tree points to, in slot %d", h.slot)
-}
+// HoleMessage is in the error for any hole.
+const HoleMessage = "an event file lacks events that the tree points to"
+
+func (h *hole) Error() string { return fmt.Sprintf("%s, in slot %d", HoleMessage, h.slot) }
 
 const holesInSlot = "holes-in-slot-%d"
 

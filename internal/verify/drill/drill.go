@@ -113,7 +113,7 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 	result, err = load.Run(ctx, config)
 	loadEnded()
 	background.Wait()
-	return result, errors.Join(err, d.prober.finish(ctx), d.readyAtRest(ctx), d.awaitCopies(ctx))
+	return result, errors.Join(err, d.prober.finish(ctx), d.readyAtRest(ctx), d.awaitCopies(ctx), d.checkForHoles())
 }
 
 func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+
+	"github.com/parcelwise/waybill/internal/base/invariants"
 )
 
 // Main is a TestMain that first builds the waybill program, and sets binary to its path.
@@ -41,13 +43,17 @@ func Overlap() {
 	}
 }
 
-// Build compiles the waybill program into dir, with the race detector if the test has it, and returns its path.
+// Build compiles the waybill program into dir, with the race detector and the invariants if the test has them, and returns its path.
 func Build(ctx context.Context, dir string) (string, error) {
 	path, err := filepath.Abs(filepath.Join(dir, "waybill"))
 	if err != nil {
 		return "", err
 	}
-	build := exec.CommandContext(ctx, "go", "build", raceFlag, "-buildvcs=false", "-o", path, "github.com/parcelwise/waybill/cmd/waybill")
+	tags := "-tags="
+	if invariants.Enabled {
+		tags += "invariants"
+	}
+	build := exec.CommandContext(ctx, "go", "build", raceFlag, tags, "-buildvcs=false", "-o", path, "github.com/parcelwise/waybill/cmd/waybill")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building waybill: %w\n%s", err, output)
 	}
