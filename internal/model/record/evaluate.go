@@ -156,6 +156,10 @@ func (e *Evaluator) append(op *operation.Op, lineage uint64) error {
 
 // move is also for a set, which has no condition.
 func (e *Evaluator) move(op *operation.Op) error {
+	if op.Kind == operation.Move && len(op.From)+len(op.To) == 0 && e.find(op.Field).kind == absent {
+		e.answer.addState(nil) // This is only a check, so it must not create the field, or the record.
+		return nil
+	}
 	f, err := e.field(op.Field, state)
 	if err != nil {
 		return err

@@ -50,6 +50,22 @@ func TestOperationsSeeEachOther(t *testing.T) {
 	require.Zero(t, record.HistoryOf(effect.Head, "cents", 0).Length)
 }
 
+func TestACheckThatAStateIsEmptyCreatesNothing(t *testing.T) {
+	check := client.Move("reason", "", "")
+	effect, err := new(record.Evaluator).Evaluate(nil, operation.Pack(nil, check), &entry.Times{}, 0)
+	require.NoError(t, err)
+	require.Empty(t, effect.Patch, "the record must stay absent")
+	require.Equal(t, &api.Result_State{}, call.DecodeAnswer(effect.Answer).Results[0].Result)
+
+	var full []byte
+	for i := range api.MaxFields {
+		full = evaluate(t, full, client.Add(fmt.Sprint("n", i), 1)).Head
+	}
+	require.Equal(t, full, evaluate(t, full, check).Head)
+	require.Equal(t, map[string]int64{"reason": 1}, record.Read(evaluate(t, nil, check, client.Add("reason", 1)).Head).Counters)
+	require.Equal(t, map[string]string{"reason": ""}, record.Read(evaluate(t, nil, client.Set("reason", ""), check).Head).States)
+}
+
 func TestFailedConditions(t *testing.T) {
 	head := evaluate(t, nil, client.Add("up", 1), client.Add("down", -1), client.Move("state", "", "loaded")).Head
 	for reason, op := range map[string]*api.Op{
@@ -93,7 +109,9 @@ func TestPatchesAddUpInAnyGrouping(t *testing.T) {
 		case 2, 3:
 			to := strings.Repeat("s", random.IntN(api.MaxStateSize+1))
 			op = client.Move(name, want.States[name], to)
-			want.States[name] = to
+			if to != want.States[name] { // Otherwise it is only a check.
+				want.States[name] = to
+			}
 		default:
 			seconds := random.Uint32N(3)
 			op, want.ExpiresAt = &api.Op{Op: &api.Op_Expire{Expire: &api.Expire{TtlSeconds: seconds}}}, uint64(seconds)*1e6

@@ -320,7 +320,7 @@ func (m *model) evaluate(wr *write, e *loggedEntry) *api.Answer {
 			return failedAt(i, &api.Result{Result: &api.Result_State{State: before}})
 		}
 		if move != nil {
-			next.state, next.moved = move.To, true
+			next.state, next.moved = move.To, next.moved || move.To != ""
 			results = append(results, &api.Result{Result: &api.Result_State{State: move.To}})
 		}
 		if expire := op.GetExpire(); expire != nil {
