@@ -135,7 +135,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 // applyEffect gives a head the effect of the operations in Env.packedOps, under the id of a write in another record. It returns what to log.
 func (tg *target) applyEffect(source uint32, client []byte, seq uint64, head *head, effect *record.Effect) entry.Write {
 	o := tg.owner
-	o.noteFollowUp(source, client, seq, len(effect.Events) > 0)
+	o.noteFollowUp(source, client, seq)
 	w := entry.Write{Client: client, Seq: seq}
 	if len(effect.Patch) > 0 {
 		o.change(head, effect, &w)
@@ -151,7 +151,7 @@ func (tg *target) applyEffect(source uint32, client []byte, seq uint64, head *he
 // refuseNoted is refuse, with the note that a look-up of the write's id needs.
 func (tg *target) refuseNoted(t *task, source uint32, encoded, client []byte, seq uint64, err error) (done bool) {
 	if done = tg.refuse(t, encoded, err); done {
-		tg.owner.noteFollowUp(source, client, seq, true)
+		tg.owner.noteFollowUp(source, client, seq)
 	}
 	return done
 }

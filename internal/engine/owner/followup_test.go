@@ -81,7 +81,9 @@ func TestAFollowUpIsNotTakenForACompletionRecord(t *testing.T) {
 }
 
 func TestAFollowUpsIDIsNotCalledUnappliedUnderItsKey(t *testing.T) {
-	for how, op := range map[string]client.Op{"in an event": client.Append("ledger", "$40"), "in the list of the refused": client.Append("bags", "x")} {
+	for how, op := range map[string]client.Op{
+		"in an event": client.Append("ledger", "$40"), "in the list of the refused": client.Append("bags", "x"), "in the changes": client.Add("cents", 40),
+	} {
 		t.Run(how, func(t *testing.T) {
 			source, target := newRig(t), newRig(t)
 			sent := source.catchDeliveries(2)

@@ -38,11 +38,11 @@ func (o *Owner) findNote(n once.Note, after uint64, done func(noted bool)) {
 
 func noteID(n once.Note) once.ClientKey { return digest.Bytes(n[:]) }
 
-// A follow-up shows its write's id under its own key, in an event or in the list of the refused.
+// A follow-up or a part shows its write's id under its own key: in the changes, in an event or in the list of the refused.
 // Its shard has no completion record of that id, and must not take that to mean that the write never applied.
 
-// noteFollowUp is for each that is done or refused, as orphans.go needs to know of those too that show nothing.
-func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64, shown bool) {
+// noteFollowUp is for each that is done or refused. Its first note is for orphans.go.
+func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64) {
 	if followup.ShardOf(source) == o.shard {
 		return
 	}
@@ -51,9 +51,7 @@ func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64, shown boo
 		noted.Fingerprint = uint64(once.FollowUpsFrom(string(client)))
 	}
 	o.noteWith(once.FollowUpsOf(client, source), seq, noted)
-	if shown {
-		o.note(once.FollowUpOf(client, seq), seq)
-	}
+	o.note(once.FollowUpOf(client, seq), seq)
 }
 
 // unlessFollowedUp goes on with a look-up or a cancel that has found no record, if no follow-up has borne its id.

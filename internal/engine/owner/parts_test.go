@@ -307,6 +307,23 @@ func TestACommitWithoutItsLockIsListedAndNotApplied(t *testing.T) {
 	require.True(t, listed[0].Part)
 }
 
+func TestAPartsIDIsNotCalledUnappliedUnderItsKey(t *testing.T) {
+	r := newPartsRig(t)
+	prepare := prepareOf(keyA, client.Add("bags", 1))
+	r.finished(r.deliver(prepare))
+	r.finished(r.deliver(endOf(prepare.Prepare)))
+	require.EqualValues(t, 1, r.bagsIn(keyA))
+	id := &api.WriteID{Client: "hub", Seq: start, Key: keyA}
+	for _, request := range []*api.Request{{Request: &api.Request_Outcome{Outcome: id}}, {Request: &api.Request_Cancel{Cancel: id}}} {
+		require.Equal(t, api.Cause_ID_REUSED, r.finished(r.submit(request)).answer().Cause)
+	}
+}
+
+// endOf returns the first delivery in the other shard's second line.
+func endOf(end *api.QueuedFollowUp) *api.Delivery {
+	return &api.Delivery{Source: 1, Ends: true, Numbers: []uint64{start}, Terms: []uint64{1}, FollowUps: [][]byte{api.AppendMessage(nil, end)}}
+}
+
 func TestABadPrepareStopsNoOwner(t *testing.T) {
 	r := newPartsRig(t)
 	add := client.Add("bags", 1)

@@ -75,7 +75,7 @@ func (o *Owner) findSign(id *api.WriteID, isStream bool, done func(sign, knownFr
 
 // answerFollowedUp is for an id of which only a follow-up came here. A search may begin at any id, and asks about the later ones.
 func (o *Owner) answerFollowedUp(t *task, found state.Found) {
-	const reason = "this id is of a write that was applied to another key, and only its follow-up came here: its results are under that key"
+	const reason = "this id is of a write that was applied to another key, and only its follow-up or part came here: its results are under that key"
 	if t.answered() || t.call.Brief().Kind == call.Cancel || !isSearch(t.call.Request().GetOutcome()) {
 		o.answer(t, api.Refusal(api.Cause_ID_REUSED, reason))
 		return

@@ -90,8 +90,8 @@ var plantedFollowUpBugs = []plantedBug{
 	},
 	{
 		name: "follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
-		file: "engine/owner/followup_target.go",
-		old:  "seq, len(effect.Events) > 0)", new: "seq, false)",
+		file: "engine/owner/notes.go",
+		old:  "o.note(once.FollowUpOf(client, seq), seq)", new: "",
 	},
 	{
 		name: "refused-follow-up-not-noted", breaks: TrueRefusals, seeds: FollowUpSeeds,
